@@ -1,0 +1,1 @@
+//! Client for S3 endpoints and the Clast admin API.

@@ -1,0 +1,1 @@
+//! Read path, write path, failure detection and repair.

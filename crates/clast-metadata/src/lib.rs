@@ -1,0 +1,1 @@
+//! Cluster and catalog state machines and their client.

@@ -1,0 +1,1 @@
+//! Storage node: slot files, recode chains and audit proofs.

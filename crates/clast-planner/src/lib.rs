@@ -1,0 +1,1 @@
+//! Volume and topology types; placement, repair and read planning.

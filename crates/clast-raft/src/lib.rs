@@ -1,0 +1,1 @@
+//! Raft group hosting with automatic voter replacement.

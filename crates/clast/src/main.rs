@@ -1,0 +1,3 @@
+//! S3-compatible archive that stores files as network-coded fragments.
+
+fn main() {}
