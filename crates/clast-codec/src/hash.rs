@@ -1,0 +1,116 @@
+//! The BLAKE3 tree over symbols, chunks and files.
+//!
+//! The levels use different BLAKE3 modes or contexts, so a hash of one level is never valid at
+//! another. A symbol hash is plain BLAKE3, which `b3sum` reproduces.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Profile;
+
+const CHUNK_CONTEXT: &str = "clast v1 chunk hash";
+const FILE_CONTEXT: &str = "clast v1 file hash";
+
+/// A BLAKE3 digest. It serializes as hexadecimal in text formats and as bytes in binary ones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hash(pub [u8; Hash::LENGTH]);
+
+impl Hash {
+    /// The length of a digest in bytes.
+    pub const LENGTH: usize = 32;
+
+    /// The bytes of the digest.
+    pub const fn as_bytes(&self) -> &[u8; Self::LENGTH] {
+        &self.0
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Hash({self})")
+    }
+}
+
+impl FromStr for Hash {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+impl Serialize for Hash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Hash {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // The length selects the form: `is_human_readable` is wrong inside flattened structs and
+        // internally tagged enums.
+        let bytes = serde_bytes::ByteBuf::deserialize(deserializer)?;
+        <[u8; Self::LENGTH]>::try_from(bytes.as_slice())
+            .or_else(|_| hex::FromHex::from_hex(&bytes))
+            .map(Self)
+            .map_err(|error| serde::de::Error::custom(format_args!("invalid hash: {error}")))
+    }
+}
+
+/// Hashes one symbol, including its zero padding.
+pub fn hash_symbol(symbol: &[u8]) -> Hash {
+    Hash(blake3::hash(symbol).into())
+}
+
+/// Hashes a chunk, given its unpadded length and the hashes of all its symbols.
+pub fn hash_chunk(chunk_length: usize, symbol_hashes: &[Hash]) -> Hash {
+    let mut hasher = blake3::Hasher::new_derive_key(CHUNK_CONTEXT);
+    hasher.update(&(chunk_length as u64).to_le_bytes());
+    finalize_with_children(hasher, symbol_hashes.iter().copied())
+}
+
+/// Hashes a chunk from its bytes: [`hash_symbol`] for each symbol, then [`hash_chunk`].
+pub fn hash_chunk_bytes(profile: Profile, chunk: &[u8]) -> Hash {
+    let symbol_length = profile.symbol_length(chunk.len());
+    let symbol_hashes: Vec<Hash> = (0..profile.symbol_count())
+        .map(|index| {
+            let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
+            remainder
+                .get(..symbol_length)
+                .map(hash_symbol)
+                .unwrap_or_else(|| {
+                    let mut padded = remainder.to_vec();
+                    padded.resize(symbol_length, 0);
+                    hash_symbol(&padded)
+                })
+        })
+        .collect();
+    hash_chunk(chunk.len(), &symbol_hashes)
+}
+
+/// Hashes a file, given the hashes of its chunks in order.
+pub fn hash_file(chunk_hashes: impl IntoIterator<Item = Hash>) -> Hash {
+    finalize_with_children(blake3::Hasher::new_derive_key(FILE_CONTEXT), chunk_hashes)
+}
+
+fn finalize_with_children(
+    mut hasher: blake3::Hasher,
+    children: impl IntoIterator<Item = Hash>,
+) -> Hash {
+    for child in children {
+        hasher.update(&child.0);
+    }
+    Hash(hasher.finalize().into())
+}

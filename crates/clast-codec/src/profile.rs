@@ -1,0 +1,191 @@
+//! The parameters of a code.
+
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+/// Symbol lengths are multiples of this many bytes: one cache line, and one AVX-512 vector.
+const SYMBOL_ALIGNMENT: usize = 64;
+/// The certifier holds one byte per slot in a 64-byte vector.
+pub(crate) const MAX_SLOT_COUNT: usize = 64;
+const MAX_CHUNK_SIZE: usize = 64 << 20;
+
+/// The validated parameters of a code.
+///
+/// A chunk of at most `chunk_size` bytes is split into `symbol_count` symbols and stored in
+/// `group_count * group_size` slots. Each slot can be recomputed from the rest of its group, and
+/// the chunk survives the loss of any `tolerance` slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Parameters")]
+pub struct Profile(Parameters);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Parameters {
+    symbol_count: usize,
+    group_count: usize,
+    group_size: usize,
+    tolerance: usize,
+    chunk_size: usize,
+}
+
+/// The reason why parameters do not form a [`Profile`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProfileError {
+    /// A parameter is outside the range that the other parameters allow.
+    #[error("{parameter} is {value}, but must be from {} to {}", range.start(), range.end())]
+    OutOfRange {
+        /// The parameter's name.
+        parameter: &'static str,
+        /// The rejected value.
+        value: usize,
+        /// The allowed values.
+        range: RangeInclusive<usize>,
+    },
+    /// A full chunk does not divide into aligned symbols.
+    #[error("chunk_size is {chunk_size}, but must be a multiple of {multiple} (64 x symbol_count)")]
+    UnalignedChunkSize {
+        /// The rejected value.
+        chunk_size: usize,
+        /// The required divisor.
+        multiple: usize,
+    },
+}
+
+impl Profile {
+    /// 32 symbols in 6 groups of 8 slots; any 10 slots may be lost; 4 MiB chunks.
+    pub const DEFAULT: Self = Self(Parameters {
+        symbol_count: 32,
+        group_count: 6,
+        group_size: 8,
+        tolerance: 10,
+        chunk_size: 4 << 20,
+    });
+
+    /// 4 symbols in 3 groups of 3 slots; any 3 slots may be lost; 256 KiB chunks.
+    pub const SMALL: Self = Self(Parameters {
+        symbol_count: 4,
+        group_count: 3,
+        group_size: 3,
+        tolerance: 3,
+        chunk_size: 256 << 10,
+    });
+
+    /// Validates the parameters.
+    pub fn new(
+        symbol_count: usize,
+        group_count: usize,
+        group_size: usize,
+        tolerance: usize,
+        chunk_size: usize,
+    ) -> Result<Self, ProfileError> {
+        Parameters {
+            symbol_count,
+            group_count,
+            group_size,
+            tolerance,
+            chunk_size,
+        }
+        .try_into()
+    }
+
+    /// The number of source symbols in a chunk (k).
+    pub const fn symbol_count(self) -> usize {
+        self.0.symbol_count
+    }
+
+    /// The number of repair groups.
+    pub const fn group_count(self) -> usize {
+        self.0.group_count
+    }
+
+    /// The number of slots in a group. Their rows span one dimension fewer.
+    pub const fn group_size(self) -> usize {
+        self.0.group_size
+    }
+
+    /// The number of arbitrary slot losses that a certified matrix survives.
+    pub const fn tolerance(self) -> usize {
+        self.0.tolerance
+    }
+
+    /// The maximum length of a chunk in bytes.
+    pub const fn chunk_size(self) -> usize {
+        self.0.chunk_size
+    }
+
+    /// The number of fragments per chunk (n).
+    pub const fn slot_count(self) -> usize {
+        self.group_count() * self.group_size()
+    }
+
+    /// The size of a consensus group that keeps its quorum after `tolerance` losses and one restart.
+    pub const fn voter_count(self) -> usize {
+        2 * self.tolerance() + 3
+    }
+
+    /// The group that contains `slot`.
+    pub const fn group_of(self, slot: usize) -> usize {
+        slot / self.group_size()
+    }
+
+    /// The slots of `group`.
+    pub const fn group_slots(self, group: usize) -> Range<usize> {
+        group * self.group_size()..(group + 1) * self.group_size()
+    }
+
+    /// The length of each symbol and fragment of a chunk of `chunk_length` bytes: a multiple of 64.
+    pub const fn symbol_length(self, chunk_length: usize) -> usize {
+        chunk_length
+            .div_ceil(self.symbol_count())
+            .next_multiple_of(SYMBOL_ALIGNMENT)
+    }
+
+    /// The symbol length of a full chunk.
+    pub const fn max_symbol_length(self) -> usize {
+        self.symbol_length(self.chunk_size())
+    }
+}
+
+impl TryFrom<Parameters> for Profile {
+    type Error = ProfileError;
+
+    fn try_from(parameters: Parameters) -> Result<Self, ProfileError> {
+        let Parameters {
+            symbol_count,
+            group_count,
+            group_size,
+            tolerance,
+            chunk_size,
+        } = parameters;
+        check_range("group_size", group_size, 2..=MAX_SLOT_COUNT)?;
+        check_range("group_count", group_count, 1..=MAX_SLOT_COUNT / group_size)?;
+        let dimension_sum = group_count * (group_size - 1);
+        check_range("symbol_count", symbol_count, group_size - 1..=dimension_sum)?;
+        check_range("tolerance", tolerance, 1..=dimension_sum - symbol_count + 1)?;
+        let multiple = symbol_count * SYMBOL_ALIGNMENT;
+        check_range("chunk_size", chunk_size, multiple..=MAX_CHUNK_SIZE)?;
+        if !chunk_size.is_multiple_of(multiple) {
+            return Err(ProfileError::UnalignedChunkSize {
+                chunk_size,
+                multiple,
+            });
+        }
+        Ok(Self(parameters))
+    }
+}
+
+fn check_range(
+    parameter: &'static str,
+    value: usize,
+    range: RangeInclusive<usize>,
+) -> Result<(), ProfileError> {
+    if range.contains(&value) {
+        Ok(())
+    } else {
+        Err(ProfileError::OutOfRange {
+            parameter,
+            value,
+            range,
+        })
+    }
+}
