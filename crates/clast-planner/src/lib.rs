@@ -1,1 +1,20 @@
-//! Volume and topology types; placement, repair and read planning.
+//! Volume and topology types, and the decisions made from them: placement, repair and read plans.
+//!
+//! Every decision is a pure function of state, time and a seed, so a simulation runs the same
+//! planner as the cluster.
+
+mod ids;
+mod range_set;
+pub mod rendezvous;
+mod timestamp;
+mod topology;
+mod volume;
+
+pub use ids::{
+    ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
+    VolumeEpoch, VolumeId, WriteEpoch,
+};
+pub use range_set::RangeSet;
+pub use timestamp::Timestamp;
+pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
+pub use volume::{Slot, SlotState, Transfer, Volume};

@@ -1,0 +1,176 @@
+//! The nodes and sites of a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use clast_codec::Profile;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, SiteId, Timestamp};
+
+/// The failure detector's last committed verdict on a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liveness {
+    /// The node answers probes.
+    Up,
+    /// The node does not answer probes. Its data may still be intact.
+    Down {
+        /// When the failure was detected.
+        since: Timestamp,
+    },
+}
+
+/// The operator's intent for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Membership {
+    /// Holds slots and accepts new ones.
+    Active,
+    /// Serves its slots while they are moved away, and accepts no new ones.
+    Draining,
+    /// No longer part of the cluster. Its name cannot register again.
+    Removed,
+}
+
+/// An entry of the node table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// The node's number.
+    pub id: NodeId,
+    /// The name in the node's certificate.
+    pub name: String,
+    /// The site in the node's certificate.
+    pub site: SiteId,
+    /// The address advertised at the last registration.
+    pub address: SocketAddr,
+    /// Whether the node answers probes.
+    pub liveness: Liveness,
+    /// Whether the node is meant to hold data.
+    pub membership: Membership,
+    /// Whether the node was found to return forged data.
+    pub quarantined: bool,
+    /// Total size of the node's data directories.
+    pub capacity_bytes: u64,
+    /// Free space at the last committed report.
+    pub free_bytes: u64,
+    /// Compare-and-swap token; increases with every change to this entry.
+    pub revision: u64,
+}
+
+impl Node {
+    /// Creates an entry that is up and active, with no address or capacity yet.
+    pub fn new(id: NodeId, name: impl Into<String>, site: SiteId) -> Self {
+        Self {
+            id,
+            name: name.into(),
+            site,
+            address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            liveness: Liveness::Up,
+            membership: Membership::Active,
+            quarantined: false,
+            capacity_bytes: 0,
+            free_bytes: 0,
+            revision: 0,
+        }
+    }
+
+    /// Returns whether the node answers probes.
+    pub fn is_up(&self) -> bool {
+        self.liveness == Liveness::Up
+    }
+
+    /// Returns whether the node's slots count, and may serve reads and repairs.
+    pub fn is_readable(&self) -> bool {
+        self.is_up() && !self.quarantined && self.membership != Membership::Removed
+    }
+
+    /// Returns whether the node may receive new slots and appends.
+    pub fn is_writable(&self) -> bool {
+        self.is_readable() && self.membership == Membership::Active
+    }
+}
+
+/// The node and site tables. Clones share the entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    nodes: BTreeMap<NodeId, Arc<Node>>,
+    site_names: BTreeMap<SiteId, String>,
+}
+
+impl Topology {
+    /// Inserts `node`, or replaces the entry with its ID.
+    pub fn insert_node(&mut self, node: Node) {
+        self.nodes.insert(node.id, Arc::new(node));
+    }
+
+    /// Records the name of `site`.
+    pub fn insert_site(&mut self, site: SiteId, name: String) {
+        self.site_names.insert(site, name);
+    }
+
+    /// Looks up a node by ID.
+    pub fn get_node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    /// Searches for a node by name, in linear time.
+    pub fn find_node(&self, name: &str) -> Option<&Node> {
+        self.nodes().find(|node| node.name == name)
+    }
+
+    /// Iterates over all nodes, removed ones included, in ID order.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> + Clone {
+        self.nodes.values().map(Arc::as_ref)
+    }
+
+    /// Returns whether the node exists and [is readable](Node::is_readable).
+    pub fn is_readable(&self, id: NodeId) -> bool {
+        self.get_node(id).is_some_and(Node::is_readable)
+    }
+
+    /// Looks up the name of `site`.
+    pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
+        self.site_names.get(&site).map(String::as_str)
+    }
+
+    /// Counts the sites that have a node that is not removed, in linear time.
+    pub fn count_sites(&self) -> usize {
+        let members = self
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed);
+        members.map(|node| node.site).collect::<BTreeSet<_>>().len()
+    }
+}
+
+impl FromIterator<Node> for Topology {
+    fn from_iter<Nodes: IntoIterator<Item = Node>>(nodes: Nodes) -> Self {
+        let mut topology = Self::default();
+        nodes
+            .into_iter()
+            .for_each(|node| topology.insert_node(node));
+        topology
+    }
+}
+
+/// Returns how many slots of one volume a site may hold (I3).
+///
+/// The limit is the profile's tolerance, so that a volume survives the loss of a site. A cluster
+/// with too few sites to place a volume that way has no limit.
+pub fn get_site_slot_limit(profile: &Profile, site_count: usize) -> usize {
+    if site_count * profile.tolerance() >= profile.slot_count() {
+        profile.tolerance()
+    } else {
+        profile.slot_count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn site_limit_applies_from_five_sites_with_the_default_profile() {
+        assert_eq!(get_site_slot_limit(&Profile::DEFAULT, 4), 48);
+        assert_eq!(get_site_slot_limit(&Profile::DEFAULT, 5), 10);
+    }
+}

@@ -1,0 +1,228 @@
+//! An entry of the volume table: the holders and coefficient matrix shared by a sequence of chunks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_codec::Matrix;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GatewaySession, Generation, NodeId, RangeSet, SlotFileId, SlotIndex, Topology, VolumeEpoch,
+    VolumeId, WriteEpoch,
+};
+
+/// Whether a slot's file exists. Independent of whether its node is reachable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotState {
+    /// The file durably holds every committed record outside its damaged ranges (I2).
+    Active,
+    /// The file is missing, short or stale.
+    Lost,
+}
+
+/// The file that stores one matrix row's fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// The holder.
+    pub node: NodeId,
+    /// The version of the file.
+    pub generation: Generation,
+    /// Whether the file exists.
+    pub state: SlotState,
+    /// Ranges of record space known to be corrupt. The rest of the file stays usable.
+    #[serde(default, skip_serializing_if = "RangeSet::is_empty")]
+    pub damaged: RangeSet,
+}
+
+impl Slot {
+    /// Creates an active, undamaged slot.
+    pub fn new(node: NodeId, generation: Generation) -> Self {
+        Self {
+            node,
+            generation,
+            state: SlotState::Active,
+            damaged: RangeSet::default(),
+        }
+    }
+
+    /// Returns whether the slot is active and has no damaged range.
+    pub fn is_intact(&self) -> bool {
+        self.state == SlotState::Active && self.damaged.is_empty()
+    }
+
+    /// Returns whether the slot is active on a readable node.
+    pub fn is_available(&self, topology: &Topology) -> bool {
+        self.state == SlotState::Active && topology.is_readable(self.node)
+    }
+}
+
+/// A staged replacement for a slot. It is neither served nor counted before its commit (I5).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The slot to replace.
+    pub slot: SlotIndex,
+    /// The future holder.
+    pub node: NodeId,
+    /// The version of the staged file.
+    pub generation: Generation,
+    /// The future matrix row.
+    #[serde(with = "serde_bytes")]
+    pub row: Vec<u8>,
+    /// The length of the staged prefix that has passed an audit; a transfer resumes from here.
+    pub audited_length: u64,
+}
+
+/// An append-only sequence of chunks that share holders and a coefficient matrix.
+///
+/// `M` is the representation of the matrix: storage and the wire substitute its hash, so that
+/// equal matrices are kept and sent once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume<M = Arc<Matrix>> {
+    /// The volume's number.
+    pub id: VolumeId,
+    /// Compare-and-swap token for reopen and repair.
+    pub epoch: VolumeEpoch,
+    /// The only session that may append, or `None` if the volume is sealed.
+    pub owner: Option<GatewaySession>,
+    /// The end of the last committed record.
+    pub committed_length: u64,
+    /// Each write epoch and its start offset, ascending. Only the last can be empty.
+    pub write_epochs: Vec<(WriteEpoch, u64)>,
+    /// One row for each slot.
+    pub matrix: M,
+    /// The slots in group order.
+    pub slots: Vec<Slot>,
+    /// Ranges that no manifest does or ever can refer to.
+    pub released: RangeSet,
+    /// The repair under way. Empty while the volume is open.
+    pub transfers: Vec<Transfer>,
+}
+
+impl<M> Volume<M> {
+    /// Creates an empty, sealed volume in its first write epoch.
+    pub fn new(id: VolumeId, matrix: M, slots: Vec<Slot>) -> Self {
+        Self {
+            id,
+            epoch: VolumeEpoch(1),
+            owner: None,
+            committed_length: 0,
+            write_epochs: vec![(WriteEpoch(1), 0)],
+            matrix,
+            slots,
+            released: RangeSet::default(),
+            transfers: Vec::new(),
+        }
+    }
+
+    /// Changes the representation of the matrix.
+    pub fn with_matrix<N>(self, matrix: N) -> Volume<N> {
+        Volume {
+            id: self.id,
+            epoch: self.epoch,
+            owner: self.owner,
+            committed_length: self.committed_length,
+            write_epochs: self.write_epochs,
+            matrix,
+            slots: self.slots,
+            released: self.released,
+            transfers: self.transfers,
+        }
+    }
+
+    /// Returns the most recently issued write epoch.
+    pub fn current_write_epoch(&self) -> WriteEpoch {
+        self.write_epochs
+            .last()
+            .map(|&(epoch, _)| epoch)
+            .unwrap_or_default()
+    }
+
+    /// Returns the write epoch that a record at `offset` must carry.
+    pub fn get_write_epoch_at(&self, offset: u64) -> Option<WriteEpoch> {
+        let started_count = self
+            .write_epochs
+            .partition_point(|&(_, start)| start <= offset);
+        Some(self.write_epochs[started_count.checked_sub(1)?].0)
+    }
+
+    /// Returns the range committed in `write_epoch`.
+    ///
+    /// `None` means that nothing was: a reopen drops an empty write epoch from the table.
+    pub fn get_committed_range(&self, write_epoch: WriteEpoch) -> Option<Range<u64>> {
+        let index = self
+            .write_epochs
+            .binary_search_by_key(&write_epoch, |&(epoch, _)| epoch)
+            .ok()?;
+        let end = self
+            .write_epochs
+            .get(index + 1)
+            .map_or(self.committed_length, |&(_, start)| start);
+        Some(self.write_epochs[index].1..end)
+    }
+
+    /// Names the current file of `slot`.
+    ///
+    /// # Panics
+    /// If `slot` is out of range.
+    pub fn get_slot_file(&self, slot: SlotIndex) -> SlotFileId {
+        SlotFileId {
+            volume: self.id,
+            slot,
+            generation: self.slots[slot.as_usize()].generation,
+        }
+    }
+
+    /// Names the staged file of `transfer`.
+    pub fn get_transfer_file(&self, transfer: &Transfer) -> SlotFileId {
+        SlotFileId {
+            volume: self.id,
+            slot: transfer.slot,
+            generation: transfer.generation,
+        }
+    }
+
+    /// Iterates over the slots with their indices.
+    pub fn iter_slots(&self) -> impl Iterator<Item = (SlotIndex, &Slot)> + Clone {
+        (0..).map(SlotIndex).zip(&self.slots)
+    }
+
+    /// Iterates over the holders and then the transfer targets. A node can be both.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let holders = self.slots.iter().map(|slot| slot.node);
+        holders.chain(self.transfers.iter().map(|transfer| transfer.node))
+    }
+
+    /// Counts the slots that are active on a readable node.
+    pub fn count_available_slots(&self, topology: &Topology) -> usize {
+        self.slots
+            .iter()
+            .filter(|slot| slot.is_available(topology))
+            .count()
+    }
+
+    /// Returns whether every slot is available and undamaged.
+    pub fn is_healthy(&self, topology: &Topology) -> bool {
+        self.slots
+            .iter()
+            .all(|slot| slot.is_intact() && slot.is_available(topology))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_epochs_partition_the_committed_range() {
+        let volume = Volume {
+            committed_length: 900,
+            write_epochs: vec![(WriteEpoch(1), 0), (WriteEpoch(3), 500)],
+            ..Volume::new(VolumeId(1), (), Vec::new())
+        };
+        assert_eq!(volume.get_write_epoch_at(499), Some(WriteEpoch(1)));
+        assert_eq!(volume.get_write_epoch_at(500), Some(WriteEpoch(3)));
+        assert_eq!(volume.get_committed_range(WriteEpoch(1)), Some(0..500));
+        assert_eq!(volume.get_committed_range(WriteEpoch(2)), None);
+        assert_eq!(volume.get_committed_range(WriteEpoch(3)), Some(500..900));
+    }
+}
