@@ -1,1 +1,34 @@
-//! Multiplexed RPC over mutual TLS.
+//! Multiplexed unary RPC over mutual TLS, and the credentials that it rests on.
+//!
+//! A frame is a fixed header, a MessagePack message and a raw payload. Fragments travel in the
+//! payload, so they are never serialized: the sender writes them from their own buffers or files,
+//! and the receiver reads them into a recycled buffer.
+//!
+//! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
+//! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's [`Authority`].
+
+mod buffer_pool;
+mod client;
+mod credentials;
+pub mod encoding;
+mod error;
+mod frame;
+mod handshake;
+mod method;
+mod payload;
+mod send_queue;
+mod server;
+mod socket;
+
+pub use buffer_pool::PooledBuffer;
+pub use client::{ByteCounts, Client, Peer};
+pub use credentials::{
+    Authority, Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
+    KeyPurpose, Role, Ticket, TicketError,
+};
+pub use error::{CallError, TransportError};
+pub use frame::{MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
+pub use handshake::TransportConfig;
+pub use method::{Lane, Method};
+pub use payload::Payload;
+pub use server::{Router, serve};

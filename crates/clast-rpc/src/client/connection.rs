@@ -1,0 +1,189 @@
+//! One multiplexed client connection, and the lifetime of a call on it.
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    net::TcpStream,
+    sync::{Semaphore, oneshot},
+};
+
+use super::{
+    Endpoint, Peer,
+    call_table::{CallOutcome, CallProgress, CallTable},
+};
+use crate::{
+    CallError, TransportError,
+    frame::{FrameKind, OutgoingFrame},
+    send_queue::{SendQueue, SendQueueReceiver},
+    server::MAX_RUNNING_REQUESTS,
+    socket::{Socket, SocketReader, SocketWriter},
+};
+
+/// Short, because a new attempt notices a healed network sooner than SYN backoff does.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Below the server's limit, so that the server keeps reading and sees cancellations.
+const MAX_CALLS_IN_FLIGHT: usize = MAX_RUNNING_REQUESTS / 2;
+
+pub(super) struct Connection {
+    calls: Mutex<CallTable>,
+    in_flight_limit: Semaphore,
+    queue: SendQueue,
+}
+
+impl Connection {
+    pub fn new() -> (Arc<Self>, SendQueueReceiver) {
+        let (queue, receiver) = SendQueue::new();
+        let in_flight_limit = Semaphore::new(MAX_CALLS_IN_FLIGHT);
+        (
+            Arc::new(Self {
+                calls: Mutex::default(),
+                in_flight_limit,
+                queue,
+            }),
+            receiver,
+        )
+    }
+
+    pub fn register_call(&self) -> Result<Call<'_>, TransportError> {
+        let (id, outcome) = self.calls.lock().insert_call()?;
+        Ok(Call {
+            connection: self,
+            id,
+            outcome,
+        })
+    }
+
+    pub fn fail_calls(&self, reason: TransportError) {
+        self.calls.lock().fail_calls(reason);
+    }
+
+    /// Returns once no call has started during a whole [`IDLE_TIMEOUT`].
+    pub async fn wait_until_idle(&self) {
+        loop {
+            let last_call_id = self.calls.lock().last_call_id();
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            if self.calls.lock().last_call_id() == last_call_id {
+                return;
+            }
+        }
+    }
+
+    /// Connects to `peer` and transfers frames.
+    pub async fn run_until_failure(
+        &self,
+        endpoint: &Endpoint,
+        peer: &Peer,
+        queue: SendQueueReceiver,
+    ) -> TransportError {
+        let socket = match open_socket(endpoint, peer).await {
+            Ok(socket) => socket,
+            Err(error) => return error,
+        };
+        let error = tokio::select! {
+            Err(error) = self.read_responses(endpoint, socket.reader) => error,
+            Err(error) = self.write_requests(endpoint, socket.writer, queue) => error,
+        };
+        TransportError::ConnectionLost(format!("{peer}: {error}"))
+    }
+
+    async fn read_responses(
+        &self,
+        endpoint: &Endpoint,
+        mut reader: SocketReader,
+    ) -> io::Result<()> {
+        loop {
+            let frame = reader.read_frame().await?;
+            endpoint
+                .received_bytes
+                .fetch_add(frame.wire_length() as u64, Ordering::Relaxed);
+            let sender = self.calls.lock().take_sender(frame.call_id);
+            if let Some(sender) = sender {
+                let _ = sender.send(Ok(frame));
+            }
+        }
+    }
+
+    async fn write_requests(
+        &self,
+        endpoint: &Endpoint,
+        mut writer: SocketWriter,
+        mut queue: SendQueueReceiver,
+    ) -> io::Result<()> {
+        while let Some((mut frames, _permits)) = queue.receive_batch().await {
+            frames.retain(|frame| {
+                frame.kind == FrameKind::Cancel || self.calls.lock().mark_sent(frame.call_id)
+            });
+            let byte_count: usize = frames.iter().map(OutgoingFrame::wire_length).sum();
+            endpoint
+                .sent_bytes
+                .fetch_add(byte_count as u64, Ordering::Relaxed);
+            writer.write_frames(frames).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn open_socket(endpoint: &Endpoint, peer: &Peer) -> Result<Socket, TransportError> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(peer.address))
+        .await
+        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        .map_err(|error| TransportError::Connect(format!("{peer}: {error}")))?;
+    let tls = endpoint.bundle.tls_endpoint();
+    tls.initiate_handshake(stream, endpoint.config, peer.name.as_deref())
+        .await
+        .map_err(|error| TransportError::Handshake(format!("{peer}: {error}")))
+}
+
+/// An entry in the call table. Dropping it before the response cancels the call.
+pub(super) struct Call<'a> {
+    connection: &'a Connection,
+    id: u64,
+    outcome: oneshot::Receiver<CallOutcome>,
+}
+
+impl Call<'_> {
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub async fn exchange_frames(&mut self, mut request: OutgoingFrame) -> CallOutcome {
+        let prepared = request.prepare_for_sending().await;
+        prepared.map_err(|error| TransportError::Rejected(error.to_string()))?;
+        let _permit = self.connection.in_flight_limit.acquire().await;
+        self.connection.queue.push_frame(request).await;
+        (&mut self.outcome)
+            .await
+            .expect("a sender leaves the call table only to send")
+    }
+
+    /// Withdraws the call and classifies `error` by whether the request was written.
+    pub fn into_error<E>(self, error: TransportError) -> CallError<E> {
+        match self.withdraw_call() {
+            CallProgress::NotSent => CallError::NotSent(error),
+            _ => CallError::OutcomeUnknown(error),
+        }
+    }
+
+    fn withdraw_call(&self) -> CallProgress {
+        let progress = self.connection.calls.lock().remove_call(self.id);
+        if progress == CallProgress::AwaitingResponse {
+            // At most one per written request, so a stalled peer cannot accumulate them.
+            let frame = OutgoingFrame::new(FrameKind::Cancel, self.id, Bytes::new());
+            self.connection.queue.push_frame_immediately(frame);
+        }
+        progress
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.withdraw_call();
+    }
+}

@@ -1,0 +1,225 @@
+//! The calling side: a pool with one lazily opened connection per peer and lane.
+
+mod call_table;
+mod connection;
+
+use std::{
+    collections::HashMap,
+    fmt,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::connection::Connection;
+use crate::{
+    Bundle, CallError, Lane, Method, Payload, TransportConfig, TransportError,
+    encoding::{DecodeError, decode, encode},
+    frame::{Frame, FrameKind, IncomingFrame},
+};
+
+/// A node to call.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    /// The name that the node's certificate must carry; `None` accepts any node of the cluster.
+    pub name: Option<Arc<str>>,
+    /// The node's RPC address.
+    pub address: SocketAddr,
+}
+
+impl Peer {
+    /// Returns a peer whose certified name must be `name`.
+    pub fn new(name: impl Into<Arc<str>>, address: SocketAddr) -> Self {
+        Self {
+            name: Some(name.into()),
+            address,
+        }
+    }
+
+    /// Returns a peer that may be any node of the cluster.
+    pub fn from_seed(address: SocketAddr) -> Self {
+        Self {
+            name: None,
+            address,
+        }
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} at {}",
+            self.name.as_deref().unwrap_or("seed"),
+            self.address
+        )
+    }
+}
+
+/// Cumulative frame bytes, without TLS and TCP overhead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ByteCounts {
+    /// Bytes written to peers.
+    pub sent: u64,
+    /// Bytes read from peers.
+    pub received: u64,
+}
+
+/// Calls methods on nodes. Clones share connections, which close when the last clone is dropped.
+#[derive(Clone)]
+pub struct Client {
+    endpoint: Arc<Endpoint>,
+    pool: Arc<RwLock<HashMap<(Peer, Lane), PoolEntry>>>,
+}
+
+/// The state that all connections of a client share.
+struct Endpoint {
+    bundle: Bundle,
+    config: TransportConfig,
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+struct PoolEntry {
+    connection: Arc<Connection>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    /// Returns a client that authenticates with `bundle`.
+    pub fn new(bundle: &Bundle, config: TransportConfig) -> Self {
+        let endpoint = Endpoint {
+            bundle: bundle.clone(),
+            config,
+            sent_bytes: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
+        };
+        Self {
+            endpoint: Arc::new(endpoint),
+            pool: Arc::default(),
+        }
+    }
+
+    /// Sends `request` and `payload` to `peer` at most once, and returns the response and its
+    /// payload.
+    ///
+    /// `timeout` covers connecting, queueing and the response. Dropping the future cancels the call
+    /// and leaves the connection usable.
+    pub async fn call<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+        payload: Payload,
+        timeout: Duration,
+    ) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+        let connection = self.get_connection(peer, M::LANE);
+        let mut call = connection.register_call().map_err(CallError::NotSent)?;
+        let frame = Frame {
+            kind: FrameKind::Request,
+            method_id: M::ID,
+            call_id: call.id(),
+            message: encode(request).into(),
+            payload,
+        };
+        let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
+        match result.unwrap_or(Err(TransportError::Timeout)) {
+            Ok(response) => decode_response::<M>(response),
+            Err(error) => Err(call.into_error(error)),
+        }
+    }
+
+    /// Returns the traffic of this client and its clones.
+    pub fn byte_counts(&self) -> ByteCounts {
+        ByteCounts {
+            sent: self.endpoint.sent_bytes.load(Ordering::Relaxed),
+            received: self.endpoint.received_bytes.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Returns the pooled connection, which may still be connecting: concurrent calls queue on it
+    /// and share the outcome of one attempt.
+    fn get_connection(&self, peer: &Peer, lane: Lane) -> Arc<Connection> {
+        let key = (peer.clone(), lane);
+        if let Some(entry) = self.pool.read().get(&key) {
+            return entry.connection.clone();
+        }
+        let mut pool = self.pool.write();
+        let entry = pool
+            .entry(key)
+            .or_insert_with_key(|key| self.spawn_connection(key.clone()));
+        entry.connection.clone()
+    }
+
+    fn spawn_connection(&self, key: (Peer, Lane)) -> PoolEntry {
+        let (connection, queue) = Connection::new();
+        let endpoint = self.endpoint.clone();
+        let pool = Arc::downgrade(&self.pool);
+        let pooled_connection = connection.clone();
+        let task = tokio::spawn(async move {
+            let remove_when_idle = async {
+                loop {
+                    connection.wait_until_idle().await;
+                    let Some(pool) = pool.upgrade() else { return };
+                    let mut pool = pool.write();
+                    // Only the pool and this task refer to it, and the lock excludes new calls.
+                    if Arc::strong_count(&connection) == 2 {
+                        pool.remove(&key);
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                () = remove_when_idle => {}
+                error = connection.run_until_failure(&endpoint, &key.0, queue) => {
+                    tracing::debug!(peer = %key.0, lane = ?key.1, %error, "connection closed");
+                    // Removal comes first, so that a caller's retry opens a new connection.
+                    if let Some(pool) = pool.upgrade() {
+                        pool.write().remove(&key);
+                    }
+                    connection.fail_calls(error);
+                }
+            }
+        });
+        PoolEntry {
+            connection: pooled_connection,
+            _task: AbortOnDropHandle::new(task),
+        }
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_tuple("Client")
+            .field(self.endpoint.bundle.identity())
+            .finish()
+    }
+}
+
+fn decode_response<M: Method>(
+    frame: IncomingFrame,
+) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+    let to_protocol_error = |reason| CallError::OutcomeUnknown(TransportError::Protocol(reason));
+    let from_decode_error = |error: DecodeError| to_protocol_error(error.to_string());
+    let get_reason = || String::from_utf8_lossy(&frame.message).into_owned();
+    match frame.kind {
+        FrameKind::Response => Ok((
+            decode(&frame.message).map_err(from_decode_error)?,
+            frame.payload,
+        )),
+        FrameKind::HandlerError => {
+            Err(decode(&frame.message).map_or_else(from_decode_error, CallError::Remote))
+        }
+        FrameKind::Rejected => Err(CallError::NotSent(TransportError::Rejected(get_reason()))),
+        FrameKind::Failed => Err(to_protocol_error(get_reason())),
+        kind => Err(to_protocol_error(format!("unexpected frame kind {kind:?}"))),
+    }
+}

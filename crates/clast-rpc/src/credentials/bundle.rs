@@ -1,0 +1,116 @@
+//! Everything that one process needs to join its cluster, in one file.
+
+use std::{fmt, path::Path, sync::Arc};
+
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    ClusterParameters, CredentialError, GatewayKeys, Identity, Ticket, TicketError,
+    file::{load_file, save_file},
+    keys::{MasterSecret, TicketVerificationKey},
+};
+use crate::handshake::TlsEndpoint;
+
+const FILE_FORMAT: &str = "clast-bundle/1";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BundleFile {
+    pub authority_certificate: String,
+    pub certificate: String,
+    pub private_key: String,
+    pub ticket_verification_key: TicketVerificationKey,
+    pub master_secret: Option<MasterSecret>,
+    pub parameters: ClusterParameters,
+}
+
+/// The credentials of one node or gateway. Clones share the same data.
+#[derive(Clone)]
+pub struct Bundle(Arc<ParsedBundle>);
+
+struct ParsedBundle {
+    file: BundleFile,
+    identity: Identity,
+    gateway_keys: Option<GatewayKeys>,
+    tls_endpoint: TlsEndpoint,
+}
+
+impl Bundle {
+    pub(super) fn new(file: BundleFile) -> Result<Self, CredentialError> {
+        let certificate = parse_pem("certificate", &file.certificate)?;
+        let identity = Identity::from_certificate(&certificate)?;
+        if identity.cluster_id != file.parameters.cluster_id {
+            let reason = format!("the certificate belongs to cluster {}", identity.cluster_id);
+            return Err(CredentialError::for_field("cluster_id", reason));
+        }
+        // A gateway with a corrupt secret would write tags and MACs that no other gateway accepts.
+        let gateway_keys = file.master_secret.clone().map(GatewayKeys::new);
+        if let Some(keys) = &gateway_keys
+            && keys.get_verification_key() != file.ticket_verification_key
+        {
+            let reason = "it does not match ticket_verification_key";
+            return Err(CredentialError::for_field("master_secret", reason));
+        }
+        let tls_endpoint = TlsEndpoint::new(
+            parse_pem("authority_certificate", &file.authority_certificate)?,
+            certificate,
+            parse_pem("private_key", &file.private_key)?,
+        )
+        .map_err(|error| CredentialError::for_field("certificate or private_key", error))?;
+        Ok(Self(Arc::new(ParsedBundle {
+            file,
+            identity,
+            gateway_keys,
+            tls_endpoint,
+        })))
+    }
+
+    /// Writes a new file with mode 0600. Fails if `path` exists.
+    pub fn save(&self, path: &Path) -> Result<(), CredentialError> {
+        save_file(path, FILE_FORMAT, &self.0.file)
+    }
+
+    /// Reads and validates a file that [`Self::save`] wrote.
+    pub fn load(path: &Path) -> Result<Self, CredentialError> {
+        Self::new(load_file(path, FILE_FORMAT)?)
+            .map_err(|error| CredentialError::for_file(path, error))
+    }
+
+    /// Returns the identity in the certificate.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// Returns the cluster's fixed settings.
+    pub fn parameters(&self) -> &ClusterParameters {
+        &self.0.file.parameters
+    }
+
+    /// Returns the secret keys, or `None` for a node's bundle.
+    pub fn gateway_keys(&self) -> Option<&GatewayKeys> {
+        self.0.gateway_keys.as_ref()
+    }
+
+    /// Returns the claims of `ticket` if a gateway of this cluster signed them.
+    pub fn verify_ticket<T: DeserializeOwned>(&self, ticket: &Ticket<T>) -> Result<T, TicketError> {
+        self.0.file.ticket_verification_key.verify_ticket(ticket)
+    }
+
+    pub(crate) fn tls_endpoint(&self) -> &TlsEndpoint {
+        &self.0.tls_endpoint
+    }
+}
+
+impl fmt::Debug for Bundle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_tuple("Bundle")
+            .field(self.identity())
+            .finish()
+    }
+}
+
+fn parse_pem<T: PemObject>(field: &'static str, text: &str) -> Result<T, CredentialError> {
+    T::from_pem_slice(text.as_bytes())
+        .map_err(|_| CredentialError::for_field(field, "malformed PEM"))
+}

@@ -1,0 +1,80 @@
+//! The cluster's certificate authority, and the credentials that it issues to processes.
+
+mod authority;
+mod bundle;
+mod file;
+mod identity;
+mod keys;
+
+use std::{io, path::PathBuf};
+
+use clast_codec::Profile;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    authority::Authority,
+    bundle::Bundle,
+    identity::{ClusterId, Identity, Role},
+    keys::{GatewayKeys, KeyPurpose, Ticket, TicketError},
+};
+
+/// The settings that are fixed when a cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterParameters {
+    /// Distinguishes this cluster's data and certificates from any other's.
+    pub cluster_id: ClusterId,
+    /// The shape of the code.
+    pub profile: Profile,
+    /// The number of Raft groups over which manifests are hashed.
+    pub catalog_shard_count: u32,
+}
+
+/// A credential could not be created, stored or loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    /// A file operation failed.
+    #[error("cannot {action} {}: {cause}", path.display())]
+    Io {
+        /// `read` or `write`.
+        action: &'static str,
+        /// The credential file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// A file is not a valid credential of the expected kind.
+    #[error("invalid credential file {}: {reason}", path.display())]
+    InvalidFile {
+        /// The credential file.
+        path: PathBuf,
+        /// The defect.
+        reason: String,
+    },
+    /// A parameter, key or certificate is invalid.
+    #[error("invalid {field}: {reason}")]
+    InvalidField {
+        /// The name of the parameter or field.
+        field: &'static str,
+        /// The defect.
+        reason: String,
+    },
+    /// Key generation or signing failed.
+    #[error("cannot create a certificate")]
+    Certificate(#[from] rcgen::Error),
+}
+
+impl CredentialError {
+    fn for_field(field: &'static str, reason: impl ToString) -> Self {
+        Self::InvalidField {
+            field,
+            reason: reason.to_string(),
+        }
+    }
+
+    fn for_file(path: impl Into<PathBuf>, reason: impl ToString) -> Self {
+        Self::InvalidFile {
+            path: path.into(),
+            reason: reason.to_string(),
+        }
+    }
+}

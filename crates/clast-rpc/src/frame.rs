@@ -1,0 +1,188 @@
+//! Version 1 of the frame format, and its parser.
+//!
+//! | Bytes | Field (big-endian) |
+//! |---|---|
+//! | 1 | [`FrameKind`] |
+//! | 2 | method ID |
+//! | 8 | call ID, unique within the connection |
+//! | 4 | message length |
+//! | 4 | payload length |
+//!
+//! The message and then the payload follow the header.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::{Payload, PooledBuffer};
+
+/// The largest encoded request or response.
+pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
+/// The largest payload of one request or response.
+pub const MAX_PAYLOAD_LENGTH: usize = 64 << 20;
+
+const HEADER_LENGTH: usize = 19;
+/// Small frames arrive in one system call, and at most this much of a payload is copied.
+const READ_AHEAD_LENGTH: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FrameKind {
+    Request = 1,
+    /// The caller no longer waits for the response.
+    Cancel = 2,
+    /// The message is the handler's response.
+    Response = 3,
+    /// The message is the handler's error.
+    HandlerError = 4,
+    /// The handler did not run. The message is the reason in UTF-8.
+    Rejected = 5,
+    /// The handler ran but produced nothing that could be sent. The message is the reason in UTF-8.
+    Failed = 6,
+}
+
+impl TryFrom<u8> for FrameKind {
+    type Error = io::Error;
+
+    fn try_from(code: u8) -> io::Result<Self> {
+        use FrameKind::*;
+        [Request, Cancel, Response, HandlerError, Rejected, Failed]
+            .into_iter()
+            .find(|kind| *kind as u8 == code)
+            .ok_or_else(|| io::Error::other(format!("unknown frame kind {code}")))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Frame<P> {
+    pub kind: FrameKind,
+    pub method_id: u16,
+    pub call_id: u64,
+    pub message: Bytes,
+    pub payload: P,
+}
+
+pub(crate) type IncomingFrame = Frame<Bytes>;
+pub(crate) type OutgoingFrame = Frame<Payload>;
+
+impl IncomingFrame {
+    pub fn wire_length(&self) -> usize {
+        HEADER_LENGTH + self.message.len() + self.payload.len()
+    }
+}
+
+impl OutgoingFrame {
+    /// Returns a frame with no method ID and no payload.
+    pub fn new(kind: FrameKind, call_id: u64, message: impl Into<Bytes>) -> Self {
+        Self {
+            kind,
+            method_id: 0,
+            call_id,
+            message: message.into(),
+            payload: Payload::empty(),
+        }
+    }
+
+    pub fn wire_length(&self) -> usize {
+        HEADER_LENGTH + self.message.len() + self.payload.len()
+    }
+
+    /// Does the work that can fail or block for this frame alone, before it joins a shared queue.
+    pub async fn prepare_for_sending(&mut self) -> io::Result<()> {
+        check_lengths(self.message.len(), self.payload.len())?;
+        self.payload.load_uncached_ranges().await
+    }
+
+    pub fn encode_header(&self) -> Bytes {
+        let mut header = Vec::with_capacity(HEADER_LENGTH);
+        header.put_u8(self.kind as u8);
+        header.put_u16(self.method_id);
+        header.put_u64(self.call_id);
+        header.put_u32(self.message.len() as u32);
+        header.put_u32(self.payload.len() as u32);
+        header.into()
+    }
+}
+
+fn check_lengths(message_length: usize, payload_length: usize) -> io::Result<()> {
+    for (part, length, limit) in [
+        ("message", message_length, MAX_MESSAGE_LENGTH),
+        ("payload", payload_length, MAX_PAYLOAD_LENGTH),
+    ] {
+        if length > limit {
+            return Err(io::Error::other(format!(
+                "{part} length {length} exceeds the limit of {limit} bytes"
+            )));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) struct FrameReader<R> {
+    source: R,
+    buffered: BytesMut,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(source: R) -> Self {
+        Self {
+            source,
+            buffered: BytesMut::new(),
+        }
+    }
+
+    /// Reads the next frame. The end of the stream is an error. Not cancel-safe.
+    pub async fn read_frame(&mut self) -> io::Result<IncomingFrame> {
+        while self.buffered.len() < HEADER_LENGTH {
+            self.buffered
+                .reserve(READ_AHEAD_LENGTH - self.buffered.len());
+            check_not_closed(self.source.read_buf(&mut self.buffered).await?)?;
+        }
+        let kind = FrameKind::try_from(self.buffered.get_u8())?;
+        let method_id = self.buffered.get_u16();
+        let call_id = self.buffered.get_u64();
+        let message_length = self.buffered.get_u32() as usize;
+        let payload_length = self.buffered.get_u32() as usize;
+        check_lengths(message_length, payload_length)?;
+        let mut payload = self.read_body(message_length + payload_length).await?;
+        let message = payload.split_to(message_length);
+        Ok(Frame {
+            kind,
+            method_id,
+            call_id,
+            message,
+            payload,
+        })
+    }
+
+    async fn read_body(&mut self, length: usize) -> io::Result<Bytes> {
+        if length <= self.buffered.len() {
+            let body = Bytes::copy_from_slice(&self.buffered[..length]);
+            self.buffered.advance(length);
+            return Ok(body);
+        }
+        // Reading past the body either fetches the next header or ends in a short read, which
+        // tells Tokio that the socket is drained. Both save a system call.
+        let capacity = length + READ_AHEAD_LENGTH;
+        let mut body = PooledBuffer::with_capacity(capacity);
+        body.extend_from_slice(&self.buffered);
+        self.buffered.clear();
+        while body.len() < length {
+            let limit = capacity - body.len();
+            check_not_closed(self.source.read_buf(&mut (&mut *body).limit(limit)).await?)?;
+        }
+        self.buffered.extend_from_slice(&body[length..]);
+        body.truncate(length);
+        Ok(body.into_bytes())
+    }
+}
+
+fn check_not_closed(read_length: usize) -> io::Result<()> {
+    if read_length == 0 {
+        return Err(io::Error::new(
+            io::ErrorKind::UnexpectedEof,
+            "closed by the peer",
+        ));
+    }
+    Ok(())
+}

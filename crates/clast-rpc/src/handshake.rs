@@ -1,0 +1,172 @@
+//! Mutual TLS 1.3, version negotiation and the loopback switch to plain TCP.
+//!
+//! ALPN carries the protocol version and the choice of encryption, so the TLS transcript
+//! authenticates both. Each end offers the plain variant only if it sees two loopback addresses.
+//!
+//! The server ends the handshake with one encrypted byte. It tells the client that its certificate
+//! was accepted, which TLS 1.3 does not, and that the server has read its last TLS record, so no
+//! plain frame can end up in a TLS buffer.
+
+use std::{io, sync::Arc, time::Duration};
+
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName},
+    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    version::TLS13,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    Identity,
+    socket::{Socket, configure_socket},
+};
+
+/// The DNS name in every node certificate. Addresses change, so certificates name none.
+pub(crate) const NODE_SERVER_NAME: &str = "node.clast.invalid";
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+const ENCRYPTED_PROTOCOL: &[u8] = b"clast/1";
+const PLAIN_PROTOCOL: &[u8] = b"clast/1+plain";
+const ACCEPTED: u8 = 1;
+
+/// Transport settings of one process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransportConfig {
+    /// Keeps TLS after the handshake between two loopback addresses too.
+    pub encrypt_loopback: bool,
+}
+
+impl TransportConfig {
+    /// Lists the ALPN protocols that are acceptable on `stream`, preferred first.
+    fn list_protocols(self, stream: &TcpStream) -> io::Result<Vec<Vec<u8>>> {
+        let addresses = [stream.local_addr()?, stream.peer_addr()?];
+        let is_loopback = addresses
+            .iter()
+            .all(|address| address.ip().to_canonical().is_loopback());
+        let plain = (is_loopback && !self.encrypt_loopback).then_some(PLAIN_PROTOCOL);
+        Ok(plain
+            .into_iter()
+            .chain([ENCRYPTED_PROTOCOL])
+            .map(Vec::from)
+            .collect())
+    }
+}
+
+/// One process's TLS configuration for both directions.
+pub(crate) struct TlsEndpoint {
+    client: ClientConfig,
+    server: ServerConfig,
+}
+
+impl TlsEndpoint {
+    pub fn new(
+        authority: CertificateDer<'static>,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .map_err(|error| rustls::Error::General(error.to_string()))?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+        Ok(Self { client, server })
+    }
+
+    /// Runs the client side. The server must be a node, named `expected_name` if that is given.
+    pub async fn initiate_handshake(
+        &self,
+        stream: TcpStream,
+        config: TransportConfig,
+        expected_name: Option<&str>,
+    ) -> io::Result<Socket> {
+        configure_socket(&stream)?;
+        let mut client = self.client.clone();
+        client.alpn_protocols = config.list_protocols(&stream)?;
+        let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
+        run_with_timeout(async {
+            let connector = TlsConnector::from(Arc::new(client));
+            let mut stream = TlsStream::from(connector.connect(server_name, stream).await?);
+            let name = get_peer_identity(&stream)?.name;
+            if let Some(expected) = expected_name.filter(|expected| *expected != name) {
+                return Err(io::Error::other(format!(
+                    "peer is {name}, expected {expected}"
+                )));
+            }
+            if stream.read_u8().await? != ACCEPTED {
+                return Err(io::Error::other("peer did not accept the connection"));
+            }
+            apply_negotiated_protocol(stream)
+        })
+        .await
+    }
+
+    /// Runs the server side and returns the caller's certified identity.
+    pub async fn accept_handshake(
+        &self,
+        stream: TcpStream,
+        config: TransportConfig,
+    ) -> io::Result<(Identity, Socket)> {
+        configure_socket(&stream)?;
+        let mut server = self.server.clone();
+        server.alpn_protocols = config.list_protocols(&stream)?;
+        run_with_timeout(async {
+            let acceptor = TlsAcceptor::from(Arc::new(server));
+            let mut stream = TlsStream::from(acceptor.accept(stream).await?);
+            let identity = get_peer_identity(&stream)?;
+            stream.write_u8(ACCEPTED).await?;
+            stream.flush().await?;
+            Ok((identity, apply_negotiated_protocol(stream)?))
+        })
+        .await
+    }
+}
+
+/// Boxes `handshake`, so that its TLS state does not stay in the connection's task afterwards.
+fn run_with_timeout<T>(
+    handshake: impl Future<Output = io::Result<T>>,
+) -> impl Future<Output = io::Result<T>> {
+    let handshake = Box::pin(handshake);
+    async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await? }
+}
+
+fn get_peer_identity(stream: &TlsStream<TcpStream>) -> io::Result<Identity> {
+    let certificate = stream
+        .get_ref()
+        .1
+        .peer_certificates()
+        .and_then(<[_]>::first);
+    let certificate = certificate.ok_or_else(|| io::Error::other("peer sent no certificate"))?;
+    Identity::from_certificate(certificate).map_err(io::Error::other)
+}
+
+fn apply_negotiated_protocol(stream: TlsStream<TcpStream>) -> io::Result<Socket> {
+    match stream.get_ref().1.alpn_protocol() {
+        Some(ENCRYPTED_PROTOCOL) => Ok(Socket::from_encrypted(stream)),
+        Some(PLAIN_PROTOCOL) => Ok(Socket::from_plain(match stream {
+            TlsStream::Client(stream) => stream.into_inner().0,
+            TlsStream::Server(stream) => stream.into_inner().0,
+        })),
+        _ => Err(io::Error::other("peer offered no protocol version")),
+    }
+}

@@ -1,0 +1,102 @@
+//! Dispatch by method ID: authorization, decoding and the type-erased handler call.
+
+use std::{any::type_name, collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+
+use crate::{
+    Identity, Method, Payload, Role,
+    encoding::{decode, encode},
+    frame::{FrameKind, IncomingFrame, OutgoingFrame},
+};
+
+type ErasedHandler =
+    Box<dyn Fn(Arc<Identity>, IncomingFrame) -> BoxFuture<'static, OutgoingFrame> + Send + Sync>;
+
+/// The handlers of one server.
+#[derive(Default)]
+pub struct Router {
+    routes: HashMap<u16, Route>,
+}
+
+pub(super) struct Route {
+    name: &'static str,
+    callers: &'static [Role],
+    pub is_cancellable: bool,
+    pub handler: ErasedHandler,
+}
+
+impl Router {
+    /// Returns a router with no handlers.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Registers the handler of `M`. It receives the caller's identity, the request and its payload.
+    ///
+    /// The handler's future is polled once on the connection's task, in arrival order, and is
+    /// spawned only if it is pending. It must not block or compute for long before it first awaits.
+    ///
+    /// # Panics
+    ///
+    /// If `M::ID` already has a handler.
+    pub fn register<M: Method, F>(
+        &mut self,
+        handler: impl Fn(Arc<Identity>, M, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(M::Response, Payload), M::Error>> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
+        let route = Route {
+            name: type_name::<M>(),
+            callers: M::CALLERS,
+            is_cancellable: M::CANCELLABLE,
+            handler: Box::new(move |caller, frame| {
+                run_handler(handler.clone(), caller, frame).boxed()
+            }),
+        };
+        if let Some(previous) = self.routes.insert(M::ID, route) {
+            panic!(
+                "method ID {} is already registered for {}",
+                M::ID,
+                previous.name
+            );
+        }
+    }
+
+    /// Returns the route of `method_id` if `role` may call it, or the reason for the rejection.
+    pub(super) fn find_route(&self, method_id: u16, role: Role) -> Result<&Route, String> {
+        match self.routes.get(&method_id) {
+            Some(route) if route.callers.contains(&role) => Ok(route),
+            Some(route) => Err(format!("role {role} may not call {}", route.name)),
+            None => Err(format!("unknown method ID {method_id}")),
+        }
+    }
+}
+
+async fn run_handler<M: Method, F>(
+    handler: Arc<impl Fn(Arc<Identity>, M, Bytes) -> F>,
+    caller: Arc<Identity>,
+    frame: IncomingFrame,
+) -> OutgoingFrame
+where
+    F: Future<Output = Result<(M::Response, Payload), M::Error>>,
+{
+    let request = match decode(&frame.message) {
+        Ok(request) => request,
+        Err(error) => {
+            let reason = format!("cannot decode {}: {error}", type_name::<M>());
+            return OutgoingFrame::new(FrameKind::Rejected, frame.call_id, reason);
+        }
+    };
+    // The message shares the payload's buffer, which the handler may release early.
+    drop(frame.message);
+    match handler(caller, request, frame.payload).await {
+        Ok((response, payload)) => OutgoingFrame {
+            payload,
+            ..OutgoingFrame::new(FrameKind::Response, frame.call_id, encode(&response))
+        },
+        Err(error) => OutgoingFrame::new(FrameKind::HandlerError, frame.call_id, encode(&error)),
+    }
+}

@@ -1,0 +1,155 @@
+//! An authenticated connection, split into a frame reader and a frame writer.
+
+use std::{
+    io::{self, IoSlice},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
+use tokio::{
+    io::{AsyncWriteExt, Interest, ReadHalf, WriteHalf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+
+use crate::{
+    frame::{FrameReader, OutgoingFrame},
+    payload::{FileRange, Segment},
+};
+
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// The kernel closes a connection whose peer acknowledges or accepts nothing for this long. That
+/// also bounds the retransmission backoff which a healed partition leaves behind.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_user_timeout(stream, DEAD_PEER_TIMEOUT.as_millis() as u32)?;
+    Ok(())
+}
+
+pub(crate) type SocketReader = FrameReader<Either<OwnedReadHalf, ReadHalf<TlsStream<TcpStream>>>>;
+
+pub(crate) struct Socket {
+    pub reader: SocketReader,
+    pub writer: SocketWriter,
+}
+
+impl Socket {
+    pub fn from_plain(stream: TcpStream) -> Self {
+        let (reader, writer) = stream.into_split();
+        Self {
+            reader: FrameReader::new(Either::Left(reader)),
+            writer: SocketWriter::Plain(writer),
+        }
+    }
+
+    pub fn from_encrypted(stream: TlsStream<TcpStream>) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self {
+            reader: FrameReader::new(Either::Right(reader)),
+            writer: SocketWriter::Encrypted(writer),
+        }
+    }
+}
+
+pub(crate) enum SocketWriter {
+    Plain(OwnedWriteHalf),
+    Encrypted(WriteHalf<TlsStream<TcpStream>>),
+}
+
+impl SocketWriter {
+    /// Writes `frames` in order, with one vectored write for each run of memory segments.
+    pub async fn write_frames(&mut self, frames: Vec<OutgoingFrame>) -> io::Result<()> {
+        let mut buffers = Vec::with_capacity(3 * frames.len());
+        for frame in frames {
+            buffers.extend([frame.encode_header(), frame.message]);
+            for segment in frame.payload.segments {
+                match (segment, &*self) {
+                    (Segment::Memory(bytes), _) => buffers.push(bytes),
+                    (Segment::File(range), Self::Encrypted(_)) => buffers.push(range.read_bytes()?),
+                    (Segment::File(range), Self::Plain(writer)) => {
+                        // MORE holds the header back for the file's bytes: the peer wakes once.
+                        send_buffers(writer.as_ref(), &buffers, SendFlags::MORE).await?;
+                        buffers.clear();
+                        send_file_range(writer.as_ref(), &range).await?;
+                    }
+                }
+            }
+        }
+        match self {
+            Self::Plain(writer) => {
+                send_buffers(writer.as_ref(), &buffers, SendFlags::empty()).await
+            }
+            Self::Encrypted(writer) => write_encrypted(writer, &buffers).await,
+        }
+    }
+}
+
+fn to_io_slices(buffers: &[Bytes]) -> Vec<IoSlice<'_>> {
+    buffers.iter().map(|bytes| IoSlice::new(bytes)).collect()
+}
+
+async fn write_encrypted(
+    writer: &mut WriteHalf<TlsStream<TcpStream>>,
+    buffers: &[Bytes],
+) -> io::Result<()> {
+    let mut remaining = &mut to_io_slices(buffers)[..];
+    while !remaining.is_empty() {
+        match writer.write_vectored(remaining).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            length => IoSlice::advance_slices(&mut remaining, length),
+        }
+    }
+    writer.flush().await
+}
+
+async fn send_buffers(stream: &TcpStream, buffers: &[Bytes], flags: SendFlags) -> io::Result<()> {
+    let mut remaining = &mut to_io_slices(buffers)[..];
+    while !remaining.is_empty() {
+        let send = || {
+            Ok(sendmsg(
+                stream,
+                remaining,
+                &mut SendAncillaryBuffer::default(),
+                flags,
+            )?)
+        };
+        let length = stream.async_io(Interest::WRITABLE, send).await?;
+        IoSlice::advance_slices(&mut remaining, length);
+    }
+    Ok(())
+}
+
+async fn send_file_range(stream: &TcpStream, range: &FileRange) -> io::Result<()> {
+    let mut offset = range.offset;
+    let mut remaining = range.length;
+    while remaining > 0 {
+        let send = || {
+            Ok(rustix::fs::sendfile(
+                stream,
+                &range.file,
+                Some(&mut offset),
+                remaining,
+            )?)
+        };
+        match stream.async_io(Interest::WRITABLE, send).await? {
+            0 => {
+                return Err(io::Error::other(format!(
+                    "payload file ends at offset {offset}"
+                )));
+            }
+            length => remaining -= length,
+        }
+    }
+    Ok(())
+}
