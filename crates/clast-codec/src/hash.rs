@@ -9,6 +9,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Profile;
+use crate::encode::extract_symbol;
 
 const CHUNK_CONTEXT: &str = "clast v1 chunk hash";
 const FILE_CONTEXT: &str = "clast v1 file hash";
@@ -85,17 +86,7 @@ pub fn hash_chunk(chunk_length: usize, symbol_hashes: &[Hash]) -> Hash {
 pub fn hash_chunk_bytes(profile: Profile, chunk: &[u8]) -> Hash {
     let symbol_length = profile.symbol_length(chunk.len());
     let symbol_hashes: Vec<Hash> = (0..profile.symbol_count())
-        .map(|index| {
-            let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
-            remainder
-                .get(..symbol_length)
-                .map(hash_symbol)
-                .unwrap_or_else(|| {
-                    let mut padded = remainder.to_vec();
-                    padded.resize(symbol_length, 0);
-                    hash_symbol(&padded)
-                })
-        })
+        .map(|index| hash_symbol(&extract_symbol(chunk, symbol_length, index)))
         .collect();
     hash_chunk(chunk.len(), &symbol_hashes)
 }

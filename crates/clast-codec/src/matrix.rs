@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Hash, RankTracker};
 
 /// A row-major matrix over GF(2^8). In a coding matrix, row `i` is the coefficient vector of slot `i`.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -131,6 +131,12 @@ impl Matrix {
     /// The elements in row-major order.
     pub fn as_bytes(&self) -> &[u8] {
         &self.elements
+    }
+
+    /// Computes the dimension of the rows' span.
+    pub fn compute_rank(&self) -> usize {
+        let mut tracker = RankTracker::new(self.column_count);
+        self.rows().filter(|row| tracker.insert(row)).count()
     }
 
     /// Hashes the shape and the elements.

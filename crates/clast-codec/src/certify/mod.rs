@@ -1,0 +1,173 @@
+//! The exact proof that a matrix survives every loss of `tolerance` slots (invariant I1).
+//!
+//! Losing a set of slots reduces the rank exactly when some nonzero codeword is zero everywhere
+//! else, that is, when the same columns of the parity-check matrix are dependent. The default
+//! profile has 6.5 billion sets of 10 slots. Three exact reductions make the search small:
+//!
+//! 1. Each group has a *local* check with no zero coefficient, so a codeword has either no nonzero
+//!    element in a group or at least two.
+//! 2. Scale each column so that its local coefficient is 1, and call its part in the remaining,
+//!    *global* checks a point. Then `s` slots of one group contribute the `s - 1` differences
+//!    between the first point and the others, and a loss is fatal exactly when all its differences
+//!    together are dependent. `table` holds the difference of every pair within a group.
+//! 3. The last two differences need no enumeration. After the others (the *prefix*) are
+//!    eliminated, a dependency is a zero column or two parallel columns, which one pass with a hash
+//!    table finds. `plan` chooses the prefixes so that this pass replaces the largest factors of the
+//!    count, and `search` enumerates them.
+
+mod plan;
+mod search;
+mod table;
+
+use crate::span::Solver;
+use crate::{Kernel, Matrix, Profile, field};
+
+/// The reason why a matrix is not certified.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertifyError {
+    /// The matrix does not have one row per slot and one column per symbol.
+    #[error("a matrix of {row_count} rows and {column_count} columns does not fit the profile")]
+    Shape {
+        /// The matrix's row count.
+        row_count: usize,
+        /// The matrix's column count.
+        column_count: usize,
+    },
+    /// Some `group_size - 1` rows of a group are not a basis of the group's span.
+    #[error("removing one row of group {group} does not always leave a basis of the group's span")]
+    Group {
+        /// The first such group.
+        group: usize,
+    },
+    /// A loss within the tolerance makes chunks undecodable.
+    #[error("the rank is below symbol_count without slots {slots:?}")]
+    FatalLoss {
+        /// One such loss, in ascending order. It is empty if the whole matrix lacks full rank.
+        slots: Vec<usize>,
+    },
+}
+
+/// Proves that any `group_size - 1` rows of a group are a basis of that group's span, and that
+/// `matrix` keeps full rank without any `tolerance` rows.
+///
+/// The answer is exact and deterministic, and does not depend on the [`Kernel`].
+pub fn certify(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
+    certify_with_kernel(Kernel::selected(), profile, matrix, None)
+}
+
+/// Gives the same verdict as [`certify`] on `updated`, provided that `certified` passes it.
+///
+/// It is faster when the matrices differ in at most one row.
+pub fn certify_update(
+    profile: Profile,
+    certified: &Matrix,
+    updated: &Matrix,
+) -> Result<(), CertifyError> {
+    check_shape(profile, certified)?;
+    check_shape(profile, updated)?;
+    let changed_slots: Vec<usize> = (0..profile.slot_count())
+        .filter(|&slot| certified.row(slot) != updated.row(slot))
+        .collect();
+    match changed_slots[..] {
+        [] => Ok(()),
+        [slot] => certify_with_kernel(Kernel::selected(), profile, updated, Some(slot)),
+        _ => certify(profile, updated),
+    }
+}
+
+/// `changed_slot` is the only row in which `matrix` differs from a certified matrix, if known.
+///
+/// A message whose codeword has at most `tolerance` nonzero elements had more before the change, so
+/// its element in `changed_slot` went from nonzero to zero. By the old local check, another element
+/// of that group is nonzero. The search can therefore omit the slot and require its group.
+fn certify_with_kernel(
+    kernel: Kernel,
+    profile: Profile,
+    matrix: &Matrix,
+    changed_slot: Option<usize>,
+) -> Result<(), CertifyError> {
+    check_shape(profile, matrix)?;
+    let local_coefficients = compute_local_checks(profile, matrix)?;
+    let mut checks = compute_global_checks(profile, matrix)?;
+    for check in &mut checks {
+        for (element, &coefficient) in check.iter_mut().zip(&local_coefficients) {
+            *element = field::multiply(*element, field::invert(coefficient));
+        }
+    }
+    mix_checks(&mut checks);
+
+    let groups: Vec<Vec<usize>> = (0..profile.group_count())
+        .map(|group| {
+            profile
+                .group_slots(group)
+                .filter(|&slot| Some(slot) != changed_slot)
+                .collect()
+        })
+        .collect();
+    let group_sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
+    let required_group = changed_slot.map(|slot| profile.group_of(slot));
+    let passes = plan::plan_passes(&group_sizes, profile.tolerance(), required_group);
+    match search::find_fatal_loss(kernel, &checks, &groups, profile.tolerance(), &passes) {
+        Some(slots) => Err(CertifyError::FatalLoss { slots }),
+        None => Ok(()),
+    }
+}
+
+fn check_shape(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
+    let (row_count, column_count) = (matrix.row_count(), matrix.column_count());
+    if (row_count, column_count) == (profile.slot_count(), profile.symbol_count()) {
+        Ok(())
+    } else {
+        Err(CertifyError::Shape {
+            row_count,
+            column_count,
+        })
+    }
+}
+
+/// Returns each slot's coefficient in the only dependency among the rows of its group.
+fn compute_local_checks(profile: Profile, matrix: &Matrix) -> Result<Vec<u8>, CertifyError> {
+    let mut coefficients = Vec::new();
+    for group in 0..profile.group_count() {
+        let rows = profile.group_slots(group).map(|slot| matrix.row(slot));
+        match &Solver::new(matrix.column_count(), rows).into_dependencies()[..] {
+            [check] if !check.contains(&0) => coefficients.extend_from_slice(check),
+            _ => return Err(CertifyError::Group { group }),
+        }
+    }
+    Ok(coefficients)
+}
+
+/// Returns the checks that complete the local ones to a basis of all dependencies among the rows.
+fn compute_global_checks(profile: Profile, matrix: &Matrix) -> Result<Vec<Vec<u8>>, CertifyError> {
+    let solver = Solver::new(matrix.column_count(), matrix.rows());
+    if solver.rank() < profile.symbol_count() {
+        return Err(CertifyError::FatalLoss { slots: Vec::new() });
+    }
+    // The last row of a group depends on earlier rows, so it occurs in exactly one dependency,
+    // which the group's local check replaces.
+    let mut checks = solver.into_dependencies();
+    checks.retain(|check| {
+        check
+            .chunks(profile.group_size())
+            .all(|group| group.ends_with(&[0]))
+    });
+    Ok(checks)
+}
+
+/// Adds pseudorandom multiples of the checks to each other, which preserves their span.
+///
+/// The search hashes only three checks. Elimination leaves blocks of zeros in them, which would
+/// give many columns the same key.
+fn mix_checks(checks: &mut [Vec<u8>]) {
+    let mut stream = blake3::Hasher::new().finalize_xof();
+    let mut factors = vec![0; checks.len()];
+    for target_index in 0..checks.len() {
+        stream.fill(&mut factors);
+        for (source_index, &factor) in factors.iter().enumerate() {
+            if let Ok([target, source]) = checks.get_disjoint_mut([target_index, source_index]) {
+                field::add_scaled_row(target, factor, source);
+            }
+        }
+    }
+}

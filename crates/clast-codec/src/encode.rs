@@ -1,0 +1,176 @@
+//! Encoding that uses the group structure.
+//!
+//! A unit row needs no work. A row that depends on the other rows of its group is computed from
+//! their fragments instead of from all symbols. For the default profile that is 10 x 32 + 6 x 7 =
+//! 362 products per byte position, where a dense encoder needs 16 x 32 = 512.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{Buffer, BufferPool, Matrix, Profile, multiply, solve_weights};
+
+/// Both passes run over this many bytes of every fragment at a time, so that the second finds its
+/// inputs in the L2 cache.
+const STRIPE_LENGTH: usize = 8192;
+
+/// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
+pub fn split_chunk(profile: Profile, chunk: &Bytes) -> Vec<Bytes> {
+    let symbol_length = profile.symbol_length(chunk.len());
+    (0..profile.symbol_count())
+        .map(|index| match extract_symbol(chunk, symbol_length, index) {
+            Cow::Borrowed(symbol) => chunk.slice_ref(symbol),
+            Cow::Owned(symbol) => symbol.into(),
+        })
+        .collect()
+}
+
+/// Returns the symbol at `index`, padded with zeros to `symbol_length`.
+pub(crate) fn extract_symbol(chunk: &[u8], symbol_length: usize, index: usize) -> Cow<'_, [u8]> {
+    let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
+    remainder
+        .get(..symbol_length)
+        .map(Cow::Borrowed)
+        .unwrap_or_else(|| {
+            let mut padded = vec![0; symbol_length];
+            padded[..remainder.len()].copy_from_slice(remainder);
+            Cow::Owned(padded)
+        })
+}
+
+/// Where a slot's fragment comes from, as an index into the list that the variant names.
+#[derive(Clone, Copy, Debug)]
+enum Source {
+    Symbol(usize),
+    DenseRow(usize),
+    LocalRow(usize),
+}
+
+/// A row that is computed from unit and dense rows of its group.
+#[derive(Clone, Debug)]
+struct LocalRow {
+    /// Indices into the symbols followed by the dense rows.
+    input_indices: Vec<usize>,
+    weights: Vec<u8>,
+}
+
+/// Computes all fragments of a chunk. One encoder serves every chunk of a matrix.
+#[derive(Clone, Debug)]
+pub struct Encoder {
+    sources: Vec<Source>,
+    dense_rows: Matrix,
+    local_rows: Vec<LocalRow>,
+}
+
+impl Encoder {
+    /// Plans the encoding for `matrix`, which need not be systematic or certified.
+    ///
+    /// # Panics
+    /// If `matrix` does not have one row per slot of `profile`.
+    pub fn new(profile: Profile, matrix: &Matrix) -> Self {
+        assert_eq!(
+            matrix.row_count(),
+            profile.slot_count(),
+            "expected one row per slot"
+        );
+        let symbol_count = matrix.column_count();
+        let (mut sources, mut dense_slots, mut local_rows) = (Vec::new(), Vec::new(), Vec::new());
+        for group in 0..profile.group_count() {
+            let (mut input_rows, mut input_indices) = (Vec::new(), Vec::new());
+            for slot in profile.group_slots(group) {
+                let row = matrix.row(slot);
+                if let Some(symbol) = matrix.unit_symbol(slot) {
+                    sources.push(Source::Symbol(symbol));
+                    input_indices.push(symbol);
+                } else if let Some(weights) = solve_weights(&input_rows, row) {
+                    sources.push(Source::LocalRow(local_rows.len()));
+                    local_rows.push(LocalRow {
+                        input_indices: input_indices.clone(),
+                        weights,
+                    });
+                    continue;
+                } else {
+                    sources.push(Source::DenseRow(dense_slots.len()));
+                    input_indices.push(symbol_count + dense_slots.len());
+                    dense_slots.push(slot);
+                }
+                input_rows.push(row);
+            }
+        }
+        Self {
+            sources,
+            dense_rows: matrix.select_rows(dense_slots),
+            local_rows,
+        }
+    }
+
+    /// Returns one payload per slot. Unit rows share the memory of `symbols`; the other payloads
+    /// come from `pool`.
+    ///
+    /// # Panics
+    /// If there is not one symbol per matrix column, or if their lengths differ.
+    pub fn encode(&self, symbols: &[Bytes], pool: &BufferPool) -> Vec<Bytes> {
+        assert_eq!(
+            symbols.len(),
+            self.dense_rows.column_count(),
+            "expected one symbol per matrix column"
+        );
+        let length = symbols[0].len();
+        assert!(
+            symbols.iter().all(|symbol| symbol.len() == length),
+            "every symbol must have length {length}"
+        );
+        let acquire_buffers =
+            |count| -> Vec<Buffer> { (0..count).map(|_| pool.acquire(length)).collect() };
+        let mut dense = acquire_buffers(self.dense_rows.row_count());
+        let mut local = acquire_buffers(self.local_rows.len());
+        for start in (0..length).step_by(STRIPE_LENGTH) {
+            self.encode_stripe(
+                start..length.min(start + STRIPE_LENGTH),
+                symbols,
+                &mut dense,
+                &mut local,
+            );
+        }
+        let [dense, local] = [dense, local]
+            .map(|buffers| Vec::from_iter(buffers.into_iter().map(Buffer::into_bytes)));
+        self.sources
+            .iter()
+            .map(|source| match *source {
+                Source::Symbol(index) => symbols[index].clone(),
+                Source::DenseRow(index) => dense[index].clone(),
+                Source::LocalRow(index) => local[index].clone(),
+            })
+            .collect()
+    }
+
+    fn encode_stripe(
+        &self,
+        range: Range<usize>,
+        symbols: &[Bytes],
+        dense: &mut [Buffer],
+        local: &mut [Buffer],
+    ) {
+        let mut inputs = Vec::with_capacity(symbols.len() + dense.len());
+        inputs.extend(symbols.iter().map(|symbol| &symbol[range.clone()]));
+        let mut outputs: Vec<&mut [u8]> = dense
+            .iter_mut()
+            .map(|buffer| &mut buffer[range.clone()])
+            .collect();
+        multiply(self.dense_rows.as_bytes(), &inputs, &mut outputs);
+        inputs.extend(outputs.into_iter().map(|output| &*output));
+        for (row, buffer) in self.local_rows.iter().zip(local) {
+            let group_inputs: Vec<&[u8]> = row
+                .input_indices
+                .iter()
+                .map(|&index| inputs[index])
+                .collect();
+            multiply(
+                &row.weights,
+                &group_inputs,
+                &mut [&mut buffer[range.clone()]],
+            );
+        }
+    }
+}
