@@ -4,6 +4,7 @@
 //! planner as the cluster.
 
 mod ids;
+pub mod placement;
 mod range_set;
 pub mod rendezvous;
 mod timestamp;

@@ -1,0 +1,350 @@
+//! Chooses the holders of a new volume, and the replacement for one slot.
+//!
+//! A group that lies in one site is repaired without traffic between sites, and a site that holds
+//! one group can fail without data loss, so each group gets a site of its own where possible.
+//! Slots that do not fit are spread over the least loaded sites, within the site limit (I3).
+//!
+//! Among equivalent nodes the choice falls on the fewest slots per free byte, so that nodes fill at
+//! about the same time and equal nodes serve equal shares of the reads.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use clast_codec::Profile;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::{Node, NodeId, SiteId, SlotIndex, Topology, get_site_slot_limit};
+
+/// A node keeps this fraction of its capacity free for metadata and appends in flight.
+const RESERVE_DIVISOR: u64 = 50;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
+
+/// Costs vary randomly by up to this factor, so that planners with one view choose differently.
+const MAX_COST_JITTER: f64 = 1.1;
+
+/// Too few nodes are usable to give every slot its own node within the site limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a volume needs {slot_count} nodes that are up and have free space, \
+     at most {site_limit} per site, but only {placed_count} qualify"
+)]
+pub struct PlacementError {
+    /// The slots of a volume.
+    pub slot_count: usize,
+    /// The most slots that one site may hold.
+    pub site_limit: usize,
+    /// The slots for which a node was found.
+    pub placed_count: usize,
+}
+
+/// Returns whether `node` is writable and has more free space than its reserve.
+pub fn accepts_data(node: &Node) -> bool {
+    let reserve_bytes = (node.capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+    node.is_writable() && node.free_bytes >= reserve_bytes
+}
+
+/// Returns the holders of a new volume, in slot order.
+///
+/// Candidates are the nodes that [accept data](accepts_data) and satisfy `is_usable`.
+/// `get_slot_count` gives the number of slots that a node already holds.
+pub fn place_volume(
+    profile: Profile,
+    topology: &Topology,
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    rng: &mut impl Rng,
+) -> Result<Vec<NodeId>, PlacementError> {
+    let site_limit = get_site_slot_limit(&profile, topology.count_sites());
+    let mut sites = collect_sites(topology, site_limit, is_usable, get_slot_count, rng);
+    let group_size = profile.group_size();
+    let mut groups: Vec<_> = (0..profile.group_count())
+        .map(|_| take_from_one_site(&mut sites, group_size))
+        .collect();
+    for group in &mut groups {
+        for _ in group.len()..group_size {
+            group.extend(take_from_one_site(&mut sites, 1));
+        }
+        // The first slots of a group hold the unit rows, which serve all healthy reads.
+        group.shuffle(rng);
+    }
+    let holders = groups.concat();
+    if holders.len() < profile.slot_count() {
+        return Err(PlacementError {
+            slot_count: profile.slot_count(),
+            site_limit,
+            placed_count: holders.len(),
+        });
+    }
+    Ok(holders)
+}
+
+/// Returns a node for `slot`, or `None` if no candidate satisfies I3.
+///
+/// `holders[i]` is the node that holds or will hold slot `i`, or `None` if that is undecided; the
+/// entry of `slot` itself is ignored. The site with the most slots of the same group is preferred,
+/// then the site with the fewest slots of the volume. The other parameters are as in
+/// [`place_volume`].
+pub fn choose_replacement(
+    profile: Profile,
+    topology: &Topology,
+    holders: &[Option<NodeId>],
+    slot: SlotIndex,
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    rng: &mut impl Rng,
+) -> Option<NodeId> {
+    let other_holders: BTreeMap<NodeId, usize> = (holders.iter().enumerate())
+        .filter(|&(index, _)| index != slot.as_usize())
+        .filter_map(|(index, holder)| Some(((*holder)?, index)))
+        .collect();
+    let is_candidate = |node: &Node| !other_holders.contains_key(&node.id) && is_usable(node);
+    let site_limit = get_site_slot_limit(&profile, topology.count_sites());
+    let mut sites = collect_sites(topology, site_limit, is_candidate, get_slot_count, rng);
+
+    let mut neighbor_counts = BTreeMap::<SiteId, usize>::new();
+    for (&holder, &index) in &other_holders {
+        if let Some(node) = topology.get_node(holder)
+            && let Some(site) = sites.get_mut(&node.site)
+        {
+            site.slot_count += 1;
+            if profile.group_of(index) == profile.group_of(slot.as_usize()) {
+                *neighbor_counts.entry(node.site).or_default() += 1;
+            }
+        }
+    }
+    let (_, site) = (sites.iter_mut())
+        .filter(|(_, site)| site.count_vacancies() > 0)
+        .min_by_key(|(id, site)| (Reverse(neighbor_counts.get(id)), site.get_rank(1)))?;
+    site.take_nodes(1).pop()
+}
+
+/// Returns whether each group of `holders` lies in one site that holds no other group.
+pub fn has_one_site_per_group(profile: Profile, topology: &Topology, holders: &[NodeId]) -> bool {
+    let get_site = |&holder: &NodeId| topology.get_node(holder).map(|node| node.site);
+    let mut used_sites = BTreeSet::new();
+    holders.chunks(profile.group_size()).all(|group| {
+        let site = get_site(&group[0]);
+        group.iter().all(|holder| get_site(holder) == site) && used_sites.insert(site)
+    })
+}
+
+/// A site's share of the volume being placed.
+struct Site {
+    /// Unused candidates with their costs, cheapest first.
+    candidates: Vec<(u64, NodeId)>,
+    slot_count: usize,
+    slot_limit: usize,
+}
+
+impl Site {
+    fn count_vacancies(&self) -> usize {
+        let allowed_count = self.slot_limit.saturating_sub(self.slot_count);
+        allowed_count.min(self.candidates.len())
+    }
+
+    /// Orders sites by their fitness for `slot_count` more slots, best first.
+    fn get_rank(&self, slot_count: usize) -> impl Ord + use<> {
+        let accepted_count = self.count_vacancies().min(slot_count);
+        let highest_cost = self.candidates[..accepted_count].last().copied();
+        (self.slot_count, Reverse(accepted_count), highest_cost)
+    }
+
+    /// Assigns slots to the cheapest candidates, at most `slot_count` of them.
+    fn take_nodes(&mut self, slot_count: usize) -> Vec<NodeId> {
+        let accepted_count = self.count_vacancies().min(slot_count);
+        self.slot_count += accepted_count;
+        let accepted = self.candidates.drain(..accepted_count);
+        accepted.map(|(_, node)| node).collect()
+    }
+}
+
+fn collect_sites(
+    topology: &Topology,
+    slot_limit: usize,
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    rng: &mut impl Rng,
+) -> BTreeMap<SiteId, Site> {
+    let mut sites = BTreeMap::new();
+    for node in topology.nodes() {
+        if !accepts_data(node) || !is_usable(node) {
+            continue;
+        }
+        let load = (get_slot_count(node.id) as f64 + 1.0) / (node.free_bytes as f64 + 1.0);
+        let cost = load * rng.random_range(1.0..MAX_COST_JITTER);
+        let site = sites.entry(node.site).or_insert(Site {
+            candidates: Vec::new(),
+            slot_count: 0,
+            slot_limit,
+        });
+        // Positive floating-point numbers are ordered like their bit patterns.
+        site.candidates.push((cost.to_bits(), node.id));
+    }
+    for site in sites.values_mut() {
+        site.candidates.sort_unstable();
+    }
+    sites
+}
+
+/// Assigns up to `slot_count` slots to nodes of the best site.
+fn take_from_one_site(sites: &mut BTreeMap<SiteId, Site>, slot_count: usize) -> Vec<NodeId> {
+    (sites.values_mut())
+        .filter(|site| site.count_vacancies() > 0)
+        .min_by_key(|site| site.get_rank(slot_count))
+        .map_or_else(Vec::new, |site| site.take_nodes(slot_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const PROFILE: Profile = Profile::DEFAULT;
+    const TERABYTE: u64 = 1 << 40;
+
+    /// Node IDs are `100 * site + index`.
+    fn build_topology(site_sizes: &[u32]) -> Topology {
+        let build_node = |site: u16, index| Node {
+            capacity_bytes: TERABYTE,
+            free_bytes: TERABYTE / 2,
+            ..Node::new(NodeId(u32::from(site) * 100 + index), "node", SiteId(site))
+        };
+        (0..)
+            .zip(site_sizes)
+            .flat_map(|(site, &size)| (0..size).map(move |index| build_node(site, index)))
+            .collect()
+    }
+
+    fn get_site(node: NodeId) -> u32 {
+        node.0 / 100
+    }
+
+    fn place_without_site(
+        topology: &Topology,
+        down_site: Option<u16>,
+    ) -> Result<Vec<NodeId>, PlacementError> {
+        let is_usable = |node: &Node| Some(node.site.0) != down_site;
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        place_volume(PROFILE, topology, is_usable, |_| 0, &mut rng)
+    }
+
+    /// Returns the sorted slot counts of the sites, after checking that `holders` are distinct.
+    fn count_slots_by_site(holders: &[NodeId]) -> Vec<usize> {
+        assert_eq!(BTreeSet::from_iter(holders).len(), PROFILE.slot_count());
+        let mut counts = BTreeMap::new();
+        for &holder in holders {
+            *counts.entry(get_site(holder)).or_default() += 1;
+        }
+        let mut counts: Vec<_> = counts.into_values().collect();
+        counts.sort_unstable();
+        counts
+    }
+
+    fn count_slots_by_node(topology: &Topology, volume_count: usize) -> BTreeMap<NodeId, usize> {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let mut counts: BTreeMap<_, _> = topology.nodes().map(|node| (node.id, 0)).collect();
+        for _ in 0..volume_count {
+            let holders = place_volume(PROFILE, topology, |_| true, |id| counts[&id], &mut rng);
+            for holder in holders.unwrap() {
+                *counts.get_mut(&holder).unwrap() += 1;
+            }
+        }
+        counts
+    }
+
+    /// Replaces the holders of the first `lost_count` slots of a volume in turn.
+    fn replace_slots(topology: &Topology, lost_count: usize) -> (Vec<NodeId>, Option<Vec<NodeId>>) {
+        let original = place_without_site(topology, None).unwrap();
+        let is_usable = |node: &Node| !original[..lost_count].contains(&node.id);
+        let mut holders: Vec<_> = original.iter().copied().map(Some).collect();
+        holders[..lost_count].fill(None);
+        let rng = &mut ChaCha8Rng::seed_from_u64(3);
+        for index in 0..lost_count {
+            let slot = SlotIndex::from_usize(index);
+            holders[index] =
+                choose_replacement(PROFILE, topology, &holders, slot, is_usable, |_| 0, rng);
+        }
+        (original, holders.into_iter().collect())
+    }
+
+    #[test]
+    fn slots_are_spread_over_any_number_of_sites() {
+        let cases: [(&[u32], &[usize], bool); 7] = [
+            (&[50], &[48], false),
+            (&[20; 3], &[16; 3], false),
+            (&[20; 4], &[8, 8, 16, 16], false),
+            (&[20; 5], &[9, 9, 10, 10, 10], false),
+            (&[10; 6], &[8; 6], true),
+            (&[10, 10, 7, 10, 10, 10], &[7, 8, 8, 8, 8, 9], false),
+            (&[3, 10, 10, 10, 7, 10, 10, 10], &[8; 6], true),
+        ];
+        for (site_sizes, expected_counts, expected_alignment) in cases {
+            let topology = build_topology(site_sizes);
+            let holders = place_without_site(&topology, None).unwrap();
+            assert_eq!(count_slots_by_site(&holders), expected_counts);
+            let is_aligned = has_one_site_per_group(PROFILE, &topology, &holders);
+            assert_eq!(is_aligned, expected_alignment, "{site_sizes:?}");
+        }
+    }
+
+    #[test]
+    fn only_the_group_of_a_down_site_is_spread() {
+        let holders = place_without_site(&build_topology(&[30; 6]), Some(2)).unwrap();
+        assert_eq!(count_slots_by_site(&holders), [9, 9, 10, 10, 10]);
+        let is_local = |group: &&[NodeId]| {
+            let sites = BTreeSet::from_iter(group.iter().copied().map(get_site));
+            sites.len() == 1
+        };
+        assert_eq!(holders.chunks(8).filter(is_local).count(), 5);
+    }
+
+    #[test]
+    fn site_limit_is_never_relaxed_for_an_outage() {
+        let error = place_without_site(&build_topology(&[30; 5]), Some(0)).unwrap_err();
+        assert_eq!((error.placed_count, error.site_limit), (40, 10));
+    }
+
+    #[test]
+    fn equal_nodes_get_equal_shares_across_unequal_sites() {
+        let topology = build_topology(&[10, 10, 10, 10, 10, 10, 15, 15, 15, 15]);
+        let counts = count_slots_by_node(&topology, 250);
+        let is_balanced = counts.values().all(|count| (90..=110).contains(count));
+        assert!(is_balanced, "{counts:?}");
+    }
+
+    #[test]
+    fn shares_follow_free_space() {
+        let mut topology = build_topology(&[30; 6]);
+        for (id, free_bytes) in [(0, TERABYTE), (1, 1 << 20)] {
+            let node = topology.get_node(NodeId(id)).unwrap().clone();
+            topology.insert_node(Node { free_bytes, ..node });
+        }
+        let counts = count_slots_by_node(&topology, 300);
+        assert_eq!(counts[&NodeId(1)], 0);
+        let ratio = counts[&NodeId(0)] as f64 / counts[&NodeId(2)] as f64;
+        assert!((1.8..2.2).contains(&ratio), "{ratio}");
+    }
+
+    #[test]
+    fn replacement_stays_in_the_site_of_its_group() {
+        for lost_count in [1, 2, 8] {
+            let topology = build_topology(&[16; 6]);
+            let (original, holders) = replace_slots(&topology, lost_count);
+            let holders = holders.unwrap();
+            assert_ne!(holders[0], original[0]);
+            assert_eq!(count_slots_by_site(&holders), [8; 6]);
+            assert!(has_one_site_per_group(PROFILE, &topology, &holders));
+        }
+    }
+
+    #[test]
+    fn replacement_borrows_only_within_the_site_limit() {
+        let (_, holders) = replace_slots(&build_topology(&[9; 6]), 3);
+        assert_eq!(count_slots_by_site(&holders.unwrap()), [6, 8, 8, 8, 9, 9]);
+        let (_, holders) = replace_slots(&build_topology(&[12; 5]), 8);
+        assert_eq!(holders, None);
+    }
+}
