@@ -1,1 +1,24 @@
-//! Storage node: slot files, recode chains and audit proofs.
+//! A storage node: slot files, durable appends, range reads, recode chains and audit proofs.
+//!
+//! [`record`] and [`protocol`] are shared with gateways. [`StorageNode`] serves the protocol.
+
+mod audit;
+mod chain;
+pub mod protocol;
+pub mod record;
+mod service;
+mod store;
+mod validator;
+
+pub use service::StorageNode;
+pub use store::{DirectoryError, SlotRequirement};
+
+/// Runs `work` on a blocking thread, and propagates its panic.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        // The runtime is shutting down and will drop this task too.
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        Err(error) => std::panic::resume_unwind(error.into_panic()),
+    }
+}

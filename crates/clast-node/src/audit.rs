@@ -1,0 +1,53 @@
+//! The prover's side of an audit.
+
+use clast_codec::{AuditProver, AuditSeed};
+
+use crate::protocol::{AuditReport, MAX_AUDIT_ENTRY_COUNT, SlotError};
+use crate::record::Record;
+use crate::store::{RecordScanner, ScanEntry};
+
+/// The kernel is several times faster with this many inputs than with one.
+const FOLD_RECORD_COUNT: usize = 8;
+
+/// Folds the valid records that start before `stop_offset`, and returns the report and the proof.
+/// Blocks.
+pub fn build_proof(
+    mut scanner: RecordScanner,
+    stop_offset: u64,
+    seed: &AuditSeed,
+) -> Result<(AuditReport, Vec<u8>), SlotError> {
+    let mut prover = AuditProver::new(seed);
+    let (mut records, mut damaged, mut unfolded) = (Vec::new(), Vec::new(), Vec::new());
+    while records.len() + damaged.len() < MAX_AUDIT_ENTRY_COUNT
+        && let Some(entry) = scanner.read_entry(stop_offset)?
+    {
+        match entry {
+            ScanEntry::Damaged(range) => damaged.push(range),
+            ScanEntry::Record(record) => {
+                records.push(*record.identity());
+                unfolded.push(record);
+            }
+        }
+        if unfolded.len() == FOLD_RECORD_COUNT {
+            fold_records(&mut prover, &unfolded);
+            unfolded.clear();
+        }
+    }
+    fold_records(&mut prover, &unfolded);
+    let end = scanner.position();
+    Ok((
+        AuditReport {
+            end,
+            records,
+            damaged,
+        },
+        prover.finish(),
+    ))
+}
+
+fn fold_records(prover: &mut AuditProver, records: &[Record]) {
+    let fragments = records
+        .iter()
+        .map(|record| (record.payload(), record.tag()));
+    prover.add_records(&fragments.collect::<Vec<_>>());
+}

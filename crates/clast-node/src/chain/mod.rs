@@ -1,0 +1,153 @@
+//! A helper's side of a recode chain. [`crate::protocol::ChainPlan`] describes the chain.
+//!
+//! Hops keep no state between batches. The last hop has several batches in flight, so all hops
+//! read, compute and send at the same time.
+
+mod hop;
+mod tickets;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use clast_rpc::Identity;
+use futures::future::{self, try_join_all};
+use futures::{Stream, TryStreamExt, stream};
+
+use self::hop::{Hop, refuse_request};
+pub use self::tickets::TicketLog;
+use crate::protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
+use crate::record::{Record, get_record_length};
+use crate::run_blocking;
+use crate::service::StorageNode;
+use crate::store::RecordScanner;
+
+/// A batch ends with the record that takes all its output rows together past this length.
+const BATCH_LENGTH: u64 = 1 << 20;
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+
+/// The last hop's stored records of one batch.
+struct Batch {
+    range: Range<u64>,
+    records: Vec<Record>,
+}
+
+/// Implements [`Recode`].
+pub async fn serve_batch(
+    node: Arc<StorageNode>,
+    caller: &Identity,
+    Recode { ticket, range }: Recode,
+) -> Result<(RepairTraffic, Bytes), ChainError> {
+    let profile = node.get_profile();
+    let hop = Hop::verify_ticket(node, ticket, Some(&caller.name))?;
+    let max_length = BATCH_LENGTH + get_record_length(&profile, profile.chunk_size()) as u64;
+    if range.end.saturating_sub(range.start) > max_length {
+        return Err(refuse_request(format!(
+            "range {range:?} exceeds {max_length} bytes"
+        )));
+    }
+    hop.claim_range(range.clone())?;
+
+    let reading = run_blocking({
+        let (hop, range) = (Arc::clone(&hop), range.clone());
+        move || hop.read_records(&mut hop.open_scanner(range.clone())?, range.end)
+    });
+    let (records, (mut traffic, inputs)) = tokio::try_join!(reading, hop.fetch_inputs(range))?;
+    let outputs = compute_outputs(&hop, inputs, records).await?;
+    let successor = &hop.plan().hops[hop.index + 1];
+    traffic += hop.count_traffic(&successor.peer, successor.site, outputs.len());
+    Ok((traffic, outputs))
+}
+
+/// Implements [`RunChain`].
+pub async fn drive_chain(
+    node: Arc<StorageNode>,
+    RunChain { ticket }: RunChain,
+) -> Result<ChainReport, ChainError> {
+    let hop = Hop::verify_ticket(node, ticket, None)?;
+    let plan = hop.plan();
+    plan.check_target_rows()?;
+    hop.claim_range(plan.span.range.clone())?;
+    let scanner = run_blocking({
+        let hop = Arc::clone(&hop);
+        move || hop.open_scanner(hop.plan().span.range.clone())
+    });
+    let empty_report = ChainReport {
+        end: plan.span.range.start,
+        traffic: RepairTraffic::default(),
+    };
+    read_batches(&hop, scanner.await?)
+        .map_ok(|batch| complete_batch(&hop, batch))
+        .try_buffer_unordered(MAX_CONCURRENT_BATCH_COUNT)
+        .try_fold(empty_report, |mut total, report| {
+            total.end = total.end.max(report.end);
+            total.traffic += report.traffic;
+            future::ok(total)
+        })
+        .await
+}
+
+/// Splits the span into batches. It stops early on a slow chain, so that the gateway's timeout
+/// need not depend on the span's length and expires only if this hop stalls.
+fn read_batches(
+    hop: &Arc<Hop>,
+    scanner: RecordScanner,
+) -> impl Stream<Item = Result<Batch, ChainError>> {
+    let plan = hop.plan();
+    let deadline = Instant::now() + plan.hop_timeout / 2;
+    let batch_length = BATCH_LENGTH.div_ceil(plan.targets.len() as u64);
+    stream::try_unfold(scanner, move |mut scanner| async move {
+        let start = scanner.position();
+        let stop_offset = plan
+            .span
+            .get_stop_offset()
+            .min(start.saturating_add(batch_length));
+        if start >= stop_offset || (start > plan.span.range.start && Instant::now() > deadline) {
+            return Ok(None);
+        }
+        let hop = Arc::clone(hop);
+        run_blocking(move || {
+            let records = hop.read_records(&mut scanner, stop_offset)?;
+            let range = start..scanner.position();
+            Ok(Some((Batch { range, records }, scanner)))
+        })
+        .await
+    })
+}
+
+async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, ChainError> {
+    let Batch { range, records } = batch;
+    let (mut traffic, inputs) = hop.fetch_inputs(range.clone()).await?;
+    let mut outputs = compute_outputs(hop, inputs, records).await?;
+    let plan = hop.plan();
+    let mut deliveries = Vec::with_capacity(plan.targets.len());
+    for (index, target) in plan.targets.iter().enumerate() {
+        let records = outputs.split_to((range.end - range.start) as usize);
+        traffic += hop.count_traffic(&target.peer, target.site, records.len());
+        let request = Deliver {
+            slot_file: target.slot_file,
+            transfer: hop.claims.transfer,
+            offset: range.start,
+        };
+        deliveries.push(async move {
+            hop.node
+                .client
+                .call(&target.peer, &request, records.into(), plan.hop_timeout)
+                .await
+                .map_err(|error| ChainError::from_target_call(index, error))
+        });
+    }
+    try_join_all(deliveries).await?;
+    let end = range.end;
+    Ok(ChainReport { end, traffic })
+}
+
+async fn compute_outputs(
+    hop: &Arc<Hop>,
+    inputs: Bytes,
+    records: Vec<Record>,
+) -> Result<Bytes, ChainError> {
+    let hop = Arc::clone(hop);
+    run_blocking(move || hop.combine_batch(inputs, &records)).await
+}

@@ -1,0 +1,114 @@
+//! The gateway's side of a recode chain. No fragment passes through it.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use clast_rpc::{Client, GatewayKeys, Method, Payload};
+use futures::future::try_join_all;
+
+use super::{
+    BeginTransfer, ChainClaims, ChainError, ChainPlan, ChainReport, ChainTarget, FinishTransfer,
+    RepairTraffic, RunChain, SlotError, TransferId,
+};
+
+/// Bounds how long hops remember a ticket. It is also the clock skew that repair tolerates.
+const TICKET_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// Only one process coordinates a volume epoch, so a per-process counter orders its transfers.
+static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
+
+/// Runs `plan` once. On success every target durably holds unaudited records from the start of
+/// the span to the report's `end`, and accepts no more. Runs into one target must not overlap in
+/// time: the later one ends the earlier one.
+///
+/// An empty span needs no hops. It creates the targets' files and extends them to its start,
+/// which completes an empty volume or one that ends in a released range.
+pub async fn run_chain(
+    client: &Client,
+    keys: &GatewayKeys,
+    plan: &ChainPlan,
+) -> Result<ChainReport, ChainError> {
+    let has_records = !plan.span.range.is_empty();
+    if has_records {
+        plan.check_target_rows()?;
+    }
+    let transfer = TransferId {
+        epoch: plan.epoch,
+        sequence: NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed),
+    };
+    let sender = plan.hops.last().and_then(|hop| hop.peer.name.as_deref());
+    call_targets(client, plan, |target| BeginTransfer {
+        slot_file: target.slot_file,
+        transfer,
+        sender: sender.map(str::to_owned),
+        row: target.row.clone(),
+        span: plan.span.clone(),
+    })
+    .await?;
+    let report = if has_records {
+        call_last_hop(client, keys, plan, transfer).await?
+    } else {
+        ChainReport {
+            end: plan.span.range.start,
+            traffic: RepairTraffic::default(),
+        }
+    };
+    call_targets(client, plan, |target| FinishTransfer {
+        slot_file: target.slot_file,
+        transfer,
+        end: report.end,
+    })
+    .await?;
+    Ok(report)
+}
+
+async fn call_targets<M: Method<Error = SlotError>>(
+    client: &Client,
+    plan: &ChainPlan,
+    build_request: impl Fn(&ChainTarget) -> M,
+) -> Result<(), ChainError> {
+    let calls = (0..plan.targets.len()).map(|index| {
+        let target = &plan.targets[index];
+        let request = build_request(target);
+        async move {
+            client
+                .call(&target.peer, &request, Payload::empty(), plan.hop_timeout)
+                .await
+                .map_err(|error| ChainError::from_target_call(index, error))
+        }
+    });
+    try_join_all(calls).await.map(drop)
+}
+
+async fn call_last_hop(
+    client: &Client,
+    keys: &GatewayKeys,
+    plan: &ChainPlan,
+    transfer: TransferId,
+) -> Result<ChainReport, ChainError> {
+    let ticket = keys.sign_ticket(&ChainClaims {
+        plan: plan.clone(),
+        transfer,
+        nonce: rand::random(),
+        expires_at: (SystemTime::now() + TICKET_LIFETIME).into(),
+    });
+    let hop = plan.hops.len() - 1;
+    // The last hop starts batches for half of `hop_timeout`, then fetches and delivers the last.
+    let timeout = plan.hop_timeout / 2 + plan.get_batch_timeout(hop) + plan.hop_timeout;
+    let (report, _) = client
+        .call(
+            &plan.hops[hop].peer,
+            &RunChain { ticket },
+            Payload::empty(),
+            timeout,
+        )
+        .await
+        .map_err(|error| ChainError::from_hop_call(plan, hop, error))?;
+    let range = &plan.span.range;
+    if !plan.span.contains_range(&(range.start..report.end)) {
+        let message = format!("reported end {} is outside {range:?}", report.end);
+        let error = SlotError::InvalidRequest { message };
+        return Err(ChainError::HopFailed { hop, error });
+    }
+    Ok(report)
+}

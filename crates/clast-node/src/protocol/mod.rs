@@ -1,0 +1,27 @@
+//! The RPC methods of a storage node.
+//!
+//! Offsets and lengths are in record space: 0 is the first record, and the slot file's header is
+//! not addressable.
+
+/// Implements [`clast_rpc::Method`] for a request type that one role may send.
+macro_rules! define_method {
+    ($request:ty => Result<$response:ty, $error:ty>,
+     id: $id:literal, lane: $lane:ident, caller: $role:ident, cancellable: $cancellable:literal) => {
+        impl clast_rpc::Method for $request {
+            const ID: u16 = $id;
+            const LANE: clast_rpc::Lane = clast_rpc::Lane::$lane;
+            const CALLERS: &'static [clast_rpc::Role] = &[clast_rpc::Role::$role];
+            const CANCELLABLE: bool = $cancellable;
+            type Response = $response;
+            type Error = $error;
+        }
+    };
+}
+
+mod chain;
+mod chain_client;
+mod slot;
+
+pub use chain::*;
+pub use chain_client::run_chain;
+pub use slot::*;

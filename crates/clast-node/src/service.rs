@@ -1,0 +1,262 @@
+//! The storage node's RPC handlers.
+//!
+//! A node has no timer and no background task: it works only while a request is in progress.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use clast_codec::{BufferPool, Profile};
+use clast_planner::SlotFileId;
+use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
+use parking_lot::Mutex;
+
+use crate::chain::{self, TicketLog};
+use crate::protocol::{
+    Append, Audit, AuditReport, BeginTransfer, DeleteSlot, Deliver, FinishTransfer, ListSlots,
+    MAX_READ_LENGTH, NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
+};
+use crate::store::{
+    DirectoryError, HEADER_LENGTH, RecordScanner, SlotFile, SlotRequirement, Store,
+};
+use crate::validator::RecordValidator;
+use crate::{audit, run_blocking};
+
+/// The least time between two measurements of free space. Probes trigger them.
+const DIRECTORY_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The storage half of a node: everything except Raft and registration.
+pub struct StorageNode {
+    pub(crate) bundle: Bundle,
+    pub(crate) client: Client,
+    pub(crate) store: Store,
+    pub(crate) tickets: Mutex<TicketLog>,
+    pub(crate) repair_traffic: Mutex<RepairTraffic>,
+    boot_id: u64,
+    has_checked_slots: AtomicBool,
+    buffer_pool: Mutex<Weak<BufferPool>>,
+    /// `None` during a refresh, so that a hung disk occupies one thread at most.
+    last_directory_refresh: Mutex<Option<Instant>>,
+}
+
+impl StorageNode {
+    /// Locks and scans the data directories. The node answers only probes until
+    /// [`check_slots`](Self::check_slots) has run.
+    pub async fn open(
+        bundle: Bundle,
+        client: Client,
+        data_directories: &[PathBuf],
+    ) -> Result<Arc<Self>, DirectoryError> {
+        Ok(Arc::new(Self {
+            store: Store::open(&bundle, data_directories).await?,
+            bundle,
+            client,
+            tickets: Mutex::default(),
+            repair_traffic: Mutex::default(),
+            boot_id: rand::random(),
+            has_checked_slots: AtomicBool::new(false),
+            buffer_pool: Mutex::default(),
+            last_directory_refresh: Mutex::new(Some(Instant::now())),
+        }))
+    }
+
+    /// The restart check (I7): marks slot files that fail `requirements` as lost, then serves.
+    pub async fn check_slots(self: &Arc<Self>, requirements: Vec<SlotRequirement>) {
+        let node = Arc::clone(self);
+        run_blocking(move || node.store.check_slots(&requirements)).await;
+        self.has_checked_slots.store(true, Ordering::Release);
+    }
+
+    /// Returns the subdirectory `name` of the data directory that has one, otherwise of the first,
+    /// so that reordering the data directories does not abandon it.
+    pub fn find_subdirectory(&self, name: &str) -> PathBuf {
+        self.store.find_subdirectory(name)
+    }
+
+    /// Registers every method of [`crate::protocol`].
+    pub fn register_methods(self: &Arc<Self>, router: &mut Router) {
+        self.register_method(router, async |node, _, _: Probe, _| {
+            add_empty_payload(Ok(node.build_report()))
+        });
+        self.register_method(router, async |node, _, request: OpenSlot, _| {
+            add_empty_payload(node.open_slot(request).await)
+        });
+        self.register_method(router, async |node, _, request: Append, records| {
+            add_empty_payload(node.append_records(request, records).await)
+        });
+        self.register_method(router, async |node, _, request: Read, _| {
+            Ok(((), node.read_range(request).await?))
+        });
+        self.register_method(router, async |node, _, _: ListSlots, _| {
+            add_empty_payload(node.get_store().map(Store::list_slots))
+        });
+        self.register_method(router, async |node, _, DeleteSlot { slot_file }, _| {
+            add_empty_payload(run_blocking(move || node.get_store()?.delete_slot(slot_file)).await)
+        });
+        self.register_method(router, async |node, _, request: Audit, _| {
+            let (report, proof) = node.audit_span(request).await?;
+            Ok((report, proof.into()))
+        });
+        self.register_chain_methods(router);
+    }
+
+    fn register_chain_methods(self: &Arc<Self>, router: &mut Router) {
+        self.register_method(router, async |node, _, request: BeginTransfer, _| {
+            add_empty_payload(node.begin_transfer(request).await)
+        });
+        self.register_method(router, async |node, _, request: RunChain, _| {
+            add_empty_payload(chain::drive_chain(node, request).await)
+        });
+        self.register_method(router, async |node, caller, request: Recode, _| {
+            let (traffic, outputs) = chain::serve_batch(node, &caller, request).await?;
+            Ok((traffic, outputs.into()))
+        });
+        self.register_method(router, async |node, caller, request: Deliver, records| {
+            let slot = node.get_slot(request.slot_file)?;
+            let storing = run_blocking(move || slot.store_delivery(&caller.name, request, records));
+            add_empty_payload(storing.await)
+        });
+        self.register_method(router, async |node, _, request: FinishTransfer, _| {
+            let slot = node.get_slot(request.slot_file)?;
+            add_empty_payload(run_blocking(move || slot.finish_transfer(request)).await)
+        });
+    }
+
+    fn register_method<M: Method, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: impl Fn(Arc<Self>, Arc<Identity>, M, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(M::Response, Payload), M::Error>> + Send + 'static,
+    {
+        let node = Arc::clone(self);
+        router.register(move |caller, request, payload| {
+            handler(Arc::clone(&node), caller, request, payload)
+        });
+    }
+
+    pub(crate) fn get_profile(&self) -> Profile {
+        self.bundle.parameters().profile
+    }
+
+    pub(crate) fn get_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+        self.get_store()?.get_slot(id)
+    }
+
+    /// Returns the pool that concurrent chains and audits share. It is freed with the last of
+    /// them, so an idle node holds no buffers.
+    pub(crate) fn share_buffer_pool(&self) -> Arc<BufferPool> {
+        const MAX_IDLE_BYTES: usize = 32 << 20;
+        let mut shared = self.buffer_pool.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let pool = Arc::new(BufferPool::new(MAX_IDLE_BYTES));
+            *shared = Arc::downgrade(&pool);
+            pool
+        })
+    }
+
+    fn get_store(&self) -> Result<&Store, SlotError> {
+        let is_ready = self.has_checked_slots.load(Ordering::Acquire);
+        is_ready.then_some(&self.store).ok_or(SlotError::NotReady)
+    }
+
+    fn build_report(self: &Arc<Self>) -> NodeReport {
+        let is_due = |last: &mut Instant| last.elapsed() > DIRECTORY_REFRESH_INTERVAL;
+        if self.last_directory_refresh.lock().take_if(is_due).is_some() {
+            let node = Arc::clone(self);
+            tokio::task::spawn_blocking(move || {
+                node.store.refresh_directories();
+                *node.last_directory_refresh.lock() = Some(Instant::now());
+            });
+        }
+        let usage = self.store.get_space_usage();
+        NodeReport {
+            // Read before `lost_slots`, so that a ready report has the restart check's findings.
+            ready: self.get_store().is_ok_and(Store::has_usable_directory),
+            boot_id: self.boot_id,
+            capacity_bytes: usage.capacity,
+            free_bytes: usage.free,
+            used_bytes: usage.used,
+            lost_slots: self.store.list_lost_slots(),
+            repair_traffic: *self.repair_traffic.lock(),
+        }
+    }
+
+    async fn open_slot(&self, request: OpenSlot) -> Result<(), SlotError> {
+        let slot = match request.length {
+            0 => self.get_store()?.get_or_insert_slot(request.slot_file),
+            _ => self.get_slot(request.slot_file)?,
+        };
+        run_blocking(move || slot.open_write_epoch(request.write_epoch, request.length)).await
+    }
+
+    async fn append_records(&self, request: Append, records: Bytes) -> Result<(), SlotError> {
+        let slot = self.get_slot(request.slot_file)?;
+        RecordValidator::for_append(self.get_profile(), &request)
+            .verify_records(records.clone(), request.offset)?;
+        slot.append_records(request.write_epoch, request.offset, records)
+            .await
+    }
+
+    /// Makes no system call when the descriptor is cached. The transport sends the range from the
+    /// page cache, or reads it on a blocking thread.
+    async fn read_range(&self, request: Read) -> Result<Payload, SlotError> {
+        let Read {
+            slot_file,
+            offset,
+            length,
+        } = request;
+        if length > MAX_READ_LENGTH {
+            let message = format!("read length {length} exceeds {MAX_READ_LENGTH}");
+            return Err(SlotError::InvalidRequest { message });
+        }
+        let slot = self.get_slot(slot_file)?;
+        if offset.saturating_add(length) > slot.length() {
+            let length = slot.length();
+            return Err(SlotError::OutOfRange { length });
+        }
+        let file = match slot.get_cached_file() {
+            Some(file) => file,
+            None => run_blocking(move || slot.open_file()).await?,
+        };
+        let mut payload = Payload::empty();
+        payload.push_file_range(
+            Arc::clone(file.as_reader()),
+            HEADER_LENGTH + offset,
+            length as usize,
+        );
+        Ok(payload)
+    }
+
+    async fn audit_span(&self, request: Audit) -> Result<(AuditReport, Vec<u8>), SlotError> {
+        let Audit {
+            slot_file,
+            row,
+            span,
+            seed,
+        } = request;
+        let slot = self.get_slot(slot_file)?;
+        let validator =
+            RecordValidator::for_span(self.get_profile(), slot_file.volume, &row, &span);
+        let buffers = self.share_buffer_pool();
+        run_blocking(move || {
+            let file = slot.reopen_file()?;
+            let scanner = RecordScanner::new(slot, file, validator, buffers, span.range.clone());
+            audit::build_proof(scanner, span.get_stop_offset(), &seed)
+        })
+        .await
+    }
+
+    async fn begin_transfer(&self, request: BeginTransfer) -> Result<(), SlotError> {
+        let slot = self.get_store()?.get_or_insert_slot(request.slot_file);
+        let (profile, volume) = (self.get_profile(), request.slot_file.volume);
+        let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
+        run_blocking(move || slot.begin_transfer(request, validator)).await
+    }
+}
+
+fn add_empty_payload<T, E>(result: Result<T, E>) -> Result<(T, Payload), E> {
+    result.map(|response| (response, Payload::empty()))
+}

@@ -1,0 +1,207 @@
+//! Write-epoch fencing (I9) and appends with group fsync.
+//!
+//! Appends arrive in any order but are written in offset order. A slot file therefore has no
+//! holes, and its length alone tells the restart check how much it holds. One blocking task per
+//! busy slot writes everything that is contiguous and syncs once; what arrives during that sync
+//! is the next group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_planner::WriteEpoch;
+use tokio::sync::oneshot;
+
+use super::header::HEADER_LENGTH;
+use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
+use crate::protocol::SlotError;
+
+/// Bounds how long a payload stays in memory when an earlier append never arrives.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct PendingAppend {
+    write_epoch: WriteEpoch,
+    offset: u64,
+    records: Bytes,
+    reply: oneshot::Sender<Result<(), SlotError>>,
+}
+
+impl PendingAppend {
+    fn send_reply(self, result: Result<(), SlotError>) {
+        // The receiver is gone if the append has timed out.
+        self.reply.send(result).ok();
+    }
+}
+
+#[derive(Default)]
+pub(super) struct AppendQueue {
+    pending: Vec<PendingAppend>,
+    /// Something changed since the flush task last took `pending`.
+    has_changed: bool,
+    is_flushing: bool,
+}
+
+impl Writer {
+    fn check_not_stale(&self, write_epoch: WriteEpoch) -> Result<(), SlotError> {
+        let current = self.write_epoch;
+        if write_epoch < current {
+            return Err(SlotError::StaleWriteEpoch { current });
+        }
+        Ok(())
+    }
+
+    fn check_appendable(&self, write_epoch: WriteEpoch) -> Result<(), SlotError> {
+        self.check_not_stale(write_epoch)?;
+        match self.mode {
+            WriteMode::Appending if write_epoch == self.write_epoch => Ok(()),
+            _ => Err(SlotError::NotOpen),
+        }
+    }
+}
+
+impl SlotFile {
+    /// Implements [`crate::protocol::OpenSlot`]. Blocks.
+    pub fn open_write_epoch(
+        self: &Arc<Self>,
+        write_epoch: WriteEpoch,
+        length: u64,
+    ) -> Result<(), SlotError> {
+        let mut writer = self.lock_writer()?;
+        writer.check_not_stale(write_epoch)?;
+        match writer.mode {
+            WriteMode::Absent if length == 0 => self.create_file(&mut writer, write_epoch)?,
+            WriteMode::Absent => return Err(SlotError::NotFound),
+            WriteMode::Appending if write_epoch == writer.write_epoch => {}
+            // A repeat after a restart: the tail may be acknowledged, and it may be torn.
+            _ if write_epoch == writer.write_epoch && length != self.length() => {
+                return Err(SlotError::NotOpen);
+            }
+            _ => self.start_write_epoch(&mut writer, write_epoch, length)?,
+        }
+        writer.mode = WriteMode::Appending;
+        drop(writer);
+        // Fails the queued appends of older write epochs.
+        self.update_queue(None);
+        Ok(())
+    }
+
+    fn start_write_epoch(
+        &self,
+        writer: &mut Writer,
+        write_epoch: WriteEpoch,
+        length: u64,
+    ) -> Result<(), SlotError> {
+        let file = self.open_file()?;
+        let file_length = measure_length(&file).map_err(|error| self.handle_error(error))?;
+        if file_length < length {
+            self.mark_lost(&format_args!(
+                "it has {file_length} of {length} committed bytes"
+            ));
+            return Err(SlotError::OutOfRange {
+                length: file_length,
+            });
+        }
+        let mode = WriteMode::Closed;
+        *writer = Writer { write_epoch, mode };
+        self.publish_length(length);
+        file.set_length(HEADER_LENGTH + length)
+            .and_then(|()| file.write_all_at(&self.build_header(write_epoch), 0))
+            .map_err(|error| self.handle_error(error))?;
+        self.sync_file(&file)
+    }
+
+    /// Returns once `records` and everything before `offset` are durable.
+    pub async fn append_records(
+        self: &Arc<Self>,
+        write_epoch: WriteEpoch,
+        offset: u64,
+        records: Bytes,
+    ) -> Result<(), SlotError> {
+        let (reply, receiver) = oneshot::channel();
+        self.update_queue(Some(PendingAppend {
+            write_epoch,
+            offset,
+            records,
+            reply,
+        }));
+        let outcome = tokio::time::timeout(APPEND_TIMEOUT, receiver).await;
+        let Ok(Ok(result)) = outcome else {
+            self.update_queue(None);
+            return Err(SlotError::Timeout);
+        };
+        result
+    }
+
+    /// Queues `append`, and has the flush task examine the queue again.
+    fn update_queue(self: &Arc<Self>, append: Option<PendingAppend>) {
+        let mut queue = self.append_queue.lock();
+        queue.pending.extend(append);
+        queue.has_changed = true;
+        if !queue.is_flushing && !queue.pending.is_empty() {
+            queue.is_flushing = true;
+            drop(queue);
+            let slot = Arc::clone(self);
+            tokio::task::spawn_blocking(move || slot.flush_queue());
+        }
+    }
+
+    fn flush_queue(&self) {
+        let mut queue = self.append_queue.lock();
+        while std::mem::take(&mut queue.has_changed) {
+            let appends = std::mem::take(&mut queue.pending);
+            drop(queue);
+            let deferred = self.flush_group(appends);
+            queue = self.append_queue.lock();
+            queue.pending.extend(deferred);
+        }
+        queue.is_flushing = false;
+    }
+
+    /// Answers the appends that are invalid or have no gap before them, and returns the others.
+    fn flush_group(&self, mut appends: Vec<PendingAppend>) -> Vec<PendingAppend> {
+        appends.retain(|append| !append.reply.is_closed());
+        appends.sort_by_key(|append| append.offset);
+        let mut writer = self.lock_writer();
+        let (mut group, mut deferred) = (Vec::new(), Vec::new());
+        let mut end = self.length();
+        for append in appends {
+            let writer = writer.as_ref().map_err(SlotError::clone);
+            match writer.and_then(|writer| writer.check_appendable(append.write_epoch)) {
+                Err(error) => append.send_reply(Err(error)),
+                Ok(()) if append.offset > end => deferred.push(append),
+                Ok(()) => {
+                    end = end.max(append.offset + append.records.len() as u64);
+                    group.push(append);
+                }
+            }
+        }
+        let result = self.write_group(&group, end);
+        if let (Err(_), Ok(writer)) = (&result, &mut writer) {
+            writer.mode = WriteMode::Closed;
+            group.append(&mut deferred);
+        }
+        for append in group {
+            append.send_reply(result.clone());
+        }
+        deferred
+    }
+
+    fn write_group(&self, group: &[PendingAppend], end: u64) -> Result<(), SlotError> {
+        let mut position = self.length();
+        if position == end {
+            return Ok(());
+        }
+        let file = self.open_file()?;
+        for append in group {
+            // A repeat never rewrites stored bytes.
+            let stored_length = (position - append.offset) as usize;
+            let new_bytes = append.records.get(stored_length..).unwrap_or_default();
+            file.write_all_at(new_bytes, HEADER_LENGTH + position)
+                .map_err(|error| self.handle_error(error))?;
+            position += new_bytes.len() as u64;
+        }
+        self.sync_file(&file)?;
+        self.publish_length(end);
+        Ok(())
+    }
+}

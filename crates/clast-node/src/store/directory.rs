@@ -1,0 +1,218 @@
+//! A data directory: its lock, its identity stamp, its free space and its health.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use clast_planner::SlotFileId;
+use clast_rpc::Identity;
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use super::disk::{self, FaultKind};
+use super::header::{format_file_name, parse_file_name};
+
+const FORMAT_VERSION: u16 = 1;
+const STAMP_FILE_NAME: &str = "identity.toml";
+const WRITE_CHECK_FILE_NAME: &str = "write-check";
+const VOLUME_DIRECTORY_NAME: &str = "volumes";
+
+/// Why a node cannot use its data directories.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("node has no usable data directory")]
+    NoneUsable,
+    #[error("data directory {path} is locked: another process is using it, or it is listed twice")]
+    Locked { path: PathBuf },
+    #[error("data directory {path} belongs to {owner}, but the bundle is for {expected}")]
+    Foreign {
+        path: PathBuf,
+        owner: String,
+        expected: String,
+    },
+    #[error("{path} is not a valid identity stamp: {message}")]
+    InvalidStamp { path: PathBuf, message: String },
+    #[error("{path} has format version {version}, which this version of Clast cannot read")]
+    Version { path: PathBuf, version: u16 },
+    #[error("cannot use {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+}
+
+impl DirectoryError {
+    pub(super) fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| Self::Io {
+            path: path.to_owned(),
+            error,
+        }
+    }
+
+    /// Tells a broken device, which a node starts without, from a configuration mistake.
+    pub(super) fn is_device_failure(&self) -> bool {
+        use rustix::io::Errno;
+        let Self::Io { error, .. } = self else {
+            return false;
+        };
+        matches!(
+            Errno::from_io_error(error),
+            Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::UCLEAN | Errno::BADMSG)
+        )
+    }
+}
+
+#[derive(Deserialize)]
+struct Stamp {
+    format_version: u16,
+    cluster_id: String,
+    node_name: String,
+}
+
+pub struct DataDirectory {
+    path: PathBuf,
+    /// The directory itself, exclusively locked. Unlike a lock file, it cannot be deleted by
+    /// mistake while it has data.
+    handle: File,
+    device: u64,
+    capacity_bytes: AtomicU64,
+    free_bytes: AtomicU64,
+    failed: AtomicBool,
+    write_check: Mutex<()>,
+}
+
+impl DataDirectory {
+    /// Creates the directory if it is missing, locks it, and writes or checks its stamp. Blocks.
+    pub fn open(path: &Path, identity: &Identity) -> Result<Self, DirectoryError> {
+        let to_error = DirectoryError::from_io(path);
+        let path = std::path::absolute(path).map_err(&to_error)?;
+        disk::create_directory(&path.join(VOLUME_DIRECTORY_NAME)).map_err(&to_error)?;
+        let handle = File::open(&path).map_err(&to_error)?;
+        match handle.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
+            Err(TryLockError::Error(error)) => return Err(to_error(error)),
+        }
+        ensure_stamp(&path, identity)?;
+        let directory = Self {
+            path,
+            device: handle.metadata().map_err(&to_error)?.dev(),
+            handle,
+            capacity_bytes: AtomicU64::new(0),
+            free_bytes: AtomicU64::new(0),
+            failed: AtomicBool::new(false),
+            write_check: Mutex::new(()),
+        };
+        directory.measure_space().map_err(&to_error)?;
+        Ok(directory)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Identifies the file system, which several directories may share.
+    pub fn device(&self) -> u64 {
+        self.device
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn is_failed(&self) -> bool {
+        self.failed.load(Ordering::Relaxed)
+    }
+
+    pub fn get_slot_path(&self, id: SlotFileId) -> PathBuf {
+        self.path
+            .join(VOLUME_DIRECTORY_NAME)
+            .join(format_file_name(id))
+    }
+
+    /// Lists the slot files, and removes those whose creation a crash interrupted. Blocks.
+    pub fn scan_slot_files(&self) -> io::Result<Vec<SlotFileId>> {
+        let mut ids = Vec::new();
+        for entry in fs::read_dir(self.path.join(VOLUME_DIRECTORY_NAME))? {
+            let entry = entry?;
+            if entry.path().extension() == Some(disk::TEMPORARY_EXTENSION.as_ref()) {
+                disk::remove_file(&entry.path())?;
+            }
+            ids.extend(entry.file_name().to_str().and_then(parse_file_name));
+        }
+        Ok(ids)
+    }
+
+    /// Updates the free space, and fails the directory if it was unmounted or emptied. Blocks.
+    pub fn refresh_status(&self) {
+        let stamp = fs::metadata(self.path.join(STAMP_FILE_NAME));
+        self.record_check(stamp.and_then(|_| self.measure_space()));
+    }
+
+    /// Fails the directory unless a synced write works, which tells one bad file from a bad
+    /// device. Blocks.
+    pub fn check_writable(&self) {
+        let _guard = self.write_check.lock();
+        let path = self.path.join(WRITE_CHECK_FILE_NAME);
+        self.record_check(disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)));
+    }
+
+    fn measure_space(&self) -> io::Result<()> {
+        let status = rustix::fs::fstatvfs(&self.handle)?;
+        self.capacity_bytes
+            .store(status.f_blocks * status.f_frsize, Ordering::Relaxed);
+        self.free_bytes
+            .store(status.f_bavail * status.f_frsize, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn record_check(&self, result: io::Result<()>) {
+        if let Err(error) = result
+            && disk::classify_error(&error) == FaultKind::Failure
+            && !self.failed.swap(true, Ordering::Relaxed)
+        {
+            tracing::error!(path = %self.path.display(), %error,
+                "data directory failed; its slots are lost, and it is unused until a restart");
+        }
+    }
+}
+
+fn ensure_stamp(directory: &Path, identity: &Identity) -> Result<(), DirectoryError> {
+    let path = directory.join(STAMP_FILE_NAME);
+    let Identity {
+        cluster_id, name, ..
+    } = identity;
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let (cluster_id, name) = (cluster_id.to_string(), name.as_str());
+            let version = i64::from(FORMAT_VERSION);
+            let stamp = toml::toml! {
+                format_version = version
+                cluster_id = cluster_id
+                node_name = name
+            };
+            return disk::create_file(&path, stamp.to_string().as_bytes())
+                .map_err(DirectoryError::from_io(&path));
+        }
+        result => result.map_err(DirectoryError::from_io(&path))?,
+    };
+    let stamp: Stamp = toml::from_str(&text).map_err(|error| DirectoryError::InvalidStamp {
+        path: path.clone(),
+        message: error.message().to_owned(),
+    })?;
+    if stamp.format_version != FORMAT_VERSION {
+        let version = stamp.format_version;
+        return Err(DirectoryError::Version { path, version });
+    }
+    if stamp.cluster_id != cluster_id.to_string() || stamp.node_name != *name {
+        return Err(DirectoryError::Foreign {
+            path: directory.to_owned(),
+            owner: format!("node {} of cluster {}", stamp.node_name, stamp.cluster_id),
+            expected: format!("node {name} of cluster {cluster_id}"),
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Every write and sync of the slot store, so that fault injection has one module to intercept.
+//! All functions block.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Marks a file that [`create_file`] has not finished.
+pub const TEMPORARY_EXTENSION: &str = "tmp";
+
+/// A shared descriptor, open for reading and writing.
+#[derive(Clone)]
+pub struct DiskFile(Arc<File>);
+
+impl DiskFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        Ok(Self(Arc::new(file)))
+    }
+
+    /// Returns the descriptor, to be used for reading only.
+    pub fn as_reader(&self) -> &Arc<File> {
+        &self.0
+    }
+
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    /// Makes the content and the length durable.
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// Durably creates or replaces a file. After a crash it is either complete or unchanged.
+pub fn create_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
+    let file = DiskFile(Arc::new(File::create(&temporary_path)?));
+    file.write_all_at(content, 0)?;
+    file.sync_data()?;
+    fs::rename(&temporary_path, path)?;
+    sync_parent(path)
+}
+
+/// Durably creates the absolute `path` and its missing ancestors.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let missing: Vec<&Path> = path.ancestors().take_while(|path| !path.exists()).collect();
+    fs::create_dir_all(path)?;
+    missing.into_iter().try_for_each(sync_parent)
+}
+
+/// Removes a file if it exists. Not synced: a file that reappears is only removed again.
+pub fn remove_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+/// What an I/O error says about the stored data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// No space is left. Stored data is intact.
+    Full,
+    /// The process lacks descriptors or memory. Stored data is intact.
+    Transient,
+    /// Stored data may be gone.
+    Failure,
+}
+
+pub fn classify_error(error: &io::Error) -> FaultKind {
+    use rustix::io::Errno;
+    match Errno::from_io_error(error) {
+        Some(Errno::NOSPC | Errno::DQUOT | Errno::FBIG) => FaultKind::Full,
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => FaultKind::Transient,
+        _ => FaultKind::Failure,
+    }
+}

@@ -1,0 +1,266 @@
+//! One slot file: its descriptor, its length, and what each kind of disk error means for it.
+//!
+//! Readers use only atomics and the descriptor cache. Every change holds the writer lock across
+//! its I/O, so that lock is taken only on blocking threads.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use clast_planner::{SlotFileId, WriteEpoch};
+use clast_rpc::ClusterParameters;
+use parking_lot::{Mutex, MutexGuard};
+use quick_cache::sync::Cache;
+
+use super::append::AppendQueue;
+use super::directory::{DataDirectory, DirectoryError};
+use super::disk::{self, DiskFile, FaultKind};
+use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
+use super::transfer::Transfer;
+use crate::protocol::SlotError;
+
+/// What all slot files of a node share.
+pub struct SlotContext {
+    parameters: ClusterParameters,
+    /// Keyed per [`SlotFile`] object, so that a deleted and recreated file never gets the old
+    /// file's descriptor.
+    descriptors: Cache<u64, DiskFile>,
+    next_descriptor_key: AtomicU64,
+}
+
+impl SlotContext {
+    pub fn new(parameters: ClusterParameters, descriptor_limit: usize) -> Self {
+        Self {
+            parameters,
+            descriptors: Cache::new(descriptor_limit),
+            next_descriptor_key: AtomicU64::new(0),
+        }
+    }
+}
+
+/// Which writes a slot file accepts.
+pub(super) enum WriteMode {
+    /// The file does not exist yet.
+    Absent,
+    /// None. Files found at start-up begin in this mode.
+    Closed,
+    /// Appends of the header's write epoch.
+    Appending,
+    /// Deliveries from a recode chain.
+    Staging(Transfer),
+}
+
+pub(super) struct Writer {
+    /// The value in the header.
+    pub write_epoch: WriteEpoch,
+    pub mode: WriteMode,
+}
+
+pub struct SlotFile {
+    id: SlotFileId,
+    directory: Arc<DataDirectory>,
+    context: Arc<SlotContext>,
+    descriptor_key: u64,
+    /// The durable length in record space.
+    length: AtomicU64,
+    lost: AtomicBool,
+    writer: Mutex<Writer>,
+    pub(super) append_queue: Mutex<AppendQueue>,
+}
+
+impl SlotFile {
+    /// Returns a slot whose file does not exist yet.
+    pub fn new(id: SlotFileId, directory: Arc<DataDirectory>, context: Arc<SlotContext>) -> Self {
+        Self {
+            id,
+            directory,
+            descriptor_key: context.next_descriptor_key.fetch_add(1, Ordering::Relaxed),
+            context,
+            length: AtomicU64::new(0),
+            lost: AtomicBool::new(false),
+            writer: Mutex::new(Writer {
+                write_epoch: WriteEpoch::default(),
+                mode: WriteMode::Absent,
+            }),
+            append_queue: Mutex::default(),
+        }
+    }
+
+    /// Reads the header and length of an existing file. An unreadable file is lost. Blocks.
+    pub fn load_state(&mut self) -> Result<(), DirectoryError> {
+        let path = self.get_path();
+        match self.read_header() {
+            Ok((Ok(write_epoch), length)) => {
+                let mode = WriteMode::Closed;
+                *self.writer.get_mut() = Writer { write_epoch, mode };
+                self.publish_length(length);
+            }
+            // Reporting it as lost would let a downgraded node's slots be replaced and deleted.
+            Ok((Err(HeaderError::Version(version)), _)) => {
+                return Err(DirectoryError::Version { path, version });
+            }
+            Ok((Err(error), _)) => self.mark_lost(&error),
+            Err(error)
+                if error.kind() == io::ErrorKind::PermissionDenied
+                    || disk::classify_error(&error) != FaultKind::Failure =>
+            {
+                return Err(DirectoryError::Io { path, error });
+            }
+            Err(error) => self.mark_lost(&error),
+        }
+        Ok(())
+    }
+
+    pub fn id(&self) -> SlotFileId {
+        self.id
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length.load(Ordering::Acquire)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.lost.load(Ordering::Relaxed) || self.directory.is_failed()
+    }
+
+    /// Returns the header's write epoch. Blocks.
+    pub fn get_write_epoch(&self) -> WriteEpoch {
+        self.writer.lock().write_epoch
+    }
+
+    /// Stops serving the file until it is deleted or the node restarts.
+    pub fn mark_lost(&self, reason: &dyn std::fmt::Display) {
+        if !self.lost.swap(true, Ordering::Relaxed) {
+            tracing::warn!(path = %self.get_path().display(), %reason, "slot file is lost");
+        }
+    }
+
+    /// Returns the descriptor if that needs no disk access.
+    pub fn get_cached_file(&self) -> Option<DiskFile> {
+        self.context.descriptors.get(&self.descriptor_key)
+    }
+
+    /// Returns the descriptor, from the cache if it is there. Blocks.
+    pub fn open_file(&self) -> Result<DiskFile, SlotError> {
+        self.context
+            .descriptors
+            .get_or_insert_with(&self.descriptor_key, || DiskFile::open(&self.get_path()))
+            .map_err(|error| self.handle_error(error))
+    }
+
+    /// Returns a new descriptor after checking the header. A cached descriptor would hide that
+    /// the file was unlinked or replaced, or that it will not load after a restart. Blocks.
+    pub fn reopen_file(&self) -> Result<DiskFile, SlotError> {
+        let _writer = self.lock_writer()?;
+        self.context.descriptors.remove(&self.descriptor_key);
+        let (header, _) = self
+            .read_header()
+            .map_err(|error| self.handle_error(error))?;
+        if let Err(error) = header {
+            self.mark_lost(&error);
+            return Err(SlotError::NotFound);
+        }
+        self.open_file()
+    }
+
+    /// Removes the file, and makes operations that still refer to it fail. Blocks.
+    pub fn delete_file(&self) -> Result<(), SlotError> {
+        let mut writer = self.writer.lock();
+        writer.mode = WriteMode::Closed;
+        self.lost.store(true, Ordering::Relaxed);
+        self.context.descriptors.remove(&self.descriptor_key);
+        match disk::remove_file(&self.get_path()) {
+            Err(error) if !self.directory.is_failed() => Err(self.handle_error(error)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn lock_writer(&self) -> Result<MutexGuard<'_, Writer>, SlotError> {
+        let writer = self.writer.lock();
+        if self.is_lost() {
+            return Err(SlotError::NotFound);
+        }
+        Ok(writer)
+    }
+
+    pub(super) fn publish_length(&self, length: u64) {
+        self.length.store(length, Ordering::Release);
+    }
+
+    pub(super) fn create_file(
+        &self,
+        writer: &mut Writer,
+        write_epoch: WriteEpoch,
+    ) -> Result<(), SlotError> {
+        let mut header = self.build_header(write_epoch).to_vec();
+        header.resize(HEADER_LENGTH as usize, 0);
+        disk::create_file(&self.get_path(), &header).map_err(|error| self.handle_error(error))?;
+        let mode = WriteMode::Closed;
+        *writer = Writer { write_epoch, mode };
+        Ok(())
+    }
+
+    pub(super) fn build_header(&self, write_epoch: WriteEpoch) -> [u8; SECTOR_LENGTH] {
+        encode_header(&self.context.parameters, self.id, write_epoch)
+    }
+
+    /// Syncs `file`. Any failure loses the slot, because the kernel may have dropped dirty pages
+    /// and a second sync would then succeed without writing them.
+    pub(super) fn sync_file(&self, file: &DiskFile) -> Result<(), SlotError> {
+        file.sync_data().map_err(|error| {
+            self.mark_lost(&error);
+            self.handle_error(error)
+        })
+    }
+
+    /// Takes the slot or its directory out of service if `error` calls for it. Blocks.
+    pub fn handle_error(&self, error: io::Error) -> SlotError {
+        match disk::classify_error(&error) {
+            FaultKind::Full => {
+                self.directory.refresh_status();
+                return SlotError::DiskFull;
+            }
+            FaultKind::Transient => {}
+            FaultKind::Failure => {
+                self.mark_lost(&error);
+                self.directory.check_writable();
+            }
+        }
+        match error.kind() {
+            io::ErrorKind::NotFound => SlotError::NotFound,
+            _ => SlotError::Disk {
+                message: error.to_string(),
+            },
+        }
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.directory.get_slot_path(self.id)
+    }
+
+    /// Returns the header's write epoch and the file's length in record space.
+    fn read_header(&self) -> io::Result<(Result<WriteEpoch, HeaderError>, u64)> {
+        let file = DiskFile::open(&self.get_path())?;
+        let mut sector = [0; SECTOR_LENGTH];
+        file.as_reader().read_exact_at(&mut sector, 0)?;
+        let header = verify_header(&self.context.parameters, self.id, &sector);
+        Ok((header, measure_length(&file)?))
+    }
+}
+
+impl Drop for SlotFile {
+    fn drop(&mut self) {
+        self.context.descriptors.remove(&self.descriptor_key);
+    }
+}
+
+/// Returns the length of a slot file in record space.
+pub(super) fn measure_length(file: &DiskFile) -> io::Result<u64> {
+    Ok(file
+        .as_reader()
+        .metadata()?
+        .len()
+        .saturating_sub(HEADER_LENGTH))
+}

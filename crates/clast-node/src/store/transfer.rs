@@ -1,0 +1,123 @@
+//! A newcomer's side of a recode chain: writes into a staged slot file.
+//!
+//! Only the gateway opens and closes a transfer, and each has a higher ID than the last. A file
+//! that this process did not create for a transfer, or that has since been opened for appends,
+//! accepts none. So neither a helper nor a stale gateway can change audited bytes (I5).
+
+use bytes::Bytes;
+use clast_planner::RangeSet;
+
+use super::disk::DiskFile;
+use super::header::HEADER_LENGTH;
+use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
+use crate::protocol::{BeginTransfer, Deliver, FinishTransfer, SlotError, TransferId};
+use crate::validator::RecordValidator;
+
+pub(super) struct Transfer {
+    id: TransferId,
+    /// `None` once the transfer has finished.
+    open: Option<Box<OpenTransfer>>,
+}
+
+struct OpenTransfer {
+    request: BeginTransfer,
+    validator: RecordValidator,
+    /// Held until the sync, so that the kernel reports every write-back error to it.
+    file: DiskFile,
+    received: RangeSet,
+}
+
+impl Writer {
+    fn find_transfer(&mut self, id: TransferId) -> Option<&mut Transfer> {
+        match &mut self.mode {
+            WriteMode::Staging(transfer) if transfer.id == id => Some(transfer),
+            _ => None,
+        }
+    }
+}
+
+impl SlotFile {
+    /// Implements [`BeginTransfer`]. Blocks.
+    pub fn begin_transfer(
+        &self,
+        request: BeginTransfer,
+        validator: RecordValidator,
+    ) -> Result<(), SlotError> {
+        let mut writer = self.lock_writer()?;
+        match &writer.mode {
+            WriteMode::Absent => {
+                let (write_epoch, _) = request
+                    .span
+                    .write_epochs
+                    .last()
+                    .copied()
+                    .unwrap_or_default();
+                self.create_file(&mut writer, write_epoch)?;
+            }
+            WriteMode::Staging(previous) if previous.id < request.transfer => {}
+            _ => return Err(SlotError::NotOpen),
+        }
+        writer.mode = WriteMode::Staging(Transfer {
+            id: request.transfer,
+            open: Some(Box::new(OpenTransfer {
+                request,
+                validator,
+                file: self.open_file()?,
+                received: RangeSet::default(),
+            })),
+        });
+        Ok(())
+    }
+
+    /// Implements [`Deliver`]. Blocks.
+    pub fn store_delivery(
+        &self,
+        sender: &str,
+        request: Deliver,
+        records: Bytes,
+    ) -> Result<(), SlotError> {
+        let mut writer = self.lock_writer()?;
+        let transfer = writer
+            .find_transfer(request.transfer)
+            .and_then(|transfer| transfer.open.as_mut())
+            .filter(|transfer| transfer.request.sender.as_deref() == Some(sender))
+            .ok_or(SlotError::NotOpen)?;
+        let range = request.offset..request.offset.saturating_add(records.len() as u64);
+        if !transfer.request.span.contains_range(&range) || transfer.received.overlaps(&range) {
+            let message = format!("range {range:?} is repeated or outside the transfer");
+            return Err(SlotError::InvalidRecord { message });
+        }
+        transfer
+            .validator
+            .verify_records(records.clone(), range.start)?;
+        transfer
+            .file
+            .write_all_at(&records, HEADER_LENGTH + range.start)
+            .map_err(|error| self.handle_error(error))?;
+        transfer.received.insert(range);
+        Ok(())
+    }
+
+    /// Implements [`FinishTransfer`]. Blocks.
+    pub fn finish_transfer(&self, request: FinishTransfer) -> Result<(), SlotError> {
+        let mut writer = self.lock_writer()?;
+        let transfer = writer
+            .find_transfer(request.transfer)
+            .and_then(|transfer| transfer.open.take())
+            .ok_or(SlotError::NotOpen)?;
+        let range = transfer.request.span.range.start..request.end;
+        if range.is_empty() {
+            extend_file(&transfer.file, range.end).map_err(|error| self.handle_error(error))?;
+        } else if !transfer.received.covers(&range) {
+            let message = format!("not all of range {range:?} was delivered");
+            return Err(SlotError::InvalidRecord { message });
+        }
+        self.sync_file(&transfer.file)?;
+        self.publish_length(self.length().max(range.end));
+        Ok(())
+    }
+}
+
+fn extend_file(file: &DiskFile, length: u64) -> std::io::Result<()> {
+    file.set_length(HEADER_LENGTH.saturating_add(measure_length(file)?.max(length)))
+}

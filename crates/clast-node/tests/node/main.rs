@@ -1,0 +1,9 @@
+//! Storage nodes in one process, over the real transport and without Raft.
+
+mod appends;
+mod audits;
+mod chains;
+mod records;
+mod restarts;
+mod support;
+mod tickets;
