@@ -1,0 +1,45 @@
+//! Runs a state machine without replication.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use clast_rpc::Identity;
+
+use crate::machine::{MachineError, StateMachine, apply_command};
+use crate::storage::{ReadView, Store, StoreError, Transaction};
+
+/// One state machine on a real store without Raft, for tests and bulk loading.
+pub struct LocalMachine {
+    machine: Arc<dyn StateMachine>,
+    store: Store,
+}
+
+impl LocalMachine {
+    /// Opens or creates the store in `directory`.
+    pub fn open(directory: &Path, machine: Arc<dyn StateMachine>) -> Result<Self, StoreError> {
+        Ok(Self {
+            machine,
+            store: Store::open(directory)?,
+        })
+    }
+
+    /// Authorizes and applies `command`.
+    pub fn propose(&mut self, caller: &Identity, command: &[u8]) -> Result<Vec<u8>, MachineError> {
+        self.machine.authorize(caller, command)?;
+        let mut transaction = Transaction::new(self.get_view());
+        let index = transaction.get_applied_index() + 1;
+        let outcome = apply_command(&*self.machine, index, command, &mut transaction)?;
+        self.store.commit_transaction(transaction)?;
+        outcome.map_err(MachineError::Rejected)
+    }
+
+    /// Answers `query` from the current state.
+    pub fn query(&self, caller: &Identity, query: &[u8]) -> Result<Vec<u8>, MachineError> {
+        self.machine.query(caller, query, &self.get_view())
+    }
+
+    /// Returns a view of the current state.
+    pub fn get_view(&self) -> ReadView {
+        self.store.get_view()
+    }
+}
