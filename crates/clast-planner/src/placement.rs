@@ -14,7 +14,7 @@ use clast_codec::Profile;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::{Node, NodeId, SiteId, SlotIndex, Topology, get_site_slot_limit};
+use crate::{Node, NodeId, SiteId, SlotIndex, Topology};
 
 /// A node keeps this fraction of its capacity free for metadata and appends in flight.
 const RESERVE_DIVISOR: u64 = 50;
@@ -55,7 +55,7 @@ pub fn place_volume(
     get_slot_count: impl Fn(NodeId) -> usize,
     rng: &mut impl Rng,
 ) -> Result<Vec<NodeId>, PlacementError> {
-    let site_limit = get_site_slot_limit(&profile, topology.count_sites());
+    let site_limit = topology.get_site_slot_limit(profile);
     let mut sites = collect_sites(topology, site_limit, is_usable, get_slot_count, rng);
     let group_size = profile.group_size();
     let mut groups: Vec<_> = (0..profile.group_count())
@@ -99,7 +99,7 @@ pub fn choose_replacement(
         .filter_map(|(index, holder)| Some(((*holder)?, index)))
         .collect();
     let is_candidate = |node: &Node| !other_holders.contains_key(&node.id) && is_usable(node);
-    let site_limit = get_site_slot_limit(&profile, topology.count_sites());
+    let site_limit = topology.get_site_slot_limit(profile);
     let mut sites = collect_sites(topology, site_limit, is_candidate, get_slot_count, rng);
 
     let mut neighbor_counts = BTreeMap::<SiteId, usize>::new();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use clast_codec::Profile;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, SiteId, Timestamp};
+use crate::{GatewayId, NodeId, SiteId, Timestamp};
 
 /// The failure detector's last committed verdict on a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub struct Node {
     pub address: SocketAddr,
     /// Whether the node answers probes.
     pub liveness: Liveness,
+    /// The gateways whose probes of the node fail. Their majority decides `liveness`.
+    pub suspected_by: BTreeSet<GatewayId>,
     /// Whether the node is meant to hold data.
     pub membership: Membership,
     /// Whether the node was found to return forged data.
@@ -66,6 +68,7 @@ impl Node {
             site,
             address: (Ipv4Addr::UNSPECIFIED, 0).into(),
             liveness: Liveness::Up,
+            suspected_by: BTreeSet::new(),
             membership: Membership::Active,
             quarantined: false,
             capacity_bytes: 0,
@@ -133,12 +136,16 @@ impl Topology {
         self.site_names.get(&site).map(String::as_str)
     }
 
-    /// Counts the sites that have a node that is not removed, in linear time.
-    pub fn count_sites(&self) -> usize {
-        let members = self
+    /// Returns [`get_site_slot_limit`] for these nodes, in linear time.
+    pub fn get_site_slot_limit(&self, profile: Profile) -> usize {
+        let mut member_counts = BTreeMap::<SiteId, usize>::new();
+        for node in self
             .nodes()
-            .filter(|node| node.membership != Membership::Removed);
-        members.map(|node| node.site).collect::<BTreeSet<_>>().len()
+            .filter(|node| node.membership != Membership::Removed)
+        {
+            *member_counts.entry(node.site).or_default() += 1;
+        }
+        get_site_slot_limit(profile, member_counts.into_values())
     }
 }
 
@@ -154,10 +161,16 @@ impl FromIterator<Node> for Topology {
 
 /// Returns how many slots of one volume a site may hold (I3).
 ///
-/// The limit is the profile's tolerance, so that a volume survives the loss of a site. A cluster
-/// with too few sites to place a volume that way has no limit.
-pub fn get_site_slot_limit(profile: &Profile, site_count: usize) -> usize {
-    if site_count * profile.tolerance() >= profile.slot_count() {
+/// The limit is the profile's tolerance, so that a volume survives the loss of a site. There is no
+/// limit if `member_counts`, each site's nodes that are not removed, cannot hold a volume that way.
+pub fn get_site_slot_limit(
+    profile: Profile,
+    member_counts: impl IntoIterator<Item = usize>,
+) -> usize {
+    let usable_counts = member_counts
+        .into_iter()
+        .map(|count| count.min(profile.tolerance()));
+    if usable_counts.sum::<usize>() >= profile.slot_count() {
         profile.tolerance()
     } else {
         profile.slot_count()
@@ -169,8 +182,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn site_limit_applies_from_five_sites_with_the_default_profile() {
-        assert_eq!(get_site_slot_limit(&Profile::DEFAULT, 4), 48);
-        assert_eq!(get_site_slot_limit(&Profile::DEFAULT, 5), 10);
+    fn site_limit_applies_once_a_volume_can_satisfy_it() {
+        assert_eq!(
+            get_site_slot_limit(Profile::DEFAULT, [20, 20, 20, 20, 7]),
+            48
+        );
+        assert_eq!(
+            get_site_slot_limit(Profile::DEFAULT, [20, 20, 20, 20, 8]),
+            10
+        );
     }
 }
