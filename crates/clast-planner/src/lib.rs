@@ -7,6 +7,7 @@ mod ids;
 pub mod placement;
 mod range_set;
 pub mod rendezvous;
+pub mod repair;
 mod timestamp;
 mod topology;
 mod volume;

@@ -1,0 +1,276 @@
+//! Plans recode chains: which helpers take part, in what order, and with which weights.
+//!
+//! Each target is a weighted sum of the helpers' fragments. After hop `j`, the chain must carry
+//! every target's partial sum over the first `j` helpers, but only a basis of those partial sums
+//! is sent. When a group has lost `m` slots, its survivors span all but `m - 1` of its dimensions,
+//! so the partial sums over helpers outside the group have rank `m - 1`. That is all that crosses
+//! sites, and no process receives more than `m` rows of a chunk from one chain (I4).
+
+use std::ops::Range;
+
+use clast_codec::{Profile, RankTracker, solve_weights};
+
+use super::helper_order::{Helper, find_path, sort_by_cost};
+use super::{Exclusions, Target, get_site};
+use crate::{NodeId, RangeSet, SlotIndex, Topology, Volume, VolumeId};
+
+/// One helper's part in a chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hop {
+    /// The slot that the helper reads.
+    pub slot: SlotIndex,
+    /// Its holder.
+    pub node: NodeId,
+    /// One weight vector per output row, over the previous hop's outputs followed by this hop's
+    /// own fragment.
+    pub weights: Vec<Vec<u8>>,
+}
+
+/// A sequence of helpers. The last one sends its output `i` to target `i`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chain {
+    /// The helpers in transmission order.
+    pub hops: Vec<Hop>,
+    /// The slots that the chain produces.
+    pub targets: Vec<Target>,
+}
+
+impl Chain {
+    /// Returns the number of fragments sent between nodes for each chunk.
+    pub fn count_transferred_fragments(&self) -> usize {
+        self.count_fragments(|sender, receiver| sender != receiver)
+    }
+
+    /// Returns the number of fragments sent between sites for each chunk.
+    pub fn count_cross_site_fragments(&self, topology: &Topology) -> usize {
+        self.count_fragments(|sender, receiver| {
+            get_site(topology, sender) != get_site(topology, receiver)
+        })
+    }
+
+    fn count_fragments(&self, is_counted: impl Fn(NodeId, NodeId) -> bool) -> usize {
+        let relayed_count: usize = self
+            .hops
+            .windows(2)
+            .filter(|pair| is_counted(pair[0].node, pair[1].node))
+            .map(|pair| pair[0].weights.len())
+            .sum();
+        let delivered_count = self.hops.last().map_or(0, |last| {
+            self.targets
+                .iter()
+                .filter(|target| is_counted(last.node, target.node))
+                .count()
+        });
+        relayed_count + delivered_count
+    }
+}
+
+/// The chains that produce all targets over one range of a volume.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RangePlan {
+    /// The range of record space in which the chains are valid.
+    pub range: Range<u64>,
+    /// Independent chains. Each target is in exactly one.
+    pub chains: Vec<Chain>,
+}
+
+/// The usable helpers do not span a target's row.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the {helper_count} usable slots of volume {volume} do not span the row of slot {slot} in range {range:?}"
+)]
+pub struct UnrepairableRange {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The first target that cannot be produced.
+    pub slot: SlotIndex,
+    /// The affected range of record space.
+    pub range: Range<u64>,
+    /// The number of slots that are available, undamaged and not excluded in `range`.
+    pub helper_count: usize,
+}
+
+/// The state from which chains are planned.
+#[derive(Clone, Copy)]
+pub struct ChainPlanner<'a> {
+    /// The cluster's code profile.
+    pub profile: Profile,
+    /// The nodes and their liveness.
+    pub topology: &'a Topology,
+    /// The volume under repair. Only its committed slots are helpers, never its transfers (I5).
+    pub volume: &'a Volume,
+    /// What the chains must avoid.
+    pub exclusions: &'a Exclusions,
+}
+
+impl ChainPlanner<'_> {
+    /// Plans `targets` over the longest prefix of `range` in which no damaged range starts or
+    /// ends. Call it again from the end of that prefix for the rest.
+    ///
+    /// A target whose row its old holder can still supply is copied from there. The other targets
+    /// share one chain per group.
+    pub fn plan_range(
+        &self,
+        targets: &[Target],
+        range: Range<u64>,
+    ) -> Result<RangePlan, UnrepairableRange> {
+        let range = range.start..self.find_damage_boundary(&range);
+        let helpers = self.list_helpers(&range);
+        let mut chains = Vec::new();
+        let mut recoded_targets = vec![Vec::new(); self.profile.group_count()];
+        for target in targets {
+            match self.plan_copy(target, &helpers) {
+                Some(chain) => chains.push(chain),
+                None => recoded_targets[self.profile.group_of(target.slot.as_usize())].push(target),
+            }
+        }
+        for group_targets in recoded_targets.iter().filter(|targets| !targets.is_empty()) {
+            chains.push(self.plan_group(group_targets, helpers.clone(), &range)?);
+        }
+        Ok(RangePlan { range, chains })
+    }
+
+    /// Checks that the usable helpers span the row of `slot` in every unreleased range.
+    pub fn check_slot(&self, slot: SlotIndex) -> Result<(), UnrepairableRange> {
+        for gap in self
+            .volume
+            .released
+            .find_gaps(0..self.volume.committed_length)
+        {
+            let mut start = gap.start;
+            while start < gap.end {
+                let range = start..self.find_damage_boundary(&(start..gap.end));
+                let row = self.volume.matrix.row(slot.as_usize());
+                self.solve_row(slot, row, &self.list_helpers(&range), &range)?;
+                start = range.end;
+            }
+        }
+        Ok(())
+    }
+
+    fn iter_damage(&self, slot: SlotIndex) -> impl Iterator<Item = &RangeSet> {
+        let committed = &self.volume.slots[slot.as_usize()].damaged;
+        std::iter::once(committed).chain(self.exclusions.ranges.get(&slot))
+    }
+
+    /// Returns the first edge of a damaged range after `range.start`, or `range.end`.
+    fn find_damage_boundary(&self, range: &Range<u64>) -> u64 {
+        self.volume
+            .iter_slots()
+            .flat_map(|(slot, _)| self.iter_damage(slot))
+            .flat_map(RangeSet::iter)
+            .flat_map(|damaged| [damaged.start, damaged.end])
+            .filter(|&boundary| boundary > range.start)
+            .fold(range.end, u64::min)
+    }
+
+    fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
+        self.volume
+            .iter_slots()
+            .filter(|&(index, slot)| {
+                slot.is_available(self.topology)
+                    && !self.exclusions.helpers.contains(&slot.node)
+                    && !self
+                        .iter_damage(index)
+                        .any(|damaged| damaged.overlaps(range))
+            })
+            .filter_map(|(index, slot)| {
+                Some(Helper {
+                    slot: index,
+                    node: slot.node,
+                    site: get_site(self.topology, slot.node)?,
+                })
+            })
+            .collect()
+    }
+
+    fn plan_copy(&self, target: &Target, helpers: &[Helper]) -> Option<Chain> {
+        let holder = helpers.iter().find(|helper| helper.slot == target.slot)?;
+        let is_same_row = self.volume.matrix.row(target.slot.as_usize()) == target.row;
+        (is_same_row && self.exclusions.allows_edge(holder.node, target.node)).then(|| Chain {
+            hops: build_hops(&[*holder], &[vec![1]]),
+            targets: vec![target.clone()],
+        })
+    }
+
+    fn plan_group(
+        &self,
+        targets: &[&Target],
+        mut candidates: Vec<Helper>,
+        range: &Range<u64>,
+    ) -> Result<Chain, UnrepairableRange> {
+        sort_by_cost(self.profile, self.topology, &mut candidates, targets);
+        let solve_targets = |helpers: &[Helper]| -> Result<Vec<_>, _> {
+            targets
+                .iter()
+                .map(|target| self.solve_row(target.slot, &target.row, helpers, range))
+                .collect()
+        };
+        loop {
+            let weights = solve_targets(&candidates)?;
+            let helpers: Vec<_> = (0..candidates.len())
+                .filter(|&index| weights.iter().any(|row| row[index] != 0))
+                .map(|index| candidates[index])
+                .collect();
+            if let Some(path) = find_path(self.topology, &helpers, targets, self.exclusions) {
+                return Ok(Chain {
+                    hops: build_hops(&path, &solve_targets(&path)?),
+                    targets: targets.iter().copied().cloned().collect(),
+                });
+            }
+            let most_constrained = helpers
+                .iter()
+                .max_by_key(|helper| self.exclusions.count_edges(helper.node));
+            candidates.retain(|candidate| Some(candidate) != most_constrained);
+        }
+    }
+
+    fn solve_row(
+        &self,
+        slot: SlotIndex,
+        row: &[u8],
+        helpers: &[Helper],
+        range: &Range<u64>,
+    ) -> Result<Vec<u8>, UnrepairableRange> {
+        let helper_rows: Vec<_> = helpers
+            .iter()
+            .map(|helper| self.volume.matrix.row(helper.slot.as_usize()))
+            .collect();
+        solve_weights(&helper_rows, row).ok_or_else(|| UnrepairableRange {
+            volume: self.volume.id,
+            slot,
+            range: range.clone(),
+            helper_count: helpers.len(),
+        })
+    }
+}
+
+/// Factors `target_weights`, one vector per target over the helpers of `path`, into one matrix per
+/// hop such that each hop sends the fewest rows possible.
+fn build_hops(path: &[Helper], target_weights: &[Vec<u8>]) -> Vec<Hop> {
+    // A row in transit is represented by its weights over the helpers before it.
+    let mut inputs: Vec<&[u8]> = Vec::new();
+    let mut hops = Vec::with_capacity(path.len());
+    for (position, helper) in path.iter().enumerate() {
+        let is_last = position + 1 == path.len();
+        let mut basis = RankTracker::new(position + 1);
+        let outputs: Vec<&[u8]> = target_weights
+            .iter()
+            .map(|weights| &weights[..=position])
+            .filter(|partial_sum| is_last || basis.insert(partial_sum))
+            .collect();
+        let weights = outputs.iter().map(|output| {
+            let mut weights = solve_weights(&inputs, &output[..position])
+                .expect("the previous hop's outputs span all partial sums");
+            weights.push(output[position]);
+            weights
+        });
+        hops.push(Hop {
+            slot: helper.slot,
+            node: helper.node,
+            weights: weights.collect(),
+        });
+        inputs = outputs;
+    }
+    hops
+}

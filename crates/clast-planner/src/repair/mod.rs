@@ -1,0 +1,32 @@
+//! Repair planning: pure functions of cluster state, time and a seed.
+//!
+//! One operation serves death, corruption, join and drain. Its steps are:
+//!
+//! 1. [`RepairSchedule`] selects the slots that are due, and orders the volumes.
+//! 2. [`choose_newcomers`] assigns a node to each of them.
+//! 3. [`draw_targets`] selects their rows. The caller certifies the matrix that [`apply_targets`]
+//!    returns (I1), and draws again if it is rejected.
+//! 4. [`ChainPlanner`] solves for the weights over the cheapest helpers, range by range.
+//!
+//! A slot whose holder is alive is moved by passing it to step 2 directly.
+
+mod chain;
+mod exclusions;
+mod helper_order;
+mod newcomers;
+mod schedule;
+mod targets;
+#[cfg(test)]
+mod tests;
+
+pub use chain::{Chain, ChainPlanner, Hop, RangePlan, UnrepairableRange};
+pub use exclusions::Exclusions;
+pub use newcomers::{Newcomer, choose_newcomers};
+pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
+pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};
+
+use crate::{NodeId, SiteId, Topology};
+
+fn get_site(topology: &Topology, node: NodeId) -> Option<SiteId> {
+    topology.get_node(node).map(|node| node.site)
+}

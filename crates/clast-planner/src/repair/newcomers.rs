@@ -1,0 +1,120 @@
+//! Assigns a node to each slot under repair.
+
+use clast_codec::Profile;
+use rand::Rng;
+
+use super::get_site;
+use crate::placement::{accepts_data, choose_replacement};
+use crate::{Node, NodeId, SlotIndex, Topology, Volume};
+
+/// The node that will hold a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Newcomer {
+    /// The slot to fill.
+    pub slot: SlotIndex,
+    /// Its next holder.
+    pub node: NodeId,
+}
+
+/// Chooses a newcomer for each of `slots` within I3, and returns them in slot order. A slot for
+/// which no node qualifies is omitted.
+///
+/// The preference is: the target of a transfer under way, which keeps its audited prefix; the
+/// current holder if it is up and only its file is lost or damaged; a node of the group's site; a
+/// node of another site. `is_usable` filters the writable nodes, and `get_slot_count` gives a
+/// node's load.
+pub fn choose_newcomers(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    slots: &[SlotIndex],
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    rng: &mut impl Rng,
+) -> Vec<Newcomer> {
+    let is_eligible = |node: &NodeId| {
+        topology
+            .get_node(*node)
+            .is_some_and(|node| accepts_data(node) && is_usable(node))
+    };
+    let is_spare =
+        |node: &Node| is_usable(node) && volume.slots.iter().all(|slot| slot.node != node.id);
+    let mut slots = slots.to_vec();
+    slots.sort_unstable();
+    loop {
+        let mut holders = list_preferred_holders(volume, &slots, is_eligible);
+        // Groups take the spare nodes of their own sites before any group borrows one.
+        for may_borrow in [false, true] {
+            for &slot in &slots {
+                holders[slot.as_usize()] = holders[slot.as_usize()].or_else(|| {
+                    choose_replacement(
+                        profile,
+                        topology,
+                        &holders,
+                        slot,
+                        is_spare,
+                        &get_slot_count,
+                        rng,
+                    )
+                    .filter(|&node| {
+                        may_borrow || is_in_group_site(profile, topology, volume, slot, node)
+                    })
+                });
+            }
+        }
+        let newcomers: Vec<_> = slots
+            .iter()
+            .map_while(|&slot| {
+                Some(Newcomer {
+                    slot,
+                    node: holders[slot.as_usize()]?,
+                })
+            })
+            .collect();
+        if newcomers.len() == slots.len() {
+            return newcomers;
+        }
+        // An omitted slot keeps its holder, which counts towards its site's limit again. The
+        // choices made while it was vacant may then break I3, so they are made again without it.
+        slots.remove(newcomers.len());
+    }
+}
+
+/// Returns each slot's next holder, or `None` for those of `slots` that need a spare node.
+fn list_preferred_holders(
+    volume: &Volume,
+    slots: &[SlotIndex],
+    is_eligible: impl Fn(&NodeId) -> bool,
+) -> Vec<Option<NodeId>> {
+    // The transfers are known to satisfy I3 only together.
+    let can_resume = volume
+        .transfers
+        .iter()
+        .all(|transfer| slots.contains(&transfer.slot));
+    let holders = volume.iter_slots().map(|(index, slot)| {
+        if !slots.contains(&index) {
+            return Some(slot.node);
+        }
+        let transfer = volume
+            .transfers
+            .iter()
+            .find(|transfer| can_resume && transfer.slot == index);
+        let newcomer = transfer.map(|transfer| transfer.node);
+        let holder_of_bad_file = (!slot.is_intact()).then_some(slot.node);
+        newcomer.or(holder_of_bad_file).filter(&is_eligible)
+    });
+    holders.collect()
+}
+
+fn is_in_group_site(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    slot: SlotIndex,
+    node: NodeId,
+) -> bool {
+    let group_slots = &volume.slots[profile.group_slots(profile.group_of(slot.as_usize()))];
+    group_slots
+        .iter()
+        .any(|slot| get_site(topology, slot.node) == get_site(topology, node))
+}

@@ -1,0 +1,498 @@
+//! Plans are checked by executing them on coefficient rows.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use clast_codec::{Matrix, Profile, certify, combine_rows, draw_certified_matrix};
+use rand::seq::index::sample;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::{
+    Generation, Liveness, Node, Slot, SlotIndex, SlotState, Timestamp, Transfer, Volume, VolumeId,
+};
+
+const FAILURE_TIME_MS: u64 = 1_000_000;
+const VOLUME_LENGTH: u64 = 1000;
+const DELAYS: RepairDelays = RepairDelays {
+    repair_delay: Duration::from_secs(5),
+    site_outage_delay: Duration::from_secs(30),
+};
+
+static DEFAULT_MATRIX: LazyLock<Matrix> =
+    LazyLock::new(|| draw_certified_matrix(Profile::DEFAULT, &mut ChaCha8Rng::seed_from_u64(1)));
+
+/// One volume with group `g` in site `g`.
+struct Cluster {
+    profile: Profile,
+    topology: Topology,
+    volume: Volume,
+    exclusions: Exclusions,
+    rng: ChaCha8Rng,
+}
+
+impl Cluster {
+    fn new(spare_count_per_site: usize) -> Self {
+        Self::with_matrix(
+            Profile::DEFAULT,
+            DEFAULT_MATRIX.clone(),
+            spare_count_per_site,
+        )
+    }
+
+    fn with_matrix(profile: Profile, matrix: Matrix, spare_count_per_site: usize) -> Self {
+        let slots =
+            (0..profile.slot_count() as u32).map(|index| Slot::new(NodeId(index), Generation(1)));
+        let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots.collect());
+        volume.committed_length = VOLUME_LENGTH;
+        let mut cluster = Self {
+            profile,
+            topology: Topology::default(),
+            volume,
+            exclusions: Exclusions::default(),
+            rng: ChaCha8Rng::seed_from_u64(2),
+        };
+        for slot in 0..profile.slot_count() {
+            cluster.add_node(profile.group_of(slot));
+        }
+        for index in 0..spare_count_per_site * profile.group_count() {
+            cluster.add_node(index % profile.group_count());
+        }
+        cluster
+    }
+
+    fn add_node(&mut self, site: usize) -> NodeId {
+        let id = NodeId(self.topology.nodes().count() as u32);
+        self.topology
+            .insert_node(Node::new(id, format!("node-{id}"), SiteId(site as u16)));
+        id
+    }
+
+    fn fail_node(&mut self, id: NodeId, time_ms: u64) {
+        let mut node = self.topology.get_node(id).unwrap().clone();
+        node.liveness = Liveness::Down {
+            since: Timestamp(time_ms),
+        };
+        self.topology.insert_node(node);
+    }
+
+    fn fail_holders(&mut self, slots: impl IntoIterator<Item = usize>) {
+        for slot in slots {
+            self.fail_node(self.volume.slots[slot].node, FAILURE_TIME_MS);
+        }
+    }
+
+    fn assess_volume(&self) -> Option<Assessment> {
+        RepairSchedule::new(self.profile, DELAYS, &self.topology).assess_volume(&self.volume)
+    }
+
+    fn get_delay_ms(&self) -> u64 {
+        self.assess_volume()
+            .unwrap()
+            .start_time
+            .0
+            .saturating_sub(FAILURE_TIME_MS)
+    }
+
+    fn assign_slots(&mut self, slots: &[SlotIndex]) -> Vec<Newcomer> {
+        choose_newcomers(
+            self.profile,
+            &self.topology,
+            &self.volume,
+            slots,
+            |_| true,
+            |_| 0,
+            &mut self.rng,
+        )
+    }
+
+    fn draw_due_targets(&mut self, mode: Option<RepairMode>, draw_index: u64) -> Vec<Target> {
+        let slots = self
+            .assess_volume()
+            .unwrap()
+            .get_due_slots(Timestamp(u64::MAX));
+        let newcomers = self.assign_slots(&slots);
+        draw_targets(
+            self.profile,
+            &self.topology,
+            &self.volume,
+            &newcomers,
+            mode,
+            draw_index,
+        )
+    }
+
+    fn get_planner(&self) -> ChainPlanner<'_> {
+        ChainPlanner {
+            profile: self.profile,
+            topology: &self.topology,
+            volume: &self.volume,
+            exclusions: &self.exclusions,
+        }
+    }
+
+    /// Plans `targets` and asserts that the chains produce their rows from usable helpers.
+    fn plan_and_verify(&self, targets: &[Target], range: Range<u64>) -> RangePlan {
+        let plan = self.get_planner().plan_range(targets, range).unwrap();
+        let mut produced = Vec::new();
+        for chain in &plan.chains {
+            let mut rows: Vec<Vec<u8>> = Vec::new();
+            for hop in &chain.hops {
+                let slot = &self.volume.slots[hop.slot.as_usize()];
+                assert!(slot.is_available(&self.topology) && !slot.damaged.overlaps(&plan.range));
+                rows.push(self.volume.matrix.row(hop.slot.as_usize()).to_vec());
+                let rank = Matrix::from_rows(self.profile.symbol_count(), &rows).compute_rank();
+                assert!(
+                    rank < self.profile.symbol_count(),
+                    "I4: a helper can decode"
+                );
+                let inputs: Vec<_> = rows.iter().map(Vec::as_slice).collect();
+                rows = hop
+                    .weights
+                    .iter()
+                    .map(|weights| combine_rows(weights, &inputs))
+                    .collect();
+            }
+            assert_eq!(rows.len(), chain.targets.len());
+            produced.extend(
+                chain
+                    .targets
+                    .iter()
+                    .zip(rows)
+                    .map(|(target, row)| Target { row, ..*target }),
+            );
+        }
+        produced.sort_by_key(|target| target.slot);
+        assert_eq!(produced, targets);
+        plan
+    }
+
+    fn plan_single_chain(&mut self) -> Chain {
+        let targets = self.draw_due_targets(Some(RepairMode::Systematic), 0);
+        let [chain] = self
+            .plan_and_verify(&targets, 0..VOLUME_LENGTH)
+            .chains
+            .try_into()
+            .unwrap();
+        chain
+    }
+
+    fn commit_targets(&mut self, targets: &[Target]) {
+        self.volume.matrix = Arc::new(apply_targets(&self.volume.matrix, targets));
+        for target in targets {
+            self.volume.slots[target.slot.as_usize()] = Slot::new(target.node, Generation(2));
+        }
+        let holders: BTreeSet<_> = self.volume.slots.iter().map(|slot| slot.node).collect();
+        assert_eq!(holders.len(), self.profile.slot_count());
+    }
+
+    fn count_site_slots(&self, site: u16) -> usize {
+        let slots = self.volume.slots.iter();
+        slots
+            .filter(|slot| get_site(&self.topology, slot.node) == Some(SiteId(site)))
+            .count()
+    }
+}
+
+#[test]
+fn one_loss_is_repaired_from_seven_neighbours_in_its_site() {
+    for slot in 0..48 {
+        let mut cluster = Cluster::new(2);
+        cluster.fail_holders([slot]);
+        let chain = cluster.plan_single_chain();
+        assert_eq!(chain.hops.len(), 7);
+        assert_eq!(chain.count_transferred_fragments(), 7);
+        assert_eq!(chain.count_cross_site_fragments(&cluster.topology), 0);
+        let is_exact = chain.targets[0].row == DEFAULT_MATRIX.row(slot);
+        assert_eq!(is_exact, DEFAULT_MATRIX.unit_symbol(slot).is_some());
+    }
+}
+
+#[test]
+fn several_losses_share_one_chain_that_visits_each_site_once() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for (group, loss_count) in (0..6).flat_map(|group| (2..=8).map(move |count| (group, count))) {
+        let mut cluster = Cluster::new(8);
+        cluster.fail_holders(
+            sample(&mut rng, 8, loss_count)
+                .iter()
+                .map(|index| group * 8 + index),
+        );
+        let chain = cluster.plan_single_chain();
+        assert_eq!(chain.targets.len(), loss_count);
+        assert!(chain.hops.len() <= 32);
+        let mut sites: Vec<_> = chain
+            .hops
+            .iter()
+            .map(|hop| get_site(&cluster.topology, hop.node))
+            .collect();
+        sites.dedup();
+        assert_eq!(sites.len(), sites.iter().collect::<BTreeSet<_>>().len());
+        // With no survivor in the site, all 8 rows are delivered from outside instead of 7.
+        let limit = 5 * (loss_count - 1) + usize::from(loss_count == 8);
+        assert!(chain.count_cross_site_fragments(&cluster.topology) <= limit);
+    }
+}
+
+#[test]
+fn a_lost_site_is_spread_over_the_others_within_the_site_limit() {
+    let mut cluster = Cluster::new(0);
+    for site in (1..6).cycle().take(25) {
+        cluster.add_node(site);
+    }
+    cluster.fail_holders(0..8);
+    let chain = cluster.plan_single_chain();
+    assert!(chain.count_cross_site_fragments(&cluster.topology) <= 5 * 7);
+    cluster.commit_targets(&chain.targets);
+    assert_eq!(cluster.assess_volume(), None);
+    assert!((1..6).all(|site| cluster.count_site_slots(site) <= 10));
+}
+
+#[test]
+fn slots_without_a_newcomer_are_omitted() {
+    let mut cluster = Cluster::new(0);
+    for _ in 0..3 {
+        cluster.add_node(5);
+    }
+    cluster.fail_holders([0, 1, 2, 3, 40]);
+    let targets = cluster.draw_due_targets(None, 0);
+    assert_eq!(targets.len(), 3);
+    cluster.plan_and_verify(&targets, 0..VOLUME_LENGTH);
+    cluster.commit_targets(&targets);
+    assert_eq!(cluster.count_site_slots(5), 10);
+}
+
+#[test]
+fn a_transfer_under_way_and_a_live_holder_are_preferred() {
+    let mut cluster = Cluster::new(8);
+    let node = cluster.add_node(0);
+    cluster.fail_holders([0]);
+    let row = DEFAULT_MATRIX.row(0).to_vec();
+    cluster.volume.transfers.push(Transfer {
+        slot: SlotIndex(0),
+        node,
+        generation: Generation(2),
+        row,
+        audited_length: 0,
+    });
+    cluster.volume.slots[9].state = SlotState::Lost;
+    let targets = cluster.draw_due_targets(None, 0);
+    assert_eq!([targets[0].node, targets[1].node], [node, NodeId(9)]);
+
+    cluster.fail_node(node, FAILURE_TIME_MS);
+    assert_ne!(cluster.draw_due_targets(None, 0)[0].node, node);
+}
+
+#[test]
+fn a_slot_with_a_live_holder_moves_within_its_site() {
+    for (slot, expected_helper_count) in [(0, 1), (7, 7)] {
+        let mut cluster = Cluster::new(1);
+        let newcomers = cluster.assign_slots(&[SlotIndex(slot)]);
+        // The old holder stands in for a neighbour that is down.
+        cluster.fail_holders([1]);
+        let mode = Some(RepairMode::Systematic);
+        let targets = draw_targets(
+            cluster.profile,
+            &cluster.topology,
+            &cluster.volume,
+            &newcomers,
+            mode,
+            0,
+        );
+        let chain = &cluster.plan_and_verify(&targets, 0..VOLUME_LENGTH).chains[0];
+        assert_eq!(chain.hops.len(), expected_helper_count);
+        assert_eq!(chain.count_cross_site_fragments(&cluster.topology), 0);
+    }
+}
+
+#[test]
+fn an_excluded_edge_reorders_the_chain() {
+    let mut cluster = Cluster::new(1);
+    cluster.fail_holders([0]);
+    let list_edges = |chain: &Chain| -> Vec<_> {
+        let nodes = chain.hops.iter().map(|hop| hop.node);
+        nodes
+            .clone()
+            .zip(nodes.skip(1).chain([chain.targets[0].node]))
+            .collect()
+    };
+    let edges = list_edges(&cluster.plan_single_chain());
+    cluster.exclusions.edges.extend(&edges);
+    let chain = cluster.plan_single_chain();
+    assert_eq!(chain.hops.len(), 7);
+    assert!(list_edges(&chain).iter().all(|edge| !edges.contains(edge)));
+}
+
+#[test]
+fn an_excluded_or_isolated_helper_is_replaced_from_other_sites() {
+    let helper = NodeId(3);
+    let excluded = Exclusions {
+        helpers: [helper].into(),
+        ..Exclusions::default()
+    };
+    let isolated = Exclusions {
+        edges: (0..54).map(|id| (helper, NodeId(id))).collect(),
+        ..Exclusions::default()
+    };
+    for exclusions in [excluded, isolated] {
+        let mut cluster = Cluster {
+            exclusions,
+            ..Cluster::new(1)
+        };
+        cluster.fail_holders([0]);
+        let chain = cluster.plan_single_chain();
+        assert!(
+            chain
+                .hops
+                .iter()
+                .all(|hop| hop.node != helper && hop.weights.len() == 1)
+        );
+    }
+}
+
+#[test]
+fn damage_in_twenty_slots_is_repaired_range_by_range() {
+    let mut cluster = Cluster::new(0);
+    for (slot, start) in cluster
+        .volume
+        .slots
+        .iter_mut()
+        .zip((0..).step_by(40))
+        .take(20)
+    {
+        slot.damaged.insert(start..start + 100);
+    }
+    let targets = cluster.draw_due_targets(Some(RepairMode::Fresh), 0);
+    assert_eq!(targets.len(), 20);
+    assert_eq!(apply_targets(&DEFAULT_MATRIX, &targets), *DEFAULT_MATRIX);
+    assert_eq!(cluster.get_planner().check_slot(SlotIndex(0)), Ok(()));
+    let mut start = 0;
+    while start < VOLUME_LENGTH {
+        start = cluster
+            .plan_and_verify(&targets, start..VOLUME_LENGTH)
+            .range
+            .end;
+    }
+}
+
+#[test]
+fn a_range_without_enough_rank_is_reported() {
+    let mut cluster = Cluster::new(1);
+    for slot in &mut cluster.volume.slots[..20] {
+        slot.damaged.insert(100..200);
+    }
+    cluster.fail_holders([47]);
+    let error = cluster.get_planner().check_slot(SlotIndex(0)).unwrap_err();
+    assert_eq!((error.range, error.helper_count), (100..200, 27));
+    assert_eq!(cluster.get_planner().check_slot(SlotIndex(47)), Ok(()));
+}
+
+#[test]
+fn a_failed_node_waits_for_the_repair_delay_and_a_lost_file_does_not() {
+    let mut cluster = Cluster::new(2);
+    assert_eq!(cluster.assess_volume(), None);
+    cluster.fail_holders([0]);
+    assert_eq!(cluster.get_delay_ms(), 5000);
+    let one_loss = cluster.assess_volume().unwrap();
+
+    cluster.volume.slots[8].state = SlotState::Lost;
+    assert_eq!(cluster.get_delay_ms(), 0);
+    let two_losses = cluster.assess_volume().unwrap();
+    assert_eq!(
+        two_losses.get_due_slots(Timestamp(FAILURE_TIME_MS)),
+        [SlotIndex(8)]
+    );
+    assert!(two_losses.priority < one_loss.priority);
+}
+
+#[test]
+fn failures_detected_close_together_start_together() {
+    let mut cluster = Cluster::new(2);
+    for (node, offset_ms) in [(0, 0), (8, 1000), (16, 4000)] {
+        cluster.fail_node(NodeId(node), FAILURE_TIME_MS + offset_ms);
+    }
+    assert_eq!(cluster.get_delay_ms(), 6000);
+}
+
+#[test]
+fn a_site_outage_delays_only_inter_site_repair_until_nine_slots_are_down() {
+    let mut cluster = Cluster::new(1);
+    for _ in 0..3 {
+        let node = cluster.add_node(0);
+        cluster.fail_node(node, FAILURE_TIME_MS);
+    }
+    for (loss_count, expected_delay_ms) in [(1, 5000), (2, 30_000), (8, 30_000)] {
+        cluster.fail_holders(0..loss_count);
+        assert_eq!(cluster.get_delay_ms(), expected_delay_ms);
+    }
+    cluster.fail_holders([8]);
+    let assessment = cluster.assess_volume().unwrap();
+    assert!(assessment.is_critical);
+    assert_eq!(
+        assessment
+            .get_due_slots(Timestamp(FAILURE_TIME_MS + 5000))
+            .len(),
+        9
+    );
+}
+
+#[test]
+fn old_failures_do_not_add_up_to_a_site_outage() {
+    let mut cluster = Cluster::new(2);
+    for index in 0..5 {
+        let node = cluster.add_node(0);
+        cluster.fail_node(node, index * 100_000);
+    }
+    cluster.fail_holders([0, 1]);
+    assert_eq!(cluster.get_delay_ms(), 5000);
+}
+
+#[test]
+fn churn_keeps_every_matrix_certified_in_both_modes() {
+    let profile = Profile::SMALL;
+    for mode in [RepairMode::Systematic, RepairMode::Fresh] {
+        let mut rng = ChaCha8Rng::seed_from_u64(4);
+        let mut cluster =
+            Cluster::with_matrix(profile, draw_certified_matrix(profile, &mut rng), 0);
+        for _ in 0..300 {
+            let loss_count = rng.random_range(1..=profile.tolerance());
+            for slot in sample(&mut rng, profile.slot_count(), loss_count) {
+                cluster.fail_holders([slot]);
+                cluster.add_node(profile.group_of(slot));
+            }
+            let matrix = cluster.volume.matrix.clone();
+            let targets = (0..100)
+                .map(|draw_index| cluster.draw_due_targets(Some(mode), draw_index))
+                .find(|targets| certify(profile, &apply_targets(&matrix, targets)).is_ok())
+                .unwrap();
+            cluster.plan_and_verify(&targets, 0..VOLUME_LENGTH);
+            cluster.commit_targets(&targets);
+            assert_eq!(cluster.assess_volume(), None);
+        }
+        let matrix = &cluster.volume.matrix;
+        let unit_row_count = (0..profile.slot_count())
+            .filter_map(|slot| matrix.unit_symbol(slot))
+            .count();
+        let expected = if mode == RepairMode::Fresh {
+            0
+        } else {
+            profile.symbol_count()
+        };
+        assert_eq!(unit_row_count, expected);
+    }
+}
+
+#[test]
+fn repair_mode_parses_in_any_letter_case() {
+    assert_eq!(" Fresh".parse::<RepairMode>().unwrap(), RepairMode::Fresh);
+    assert!(
+        "exact"
+            .parse::<RepairMode>()
+            .unwrap_err()
+            .to_string()
+            .contains("\"exact\"")
+    );
+}
