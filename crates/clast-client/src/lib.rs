@@ -1,1 +1,17 @@
 //! Client for S3 endpoints and the Clast admin API.
+//!
+//! The CLI, the load generator and the tests share it. It addresses every legal key, which URL-normalizing clients
+//! cannot, and its retries can be turned off, which a load generator needs.
+
+mod admin;
+mod client;
+mod cluster_file;
+mod error;
+mod request;
+mod s3;
+
+pub use client::{Client, ClientConfig};
+pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};
+pub use error::ClientError;
+pub use request::Request;
+pub use s3::{BucketEntry, ObjectEntry, UploadedPart};

@@ -1,0 +1,263 @@
+//! Connections, signing, timeouts and retries.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use aws_credential_types::Credentials;
+use aws_sigv4::http_request::{
+    PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings,
+    UriPathNormalizationMode, sign,
+};
+use aws_sigv4::sign::v4::SigningParams;
+use bytes::Bytes;
+use http::{Response, Uri};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::TokioExecutor;
+use rustls::RootCertStore;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+
+use crate::{ClientError, Request};
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the idle timeouts of servers, so that a request does not race with the close of its connection.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+
+/// The endpoint, credentials and retry policy of a [`Client`].
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// `http://HOST[:PORT]` or `https://HOST[:PORT]`.
+    pub endpoint: String,
+    pub access_key: String,
+    pub secret_key: String,
+    pub region: String,
+    /// PEM file of trusted certificates. `None` trusts those of the operating system.
+    pub ca_bundle: Option<PathBuf>,
+    /// Limit on attempts per request; 1 disables retries.
+    pub max_attempts: u32,
+    /// Limit on one attempt, up to the last byte of the response.
+    pub timeout: Duration,
+}
+
+impl ClientConfig {
+    /// Creates a configuration with the default region and retry policy.
+    pub fn new(endpoint: &str, access_key: &str, secret_key: &str) -> Self {
+        Self {
+            endpoint: endpoint.to_owned(),
+            access_key: access_key.to_owned(),
+            secret_key: secret_key.to_owned(),
+            region: "us-east-1".to_owned(),
+            ca_bundle: None,
+            max_attempts: 5,
+            timeout: Duration::from_secs(300),
+        }
+    }
+}
+
+/// A connection pool to one endpoint. Clones share the pool.
+#[derive(Clone)]
+pub struct Client {
+    config: Arc<ClientConfig>,
+    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+impl Client {
+    /// Validates `config`. Connections are opened on demand.
+    pub fn new(mut config: ClientConfig) -> Result<Self, ClientError> {
+        config.endpoint = normalize_endpoint(&config.endpoint).ok_or_else(|| {
+            ClientError::InvalidInput(format!(
+                "invalid endpoint {:?}: expected http://HOST[:PORT] or https://HOST[:PORT]",
+                config.endpoint
+            ))
+        })?;
+        let mut roots = RootCertStore::empty();
+        if config.endpoint.starts_with("https") {
+            roots.add_parsable_certificates(load_certificates(config.ca_bundle.as_deref())?);
+        }
+        let mut tcp_connector = HttpConnector::new();
+        tcp_connector.enforce_http(false);
+        tcp_connector.set_nodelay(true);
+        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(
+                rustls::ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+                    .with_safe_default_protocol_versions()
+                    .expect("the default provider supports the default protocol versions")
+                    .with_root_certificates(roots)
+                    .with_no_client_auth(),
+            )
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(tcp_connector);
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+            .build(connector);
+        Ok(Self {
+            config: Arc::new(config),
+            pool,
+        })
+    }
+
+    /// The configuration, with a normalized endpoint.
+    pub fn config(&self) -> &ClientConfig {
+        &self.config
+    }
+
+    /// Sends `request`, with retries, and buffers the response. A status other than 2xx is an error.
+    pub async fn send_request(&self, request: &Request) -> Result<Response<Bytes>, ClientError> {
+        let mut retry_delay = INITIAL_RETRY_DELAY;
+        for _ in 1..self.config.max_attempts {
+            match self.attempt_request(request).await {
+                Err(error) if error.is_retryable() => tokio::time::sleep(retry_delay).await,
+                result => return result,
+            }
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        }
+        self.attempt_request(request).await
+    }
+
+    /// Sends `request` once and passes the response body to `consume` as it arrives.
+    pub async fn stream_response(
+        &self,
+        request: &Request,
+        mut consume: impl FnMut(&[u8]),
+    ) -> Result<(), ClientError> {
+        self.apply_timeout(async {
+            let mut body = self.open_response(request).await?.into_body();
+            while let Some(frame) = body.frame().await {
+                if let Some(data) = frame.map_err(|error| self.wrap_error(error))?.data_ref() {
+                    consume(data);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn attempt_request(&self, request: &Request) -> Result<Response<Bytes>, ClientError> {
+        self.apply_timeout(async {
+            let (head, body) = self.open_response(request).await?.into_parts();
+            Ok(Response::from_parts(head, self.collect_body(body).await?))
+        })
+        .await
+    }
+
+    async fn open_response(&self, request: &Request) -> Result<Response<Incoming>, ClientError> {
+        let signed = self.sign_request(request).map_err(|error| {
+            ClientError::InvalidInput(format!("cannot sign the request: {error}"))
+        })?;
+        let response = self
+            .pool
+            .request(signed)
+            .await
+            .map_err(|error| self.wrap_error(error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = self
+            .collect_body(response.into_body())
+            .await
+            .unwrap_or_default();
+        Err(ClientError::from_response(status, &body))
+    }
+
+    fn sign_request(&self, request: &Request) -> Result<http::Request<Full<Bytes>>, BoxError> {
+        let ClientConfig {
+            endpoint,
+            access_key,
+            secret_key,
+            region,
+            ..
+        } = &*self.config;
+        let mut settings = SigningSettings::default();
+        settings.percent_encoding_mode = PercentEncodingMode::Single;
+        settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
+        settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
+        let identity = Credentials::new(access_key, secret_key, None, None, "clast").into();
+        let parameters = SigningParams::builder()
+            .identity(&identity)
+            .region(region)
+            .name("s3")
+            .time(SystemTime::now())
+            .settings(settings)
+            .build()?;
+
+        let uri = format!("{endpoint}{}", request.path_and_query);
+        let headers = request
+            .headers
+            .iter()
+            .map(|(name, value)| (*name, value.as_str()));
+        let body = if request.method == http::Method::PUT {
+            // Uploads carry a signed checksum header, which is cheaper than a SHA-256.
+            SignableBody::UnsignedPayload
+        } else {
+            SignableBody::Bytes(&request.body)
+        };
+        let signable = SignableRequest::new(request.method.as_str(), &uri, headers.clone(), body)?;
+        let (instructions, _) = sign(signable, &parameters.into())?.into_parts();
+
+        let builder = http::Request::builder().method(&request.method).uri(&uri);
+        let mut signed = headers
+            .fold(builder, |builder, (name, value)| {
+                builder.header(name, value)
+            })
+            .body(Full::new(request.body.clone()))?;
+        instructions.apply_to_request_http1x(&mut signed);
+        Ok(signed)
+    }
+
+    async fn collect_body(&self, body: Incoming) -> Result<Bytes, ClientError> {
+        Ok(body
+            .collect()
+            .await
+            .map_err(|error| self.wrap_error(error))?
+            .to_bytes())
+    }
+
+    async fn apply_timeout<T>(
+        &self,
+        attempt: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        tokio::time::timeout(self.config.timeout, attempt)
+            .await
+            .map_err(|error| self.wrap_error(error))?
+    }
+
+    fn wrap_error(&self, source: impl Into<BoxError>) -> ClientError {
+        ClientError::Transport {
+            endpoint: self.config.endpoint.clone(),
+            source: source.into(),
+        }
+    }
+}
+
+fn normalize_endpoint(endpoint: &str) -> Option<String> {
+    let uri: Uri = endpoint.trim().to_ascii_lowercase().parse().ok()?;
+    let scheme = uri
+        .scheme_str()
+        .filter(|scheme| ["http", "https"].contains(scheme))?;
+    let authority = uri.authority()?;
+    (uri.path() == "/" && uri.query().is_none()).then(|| format!("{scheme}://{authority}"))
+}
+
+fn load_certificates(
+    ca_bundle: Option<&Path>,
+) -> Result<Vec<CertificateDer<'static>>, ClientError> {
+    let Some(path) = ca_bundle else {
+        return Ok(rustls_native_certs::load_native_certs().certs);
+    };
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| {
+            ClientError::InvalidInput(format!("cannot read CA bundle {}: {error}", path.display()))
+        })
+}
