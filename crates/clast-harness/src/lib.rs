@@ -1,1 +1,9 @@
-//! Load generation, fault injection and history checking.
+//! Load generation, fault injection and history checking. Nothing here is on the serving path.
+
+mod content;
+pub mod load;
+pub mod process;
+mod test_cluster;
+
+pub use content::Content;
+pub use test_cluster::{TestCluster, wait_until};

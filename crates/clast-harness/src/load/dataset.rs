@@ -1,0 +1,152 @@
+//! A set of objects whose keys and content follow from a seed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::{Bytes, BytesMut};
+use clast_client::{Client, ClientError, Request};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Target;
+use crate::Content;
+
+const UNTIMED_CONCURRENCY: usize = 4;
+const READ_BACK_ATTEMPT_COUNT: u64 = 10;
+const READ_BACK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// `object_count` objects of `object_size` bytes in `bucket`.
+#[derive(Clone, Debug)]
+pub struct Dataset {
+    pub bucket: String,
+    pub seed: u64,
+    pub object_size: u64,
+    pub object_count: u64,
+}
+
+/// The result of one checked read. A failed read may have delivered wrong bytes before it failed.
+pub(super) struct CheckedRead {
+    pub result: Result<(), ClientError>,
+    pub wrong_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Verification {
+    pub wrong_bytes: u64,
+    pub lost_file_count: u64,
+}
+
+impl Dataset {
+    /// Returns the key of the object at `index`.
+    pub fn get_key(&self, index: u64) -> String {
+        format!("{:016x}-{}/{index:08}", self.seed, self.object_size)
+    }
+
+    fn get_content(&self, index: u64) -> Content {
+        Content::new(self.seed).derive_child(index)
+    }
+
+    /// Uploads the objects that do not exist yet.
+    pub async fn store_objects(&self, target: &Target) -> anyhow::Result<()> {
+        stream::iter((0..self.object_count).map(Ok))
+            .try_for_each_concurrent(UNTIMED_CONCURRENCY, |index| async move {
+                let client = target.get_client(index);
+                match client
+                    .get_object_size(&self.bucket, &self.get_key(index))
+                    .await?
+                {
+                    Some(_) => Ok(()),
+                    None => self.write_object(client, index, &mut Bytes::new()).await,
+                }
+            })
+            .await
+            .context("cannot store the dataset")
+    }
+
+    /// Uploads the object at `index`, reusing the allocation of `buffer`.
+    pub(super) async fn write_object(
+        &self,
+        client: &Client,
+        index: u64,
+        buffer: &mut Bytes,
+    ) -> Result<(), ClientError> {
+        let mut body = std::mem::take(buffer)
+            .try_into_mut()
+            .unwrap_or_else(|_| BytesMut::new());
+        body.resize(self.object_size as usize, 0);
+        self.get_content(index).fill_buffer(&mut body);
+        *buffer = body.freeze();
+        client
+            .put_object(&self.bucket, &self.get_key(index), buffer.clone())
+            .await
+    }
+
+    /// Reads `range` of the object at `index`. Missing or surplus bytes of a successful response count as wrong.
+    pub(super) async fn check_range(
+        &self,
+        client: &Client,
+        index: u64,
+        range: Range<u64>,
+    ) -> CheckedRead {
+        let content = self.get_content(index);
+        let request = Request::for_range(&self.bucket, &self.get_key(index), range.clone());
+        let mut offset = range.start;
+        let mut wrong_bytes = 0;
+        let result = client
+            .stream_response(&request, |data| {
+                wrong_bytes += content.count_mismatches(offset, data);
+                offset += data.len() as u64;
+            })
+            .await;
+        if result.is_ok() {
+            wrong_bytes += offset.abs_diff(range.end);
+        }
+        CheckedRead {
+            result,
+            wrong_bytes,
+        }
+    }
+
+    /// Reads back the objects at `indices`, each starting at another endpoint than the one that stored it.
+    pub(super) async fn verify_objects(&self, target: &Target, indices: Vec<u64>) -> Verification {
+        let mut results = stream::iter(indices)
+            .map(|index| self.verify_object(target, index))
+            .buffer_unordered(UNTIMED_CONCURRENCY);
+        let mut total = Verification::default();
+        while let Some(result) = results.next().await {
+            total.wrong_bytes += result.wrong_bytes;
+            total.lost_file_count += result.lost_file_count;
+        }
+        total
+    }
+
+    async fn verify_object(&self, target: &Target, index: u64) -> Verification {
+        let mut wrong_bytes = 0;
+        for attempt in 1..=READ_BACK_ATTEMPT_COUNT {
+            let read = self
+                .check_range(
+                    target.get_client(index + attempt),
+                    index,
+                    0..self.object_size,
+                )
+                .await;
+            wrong_bytes += read.wrong_bytes;
+            match read.result {
+                Ok(()) => {
+                    return Verification {
+                        wrong_bytes,
+                        lost_file_count: 0,
+                    };
+                }
+                Err(error) if error.is_retryable() => {
+                    tokio::time::sleep(READ_BACK_RETRY_DELAY).await
+                }
+                Err(_) => break,
+            }
+        }
+        Verification {
+            wrong_bytes,
+            lost_file_count: 1,
+        }
+    }
+}

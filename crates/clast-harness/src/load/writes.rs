@@ -1,0 +1,86 @@
+//! Ingest at a fixed rate or as fast as possible.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::{Dataset, OperationReport, Recorder, Target};
+
+/// A stream of PutObject requests. It ends with the workload, or when the whole dataset is written.
+#[derive(Clone, Debug)]
+pub struct WriteLoad {
+    pub dataset: Dataset,
+    /// `None` writes as fast as the target accepts.
+    pub bytes_per_second: Option<f64>,
+    pub writer_count: u32,
+}
+
+struct SharedState {
+    load: WriteLoad,
+    target: Target,
+    period: Range<Instant>,
+    next_index: AtomicU64,
+    recorder: Mutex<Recorder>,
+}
+
+impl WriteLoad {
+    /// Schedules writes during `period`, and returns their report and the indices of the acknowledged objects.
+    pub(super) async fn run(
+        &self,
+        target: &Target,
+        period: Range<Instant>,
+    ) -> (OperationReport, Vec<u64>) {
+        let state = Arc::new(SharedState {
+            load: self.clone(),
+            target: target.clone(),
+            recorder: Mutex::new(Recorder::new(period.start)),
+            period,
+            next_index: AtomicU64::new(0),
+        });
+        let writers: JoinSet<_> = (0..self.writer_count)
+            .map(|_| run_writer(state.clone()))
+            .collect();
+        let acknowledged_indices = writers.join_all().await.concat();
+        let report = state.recorder.lock().build_report(self.dataset.object_size);
+        (report, acknowledged_indices)
+    }
+}
+
+async fn run_writer(state: Arc<SharedState>) -> Vec<u64> {
+    let WriteLoad {
+        dataset,
+        bytes_per_second,
+        ..
+    } = &state.load;
+    let mut buffer = Bytes::new();
+    let mut acknowledged_indices = Vec::new();
+    loop {
+        let index = state.next_index.fetch_add(1, Ordering::Relaxed);
+        let scheduled_time = bytes_per_second.map_or_else(Instant::now, |rate| {
+            state.period.start
+                + Duration::from_secs_f64((index * dataset.object_size) as f64 / rate)
+        });
+        if index >= dataset.object_count || scheduled_time >= state.period.end {
+            return acknowledged_indices;
+        }
+        if scheduled_time > Instant::now() {
+            tokio::time::sleep_until(scheduled_time).await;
+        }
+        let result = dataset
+            .write_object(state.target.get_client(index), index, &mut buffer)
+            .await;
+        if result.is_ok() {
+            acknowledged_indices.push(index);
+        }
+        state
+            .recorder
+            .lock()
+            .record_result(scheduled_time, result.map(|()| scheduled_time.elapsed()));
+    }
+}
