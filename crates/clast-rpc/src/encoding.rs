@@ -30,3 +30,17 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     deserializer.set_max_depth(MAX_NESTING_DEPTH);
     T::deserialize(&mut deserializer).map_err(DecodeError)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde::de::IgnoredAny;
+
+    use super::*;
+
+    #[test]
+    fn nesting_beyond_the_limit_is_refused() {
+        let build_nested_arrays = |depth| [vec![0x91; depth], vec![0]].concat();
+        assert!(decode::<IgnoredAny>(&build_nested_arrays(MAX_NESTING_DEPTH / 2)).is_ok());
+        assert!(decode::<IgnoredAny>(&build_nested_arrays(MAX_NESTING_DEPTH * 2)).is_err());
+    }
+}

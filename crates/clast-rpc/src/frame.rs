@@ -186,3 +186,60 @@ fn check_not_closed(read_length: usize) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn frames_round_trip_across_any_read_boundary(
+            bodies in vec((vec(any::<u8>(), 0..100), vec(any::<u8>(), 0..3000)), 1..5),
+            boundary: prop::sample::Index,
+        ) {
+            let mut wire = Vec::new();
+            for (message, payload) in &bodies {
+                let mut frame = OutgoingFrame::new(FrameKind::Response, 7, message.clone());
+                frame.payload = payload.clone().into();
+                wire.extend([&frame.encode_header()[..], message, payload].concat());
+            }
+            let (first, second) = wire.split_at(boundary.index(wire.len()));
+            let mut reader = FrameReader::new(AsyncReadExt::chain(first, second));
+            for (message, payload) in bodies {
+                let frame = block_on(reader.read_frame()).unwrap();
+                prop_assert_eq!((frame.kind, frame.call_id), (FrameKind::Response, 7));
+                prop_assert_eq!(frame.message, message);
+                prop_assert_eq!(frame.payload, payload);
+            }
+            let error = block_on(reader.read_frame()).unwrap_err();
+            prop_assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+        }
+
+        #[test]
+        fn arbitrary_input_yields_an_error_or_a_frame_within_it(
+            wire in vec(prop_oneof![4 => Just(0), 2 => 0..8u8, 1 => any::<u8>()], 0..64),
+        ) {
+            if let Ok(frame) = block_on(FrameReader::new(&wire[..]).read_frame()) {
+                prop_assert!(frame.wire_length() <= wire.len());
+            }
+        }
+    }
+
+    #[test]
+    fn oversized_length_is_refused_from_the_header_alone() {
+        let mut wire = OutgoingFrame::new(FrameKind::Request, 1, "")
+            .encode_header()
+            .to_vec();
+        wire[HEADER_LENGTH - 4..].fill(0xff);
+        let error = block_on(FrameReader::new(&wire[..]).read_frame()).unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains("payload length 4294967295 exceeds"),
+            "{error}"
+        );
+    }
+}

@@ -1,0 +1,209 @@
+//! Multiplexing, payloads, cancellation and the classification of failures.
+
+use std::{io::Write, time::Duration};
+
+use bytes::Bytes;
+use clast_rpc::{CallError, Lane, MAX_PAYLOAD_LENGTH, Method, Payload, Role, TransportError};
+use futures::future::join_all;
+use rand::RngCore;
+use rustix::fs::{Advice, fadvise};
+use serde::{Deserialize, Serialize};
+use tokio::{io::copy_bidirectional, net::TcpStream};
+
+use crate::fixture::{ENCRYPTED, Fixture, PLAIN, Request, TIMEOUT, bind_listener};
+
+fn generate_bytes(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_calls_beyond_the_queue_limits_get_their_own_responses() {
+    for config in [PLAIN, ENCRYPTED] {
+        let fixture = &Fixture::start(config, config).await;
+        let lengths = (0..2000).chain([131_072, 9 << 20, 5 << 20]);
+        join_all(lengths.clone().map(|length| async move {
+            let payload = generate_bytes(length);
+            let (caller, echoed) = fixture.send_request(Request::Echo, &payload).await.unwrap();
+            assert_eq!(
+                (caller.name.as_str(), caller.site.as_str()),
+                ("gateway-0", "site-1")
+            );
+            assert!(echoed == payload, "payload of {length} bytes differs");
+        }))
+        .await;
+        let payload_bytes = lengths.sum::<usize>() as u64;
+        let counts = fixture.client.byte_counts();
+        for count in [counts.sent, counts.received] {
+            assert!(
+                (payload_bytes..payload_bytes + (1 << 20)).contains(&count),
+                "{counts:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn file_ranges_are_sent_from_the_page_cache_and_from_disk() {
+    let content = generate_bytes(6 << 20);
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(&content).unwrap();
+    let build_request = |length| Request::ReadFile {
+        path: file.path().into(),
+        offset: 5,
+        length,
+    };
+    let expected = [b"edge", &content[5..], b"edge"].concat();
+    for config in [PLAIN, ENCRYPTED] {
+        let fixture = Fixture::start(config, config).await;
+        file.as_file().sync_all().unwrap();
+        fadvise(file.as_file(), 0, None, Advice::DontNeed).unwrap();
+        for cache_state in ["cold", "warm"] {
+            let result = fixture
+                .send_request(build_request(content.len() - 5), b"edge")
+                .await;
+            assert!(
+                result.unwrap().1 == expected,
+                "{cache_state} payload differs"
+            );
+        }
+        let past_end = fixture
+            .send_request(build_request(content.len()), b"")
+            .await;
+        assert!(matches!(
+            past_end,
+            Err(CallError::OutcomeUnknown(TransportError::Protocol(_)))
+        ));
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Mistyped<const ID: u16>(f64);
+
+impl<const ID: u16> Method for Mistyped<ID> {
+    const ID: u16 = ID;
+    const LANE: Lane = Lane::Read;
+    const CALLERS: &'static [Role] = &[Role::Gateway];
+    type Response = ();
+    type Error = String;
+}
+
+#[track_caller]
+pub fn assert_rejected(error: CallError<String>, expected: &str) {
+    let CallError::NotSent(TransportError::Rejected(reason)) = error else {
+        panic!("expected a rejection, got {error:?}");
+    };
+    assert!(reason.contains(expected), "{reason}");
+}
+
+#[tokio::test]
+async fn a_failed_call_does_not_affect_others_on_its_connection() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let Fixture { client, peer, .. } = &fixture;
+    let failures = async {
+        let failed = fixture.send_request(Request::Fail, b"").await;
+        assert_eq!(failed, Err(CallError::Remote("requested failure".into())));
+        let panicked = fixture.send_request(Request::Panic, b"").await;
+        assert!(matches!(
+            panicked,
+            Err(CallError::OutcomeUnknown(TransportError::Protocol(_)))
+        ));
+        let oversized = vec![0; MAX_PAYLOAD_LENGTH + 1].into();
+        let oversized = client.call(peer, &Request::Echo, oversized, TIMEOUT).await;
+        assert_rejected(oversized.unwrap_err(), "exceeds the limit");
+        let unknown = client
+            .call(peer, &Mistyped::<2>(0.5), Payload::empty(), TIMEOUT)
+            .await;
+        assert_rejected(unknown.unwrap_err(), "unknown method ID 2");
+        let malformed = client
+            .call(peer, &Mistyped::<1>(0.5), Payload::empty(), TIMEOUT)
+            .await;
+        assert_rejected(malformed.unwrap_err(), "cannot decode");
+    };
+    tokio::select! {
+        result = fixture.send_request(Request::Hang, b"") => panic!("unrelated call ended: {result:?}"),
+        () = failures => {}
+    }
+}
+
+#[tokio::test]
+async fn dropping_a_call_cancels_its_handler() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    tokio::select! {
+        result = fixture.send_request(Request::Hang, b"") => panic!("call ended: {result:?}"),
+        () = fixture.wait_for_handler_count(1) => {}
+    }
+    fixture.wait_for_handler_count(0).await;
+    assert_eq!(
+        fixture
+            .send_request(Request::Echo, b"next")
+            .await
+            .unwrap()
+            .1,
+        "next"
+    );
+}
+
+#[tokio::test]
+async fn shutdown_leaves_running_calls_unknown_and_later_calls_unsent() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let (running, ()) = tokio::join!(fixture.send_request(Request::Hang, b""), async {
+        fixture.wait_for_handler_count(1).await;
+        fixture.shutdown.cancel();
+    });
+    assert!(matches!(
+        running,
+        Err(CallError::OutcomeUnknown(TransportError::ConnectionLost(_)))
+    ));
+    fixture.wait_for_handler_count(0).await;
+    let later = fixture.send_request(Request::Echo, b"").await;
+    assert!(
+        matches!(later, Err(CallError::NotSent(TransportError::Connect(_)))),
+        "{later:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_stalled_peer_retains_few_payloads_of_expired_calls() {
+    let mut fixture = Fixture::start(PLAIN, PLAIN).await;
+    let (proxy, proxy_address) = bind_listener().await;
+    let mut server = TcpStream::connect(fixture.peer.address).await.unwrap();
+    fixture.peer.address = proxy_address;
+    let mut client = None;
+    let forward =
+        async { copy_bidirectional(client.insert(proxy.accept().await?.0), &mut server).await };
+    tokio::select! {
+        result = forward => panic!("proxy ended: {result:?}"),
+        result = fixture.send_request(Request::Echo, b"") => result.unwrap(),
+    };
+
+    let payloads: Vec<_> = (0..128).map(|_| Bytes::from(vec![0; 1 << 20])).collect();
+    let results = join_all(payloads.iter().map(|payload| {
+        let timeout = Duration::from_millis(200);
+        fixture.client.call(
+            &fixture.peer,
+            &Request::Echo,
+            payload.clone().into(),
+            timeout,
+        )
+    }))
+    .await;
+    assert!(
+        results
+            .iter()
+            .all(|result| result.as_ref().is_err_and(CallError::is_timeout))
+    );
+    assert_eq!(
+        results[127],
+        Err(CallError::NotSent(TransportError::Timeout))
+    );
+    let retained_count = payloads
+        .iter()
+        .filter(|payload| !payload.is_unique())
+        .count();
+    assert!(
+        retained_count <= 4,
+        "{retained_count} payloads are retained"
+    );
+}

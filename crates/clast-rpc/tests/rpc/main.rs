@@ -1,0 +1,6 @@
+//! Tests of the transport over loopback sockets, and of the credentials.
+
+mod calls;
+mod credentials;
+mod fixture;
+mod handshake;
