@@ -6,6 +6,7 @@
 mod ids;
 pub mod placement;
 mod range_set;
+pub mod read;
 pub mod rendezvous;
 pub mod repair;
 mod timestamp;

@@ -1,0 +1,5 @@
+//! The read path.
+
+mod breaker;
+
+pub use self::breaker::CircuitBreakers;
