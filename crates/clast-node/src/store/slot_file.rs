@@ -264,3 +264,6 @@ pub(super) fn measure_length(file: &DiskFile) -> io::Result<u64> {
         .len()
         .saturating_sub(HEADER_LENGTH))
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests;

@@ -269,7 +269,7 @@ async fn a_stalled_hop_is_named_by_its_successor() {
 #[tokio::test]
 async fn wrong_input_is_caught_by_the_next_hop_or_by_the_audit() {
     let mut chain = TestChain::start_local(TestVolume::new(&[9000])).await;
-    let row = chain.plan.hops[0].row.clone();
+    let row = chain.plan.compute_rows(1).unwrap().remove(0);
     let valid = chain.volume.encode_row(&row);
     let payload_index = get_header_length(&PROFILE);
 
