@@ -70,6 +70,7 @@ struct Stamp {
 
 pub struct DataDirectory {
     path: PathBuf,
+    volume_path: PathBuf,
     /// The directory itself, exclusively locked. Unlike a lock file, it cannot be deleted by
     /// mistake while it has data.
     handle: File,
@@ -85,7 +86,8 @@ impl DataDirectory {
     pub fn open(path: &Path, identity: &Identity) -> Result<Self, DirectoryError> {
         let to_error = DirectoryError::from_io(path);
         let path = std::path::absolute(path).map_err(&to_error)?;
-        disk::create_directory(&path.join(VOLUME_DIRECTORY_NAME)).map_err(&to_error)?;
+        let volume_path = path.join(VOLUME_DIRECTORY_NAME);
+        disk::create_directory(&volume_path).map_err(&to_error)?;
         let handle = File::open(&path).map_err(&to_error)?;
         match handle.try_lock() {
             Ok(()) => {}
@@ -95,6 +97,7 @@ impl DataDirectory {
         ensure_stamp(&path, identity)?;
         let directory = Self {
             path,
+            volume_path,
             device: handle.metadata().map_err(&to_error)?.dev(),
             handle,
             capacity_bytes: AtomicU64::new(0),
@@ -128,20 +131,22 @@ impl DataDirectory {
     }
 
     pub fn get_slot_path(&self, id: SlotFileId) -> PathBuf {
-        self.path
-            .join(VOLUME_DIRECTORY_NAME)
-            .join(format_file_name(id))
+        self.volume_path.join(format_file_name(id))
     }
 
     /// Lists the slot files, and removes those whose creation a crash interrupted. Blocks.
     pub fn scan_slot_files(&self) -> io::Result<Vec<SlotFileId>> {
         let mut ids = Vec::new();
-        for entry in fs::read_dir(self.path.join(VOLUME_DIRECTORY_NAME))? {
+        for entry in fs::read_dir(&self.volume_path)? {
             let entry = entry?;
             if entry.path().extension() == Some(disk::TEMPORARY_EXTENSION.as_ref()) {
                 disk::remove_file(&entry.path())?;
             }
             ids.extend(entry.file_name().to_str().and_then(parse_file_name));
+        }
+        if !ids.is_empty() {
+            // The previous process may have died between a rename and its sync.
+            disk::sync_directory(&self.volume_path)?;
         }
         Ok(ids)
     }
@@ -156,7 +161,7 @@ impl DataDirectory {
     /// device. Blocks.
     pub fn check_writable(&self) {
         let _guard = self.write_check.lock();
-        let path = self.path.join(WRITE_CHECK_FILE_NAME);
+        let path = self.volume_path.join(WRITE_CHECK_FILE_NAME);
         self.record_check(disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)));
     }
 

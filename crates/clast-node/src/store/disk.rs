@@ -64,8 +64,13 @@ pub fn remove_file(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Makes the entries of a directory durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.parent().unwrap_or(path))?.sync_all()
+    sync_directory(path.parent().unwrap_or(path))
 }
 
 /// What an I/O error says about the stored data.
