@@ -1,0 +1,127 @@
+//! Certifies coefficient matrices (I1) off the async runtime.
+//!
+//! One certification takes up to a second of CPU time. They run on a bounded number of threads,
+//! so that a burst of repairs cannot starve reads, and verdicts are cached by matrix hash, so that
+//! volumes with one history share one.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use clast_codec::{Hash, Matrix, Profile};
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+
+const CACHED_VERDICT_COUNT: usize = 16_384;
+const CORES_PER_CERTIFIER_THREAD: usize = 4;
+
+/// Runs certifications with bounded concurrency.
+pub struct Certifier {
+    profile: Profile,
+    verdicts: Cache<Hash, bool>,
+    thread_permits: Arc<Semaphore>,
+}
+
+impl Certifier {
+    /// Creates a certifier that uses at most a quarter of the cores.
+    pub fn new(profile: Profile) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            profile,
+            verdicts: Cache::new(CACHED_VERDICT_COUNT),
+            thread_permits: Arc::new(Semaphore::new(
+                core_count.div_ceil(CORES_PER_CERTIFIER_THREAD),
+            )),
+        }
+    }
+
+    /// Draws a certified matrix for new volumes.
+    pub async fn draw_certified_matrix(&self) -> Arc<Matrix> {
+        let profile = self.profile;
+        self.run_blocking(move || {
+            Arc::new(clast_codec::draw_certified_matrix(
+                profile,
+                &mut rand::rng(),
+            ))
+        })
+        .await
+    }
+
+    /// Returns whether `updated` satisfies I1, given that `certified` does. Concurrent calls for
+    /// one matrix share one computation, and an unchanged matrix needs none.
+    pub async fn certify_update(&self, certified: Arc<Matrix>, updated: Matrix) -> bool {
+        if *certified == updated {
+            return true;
+        }
+        let (profile, hash) = (self.profile, updated.compute_hash());
+        let certify = move || {
+            Ok::<_, Infallible>(clast_codec::certify_update(profile, &certified, &updated).is_ok())
+        };
+        let Ok(verdict) = self
+            .verdicts
+            .get_or_insert_async(&hash, self.run_blocking(certify))
+            .await;
+        verdict
+    }
+
+    /// Returns whether a new certification would have to wait for a thread.
+    pub fn has_backlog(&self) -> bool {
+        self.thread_permits.available_permits() == 0
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let permit = Arc::clone(&self.thread_permits).acquire_owned().await;
+        // The thread owns the permit, because it keeps running if the caller is cancelled.
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            compute()
+        });
+        match task.await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down and is about to drop this future.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn verdicts_are_cached_by_matrix() {
+        let certifier = Certifier::new(Profile::SMALL);
+        let certified = certifier.draw_certified_matrix().await;
+        let mut duplicated = Matrix::clone(&certified);
+        duplicated.set_row(0, certified.row(1));
+        let mut swapped = duplicated.clone();
+        swapped.set_row(1, certified.row(0));
+        assert!(
+            !certifier
+                .certify_update(certified.clone(), duplicated.clone())
+                .await
+        );
+        assert!(
+            certifier
+                .certify_update(certified.clone(), swapped.clone())
+                .await
+        );
+        assert!(!certifier.has_backlog());
+
+        certifier.thread_permits.forget_permits(usize::MAX);
+        assert!(certifier.has_backlog());
+        for (matrix, expected) in [
+            (duplicated, false),
+            (swapped, true),
+            (Matrix::clone(&certified), true),
+        ] {
+            let verdict = futures::FutureExt::now_or_never(
+                certifier.certify_update(certified.clone(), matrix),
+            );
+            assert_eq!(verdict, Some(expected));
+        }
+    }
+}
