@@ -1,12 +1,30 @@
 //! Hosts Raft groups on storage nodes, and calls them from any process.
+//!
+//! Every node runs a [`RaftHost`]. It holds no replica until a leader enlists it, and it knows
+//! nothing about the data: that belongs to a [`StateMachine`]. A [`RaftClient`] finds the leader of
+//! a group from a few seed addresses. The layer also creates the cluster on first start, readmits
+//! restarted voters safely (invariant I7) and replaces dead ones; `docs/consensus.md` gives the
+//! rules and their limits.
 
+mod client;
+mod config;
+mod directory;
 mod group;
+mod host;
 mod local;
 mod machine;
+mod peers;
+mod plan;
+mod protocol;
+mod replica;
 mod storage;
+mod types;
 
+pub use client::{GroupDescription, MAX_COMMAND_LENGTH, RaftClient, RaftError, Reply};
+pub use config::{HostConfig, Timing};
 pub use fjall::Slice;
 pub use group::GroupId;
+pub use host::{HostError, RaftHost};
 pub use local::LocalMachine;
 pub use machine::{Candidate, MachineError, Machines, StateMachine};
 pub use storage::{ReadView, StoreError, Transaction};

@@ -27,8 +27,8 @@ impl LocalMachine {
     pub fn propose(&mut self, caller: &Identity, command: &[u8]) -> Result<Vec<u8>, MachineError> {
         self.machine.authorize(caller, command)?;
         let mut transaction = Transaction::new(self.get_view());
-        let index = transaction.get_applied_index() + 1;
-        let outcome = apply_command(&*self.machine, index, command, &mut transaction)?;
+        transaction.begin_command(transaction.get_applied_index() + 1);
+        let outcome = apply_command(&*self.machine, command, &mut transaction)?;
         self.store.commit_transaction(transaction)?;
         outcome.map_err(MachineError::Rejected)
     }

@@ -9,6 +9,7 @@ use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{ReadView, StoreError, Transaction};
+use crate::types::Member;
 
 /// A deterministic state machine that keeps all of its state in the group's key-value store.
 ///
@@ -62,6 +63,32 @@ pub struct Candidate {
     pub is_eligible: bool,
 }
 
+impl Candidate {
+    pub(crate) fn from_live_member(
+        Member {
+            name,
+            site,
+            address,
+        }: Member,
+    ) -> Self {
+        Self {
+            name,
+            site,
+            address,
+            is_up: true,
+            is_eligible: true,
+        }
+    }
+
+    pub(crate) fn to_member(&self) -> Member {
+        Member {
+            name: self.name.clone(),
+            site: self.site.clone(),
+            address: self.address,
+        }
+    }
+}
+
 /// Why a state machine produced no response.
 #[derive(Debug, thiserror::Error)]
 pub enum MachineError {
@@ -73,14 +100,12 @@ pub enum MachineError {
     Store(#[from] StoreError),
 }
 
-/// Applies `command` at log index `index`. The inner error is the reason for a rejection.
+/// Applies `command`. The inner error is the reason for a rejection.
 pub(crate) fn apply_command(
     machine: &dyn StateMachine,
-    index: u64,
     command: &[u8],
     transaction: &mut Transaction,
 ) -> Result<Result<Vec<u8>, String>, StoreError> {
-    transaction.begin_command(index);
     match machine.apply(command, transaction) {
         Ok(response) => Ok(Ok(response)),
         Err(MachineError::Rejected(reason)) => {

@@ -1,8 +1,31 @@
-//! A replica's persistent state.
+//! A replica's persistent state, and openraft's storage traits on top of it.
 
+mod file;
+mod log;
+mod log_writer;
+mod snapshot;
+mod state;
 mod store;
+#[cfg(test)]
+mod tests;
 mod view;
 
+pub(crate) use file::{create_directory, read_file, remove_file, write_file};
+pub(crate) use log::LogStore;
+pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};
+pub(crate) use state::StateStore;
 pub(crate) use store::Store;
 pub use store::StoreError;
 pub use view::{ReadView, Transaction};
+
+/// Runs `operation` on a blocking thread and propagates its panic.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop the calling task.
+        Err(_) => std::future::pending().await,
+    }
+}

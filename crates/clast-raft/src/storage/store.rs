@@ -1,16 +1,18 @@
 //! The fjall database of one replica.
 //!
-//! The log and the state share one journal, so a crash leaves a prefix of their combined writes:
-//! the state is never ahead of the log, and a purge is never ahead of the state. State commits
-//! therefore need no fsync.
+//! The log and the state share one journal, so a crash leaves a prefix of their combined writes,
+//! and the log is never purged beyond the recovered state. State commits therefore need no fsync.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use clast_rpc::encoding::{decode, encode};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
+use tokio::sync::{Mutex, watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{ReadView, Transaction};
 
@@ -21,10 +23,12 @@ const MAX_JOURNAL_SIZE: u64 = 128 << 20;
 
 const FORMAT_VERSION_KEY: &str = "format-version";
 const STATE_KEYSPACE_KEY: &str = "state-keyspace";
-const INITIAL_STATE_KEYSPACE: &str = "state";
-const APPLIED_INDEX_KEY: &str = "\0applied-index";
+const APPLIED_INDEX_KEY: &str = "applied-index";
 
-/// A failure of a replica's key-value store.
+/// The name of the first state keyspace, and the prefix of those that snapshots create.
+pub(super) const STATE_KEYSPACE: &str = "state";
+
+/// A failure of a replica's storage.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// The storage engine reported an error.
@@ -33,16 +37,38 @@ pub enum StoreError {
     /// A stored value cannot be decoded.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
+    /// An operation on a file or directory failed.
+    #[error("cannot access {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
 }
 
-/// The keyspaces of one replica. All methods except `get_view` block.
+impl StoreError {
+    pub(crate) fn for_path(path: &Path) -> impl Fn(io::Error) -> Self {
+        |error| Self::File(path.to_owned(), error)
+    }
+}
+
+impl From<StoreError> for io::Error {
+    fn from(error: StoreError) -> Self {
+        Self::other(error)
+    }
+}
+
+/// The keyspaces of one replica. Methods that return a `Result` block.
 pub(crate) struct Store {
-    current_view: RwLock<ReadView>,
+    current_view: watch::Sender<ReadView>,
+    pub(super) log: Keyspace,
     pub(super) database: Database,
+    /// Held by whatever applies entries, which can outlive its Raft instance by one batch.
+    pub(super) apply_lock: Arc<Mutex<()>>,
+    /// Cancelled when the store has been dropped.
+    pub closed: CancellationToken,
+    _closed_guard: DropGuard,
 }
 
 impl Store {
-    /// Opens or creates the database in `directory`, and syncs whatever it recovered.
+    /// Opens or creates the database in `directory`, and syncs whatever it recovered: a killed
+    /// process may have left entries and a vote that are only in the page cache.
     pub(crate) fn open(directory: &Path) -> Result<Self, StoreError> {
         let database = Database::builder(directory)
             .cache_size(CACHE_SIZE)
@@ -60,31 +86,41 @@ impl Store {
                 )));
             }
         }
-        let state_name: Option<String> = read_value(&log, STATE_KEYSPACE_KEY)?;
-        let state = open_keyspace(
-            &database,
-            state_name.as_deref().unwrap_or(INITIAL_STATE_KEYSPACE),
-        )?;
-        database.persist(PersistMode::SyncData)?;
-        let current_view = RwLock::new(load_view(&database, state)?);
+        let state = open_state_keyspace(&database, &log)?;
+        let closed = CancellationToken::new();
         Ok(Self {
-            current_view,
+            current_view: watch::Sender::new(load_view(&database, state)?),
+            log,
             database,
+            apply_lock: Arc::default(),
+            _closed_guard: closed.clone().drop_guard(),
+            closed,
         })
     }
 
     /// Returns a view of the last committed state.
     pub(crate) fn get_view(&self) -> ReadView {
-        self.current_view.read().clone()
+        self.current_view.borrow().clone()
+    }
+
+    /// Waits until the applied index exceeds `index`.
+    pub(crate) async fn wait_past_index(&self, index: u64) {
+        // The wait cannot fail, because `self` keeps the sender alive.
+        let _ = self
+            .current_view
+            .subscribe()
+            .wait_for(|view| view.applied_index > index)
+            .await;
     }
 
     /// Writes `transaction` and its applied index atomically.
-    pub(crate) fn commit_transaction(&self, transaction: Transaction) -> Result<(), StoreError> {
+    pub(crate) fn commit_transaction(
+        &self,
+        mut transaction: Transaction,
+    ) -> Result<(), StoreError> {
+        transaction.put_system_value(APPLIED_INDEX_KEY, encode(&transaction.applied_index));
         let ReadView {
-            keyspace,
-            applied_index,
-            writes,
-            ..
+            keyspace, writes, ..
         } = transaction.view;
         let mut batch = self.database.batch();
         for (key, value) in writes {
@@ -93,26 +129,52 @@ impl Store {
                 None => batch.remove(&keyspace, key),
             }
         }
-        batch.insert(&keyspace, APPLIED_INDEX_KEY, encode(&applied_index));
         batch.commit()?;
-        *self.current_view.write() = load_view(&self.database, keyspace)?;
+        self.current_view
+            .send_replace(load_view(&self.database, keyspace)?);
         Ok(())
+    }
+
+    /// Durably makes `keyspace` the state, and deletes the previous one.
+    pub(super) fn replace_state(&self, keyspace: Keyspace) -> Result<(), StoreError> {
+        self.log
+            .insert(STATE_KEYSPACE_KEY, encode::<str>(keyspace.name()))?;
+        self.database.persist(PersistMode::SyncData)?;
+        let previous = self
+            .current_view
+            .send_replace(load_view(&self.database, keyspace)?);
+        Ok(self.database.delete_keyspace(previous.keyspace)?)
     }
 }
 
-fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace, StoreError> {
+pub(super) fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace, StoreError> {
     Ok(database.keyspace(name, || {
         KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE)
     })?)
 }
 
+/// Syncs the journal, opens the current state and deletes the remains of interrupted transfers.
+fn open_state_keyspace(database: &Database, log: &Keyspace) -> Result<Keyspace, StoreError> {
+    database.persist(PersistMode::SyncData)?;
+    let state_name =
+        read_value(log, STATE_KEYSPACE_KEY)?.unwrap_or_else(|| STATE_KEYSPACE.to_owned());
+    for name in database.list_keyspace_names() {
+        if name.starts_with(STATE_KEYSPACE) && *name != *state_name {
+            database.delete_keyspace(open_keyspace(database, &name)?)?;
+        }
+    }
+    open_keyspace(database, &state_name)
+}
+
 fn load_view(database: &Database, keyspace: Keyspace) -> Result<ReadView, StoreError> {
-    Ok(ReadView {
-        applied_index: read_value(&keyspace, APPLIED_INDEX_KEY)?.unwrap_or(0),
+    let mut view = ReadView {
         snapshot: database.snapshot(),
         keyspace,
+        applied_index: 0,
         writes: BTreeMap::new(),
-    })
+    };
+    view.applied_index = view.get_system_value(APPLIED_INDEX_KEY)?.unwrap_or(0);
+    Ok(view)
 }
 
 pub(super) fn read_value<T: DeserializeOwned>(
@@ -126,5 +188,5 @@ pub(super) fn read_value<T: DeserializeOwned>(
 }
 
 pub(super) fn decode_value<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, StoreError> {
-    decode(bytes).map_err(|error| StoreError::Corrupt(format!("{name:?}: {error}")))
+    decode(bytes).map_err(|error| StoreError::Corrupt(format!("{name}: {error}")))
 }

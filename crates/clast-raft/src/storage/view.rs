@@ -8,12 +8,19 @@ use std::ops::{Bound, Deref};
 
 use fjall::{Keyspace, Readable, Slice, Snapshot};
 use itertools::{EitherOrBoth, Itertools};
+use serde::de::DeserializeOwned;
 
 use super::StoreError;
+use super::store::decode_value;
 
+const SYSTEM_KEY_PREFIX: u8 = 0;
 const MACHINE_KEY_PREFIX: u8 = 1;
 
 type Row = Result<(Slice, Slice), StoreError>;
+
+fn build_system_key(key: &str) -> Slice {
+    [&[SYSTEM_KEY_PREFIX], key.as_bytes()].concat().into()
+}
 
 fn build_machine_key(key: &[u8]) -> Slice {
     [&[MACHINE_KEY_PREFIX], key].concat().into()
@@ -32,11 +39,7 @@ pub struct ReadView {
 impl ReadView {
     /// Returns the value of `key`.
     pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {
-        let key = build_machine_key(key);
-        match self.writes.get(&key) {
-            Some(value) => Ok(value.clone()),
-            None => Ok(self.snapshot.get(&self.keyspace, key)?),
-        }
+        self.get_row(build_machine_key(key))
     }
 
     /// Iterates in ascending order from `start` (inclusive) to `end` (exclusive).
@@ -59,6 +62,33 @@ impl ReadView {
     /// Returns the log index of the last applied entry, or of the command being applied.
     pub fn get_applied_index(&self) -> u64 {
         self.applied_index
+    }
+
+    /// Returns the Raft layer's value for `key`.
+    pub(crate) fn get_system_value<T: DeserializeOwned>(
+        &self,
+        key: &str,
+    ) -> Result<Option<T>, StoreError> {
+        self.get_row(build_system_key(key))?
+            .map(|bytes| decode_value(key, &bytes))
+            .transpose()
+    }
+
+    /// Returns the Raft layer's values whose keys start with `prefix`.
+    pub(crate) fn list_system_values<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<T>, StoreError> {
+        self.scan_bounds(fjall::util::prefix_to_range(&build_system_key(prefix)))
+            .map(|row| decode_value(prefix, &row?.1))
+            .collect()
+    }
+
+    fn get_row(&self, key: Slice) -> Result<Option<Slice>, StoreError> {
+        match self.writes.get(&key) {
+            Some(value) => Ok(value.clone()),
+            None => Ok(self.snapshot.get(&self.keyspace, key)?),
+        }
     }
 
     fn scan_bounds(&self, bounds: (Bound<Slice>, Bound<Slice>)) -> impl Iterator<Item = Row> {
@@ -119,6 +149,13 @@ impl Transaction {
     pub(crate) fn begin_command(&mut self, index: u64) {
         self.undo_log.clear();
         self.view.applied_index = index;
+    }
+
+    /// Sets the Raft layer's value for `key`. `roll_back` does not undo it.
+    pub(crate) fn put_system_value(&mut self, key: &str, value: Vec<u8>) {
+        self.view
+            .writes
+            .insert(build_system_key(key), Some(value.into()));
     }
 
     fn record_write(&mut self, key: &[u8], value: Option<Slice>) {

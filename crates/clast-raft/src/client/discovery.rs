@@ -1,0 +1,264 @@
+//! Finds the leader of a group by following referrals from any known node.
+//!
+//! A replica refers to its leader. Another node refers to the group's voters if it has the group
+//! directory, and otherwise to the cluster group's voters. Nodes are asked one at a time, so that
+//! thousands of starting processes do not each connect to every voter.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use clast_rpc::Peer;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::seq::{IndexedRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+use crate::peers::Peers;
+use crate::protocol::ReplicaReport;
+use crate::storage::{read_file, write_file};
+use crate::types::{BootstrapId, Member, collect_voters};
+
+/// How long a search waits for one node before it also asks the next.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A search stops asking after this many replicas have named no new leader.
+const MAX_LEADERLESS_REPORTS: usize = 3;
+const SAMPLED_CONTACT_COUNT: usize = 4;
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// Failed searches that are further apart than this belong to different outages.
+const MAX_OUTAGE_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct PeerCache {
+    bootstrap_id: BootstrapId,
+    voters: Vec<Member>,
+}
+
+#[derive(Default)]
+struct Route {
+    leader: Option<Peer>,
+    voters: Vec<Member>,
+    searched_at: Option<Instant>,
+    leaderless_since: Option<Instant>,
+    search_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Route {
+    fn get_leaderless_duration(&self) -> Duration {
+        self.leaderless_since
+            .map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Whether the last search can answer a request. Failed searches back off as an outage lasts.
+    fn is_current(&self, requested_at: Instant, max_age: Duration) -> bool {
+        let max_age = match self.leader {
+            Some(_) => max_age,
+            None => {
+                (self.get_leaderless_duration() / 8).clamp(MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL)
+            }
+        };
+        self.searched_at
+            .is_some_and(|searched_at| searched_at + max_age > requested_at)
+    }
+}
+
+pub(crate) struct Discovery {
+    pub peers: Arc<Peers>,
+    cache_path: Option<PathBuf>,
+    /// The first cluster found. Replicas of any other bootstrap are ignored.
+    bootstrap_id: OnceLock<BootstrapId>,
+    routes: Mutex<HashMap<GroupId, Route>>,
+}
+
+impl Discovery {
+    pub(super) fn new(peers: Arc<Peers>, cache_path: Option<PathBuf>) -> Self {
+        let discovery = Self {
+            peers,
+            cache_path,
+            bootstrap_id: OnceLock::new(),
+            routes: Mutex::default(),
+        };
+        match discovery
+            .cache_path
+            .as_deref()
+            .map_or(Ok(None), read_file::<PeerCache>)
+        {
+            Ok(None) => return discovery,
+            Ok(Some(cache)) => {
+                discovery.bootstrap_id.get_or_init(|| cache.bootstrap_id);
+                discovery.lock_route(GroupId::Cluster).voters = cache.voters;
+            }
+            Err(error) => tracing::warn!(%error, "ignoring the unreadable peer cache"),
+        }
+        discovery.peers.mark_cluster_seen();
+        discovery
+    }
+
+    /// Returns the leader of `group` as of at most `max_age` ago. Concurrent calls share a search.
+    pub(crate) async fn find_leader(
+        self: &Arc<Self>,
+        group: GroupId,
+        max_age: Duration,
+    ) -> Option<Peer> {
+        let requested_at = Instant::now();
+        let search_lock = {
+            let route = self.lock_route(group);
+            if route.is_current(requested_at, max_age) {
+                return route.leader.clone();
+            }
+            route.search_lock.clone()
+        };
+        let search_guard = search_lock.lock_owned().await;
+        if !self.lock_route(group).is_current(requested_at, max_age) {
+            // The search has its own task, so a cancelled caller does not make the others start over.
+            let discovery = self.clone();
+            let search = tokio::spawn(async move {
+                discovery.refresh_route(group).await;
+                drop(search_guard);
+            });
+            search.await.ok()?;
+        }
+        self.lock_route(group).leader.clone()
+    }
+
+    /// Returns the voters that the leader of `group` last reported, in name order.
+    pub(crate) fn list_voters(&self, group: GroupId) -> Vec<Member> {
+        self.lock_route(group).voters.clone()
+    }
+
+    pub(super) fn forget_leader(&self, group: GroupId, leader: &Peer) {
+        self.lock_route(group)
+            .leader
+            .take_if(|current| current == leader);
+    }
+
+    pub(super) fn get_leaderless_duration(&self, group: GroupId) -> Duration {
+        self.lock_route(group).get_leaderless_duration()
+    }
+
+    fn lock_route(&self, group: GroupId) -> MappedMutexGuard<'_, Route> {
+        MutexGuard::map(self.routes.lock(), |routes| {
+            routes.entry(group).or_default()
+        })
+    }
+
+    async fn refresh_route(&self, group: GroupId) {
+        let started_at = Instant::now();
+        let found = self.search_leader(group).await;
+        if let Some((_, report)) = &found {
+            self.record_voters(group, report).await;
+        }
+        let mut route = self.lock_route(group);
+        let is_same_outage = route
+            .searched_at
+            .is_some_and(|previous| started_at - previous < MAX_OUTAGE_GAP);
+        let outage_start = route
+            .leaderless_since
+            .filter(|_| is_same_outage)
+            .unwrap_or(started_at);
+        route.leaderless_since = found.is_none().then_some(outage_start);
+        route.leader = found.map(|(leader, _)| Peer::new(leader.name, leader.address));
+        route.searched_at = Some(Instant::now());
+    }
+
+    async fn record_voters(&self, group: GroupId, report: &ReplicaReport) {
+        let bootstrap_id = *self.bootstrap_id.get_or_init(|| report.bootstrap_id);
+        let voters = collect_voters(&report.log.effective)
+            .into_values()
+            .sorted_by(|left, right| left.name.cmp(&right.name))
+            .dedup_by(|left, right| left.name == right.name)
+            .collect_vec();
+        let previous_voters = std::mem::replace(&mut self.lock_route(group).voters, voters.clone());
+        if group == GroupId::Cluster
+            && previous_voters != voters
+            && let Some(path) = &self.cache_path
+            && let Err(error) = write_file(
+                path,
+                &PeerCache {
+                    bootstrap_id,
+                    voters,
+                },
+            )
+            .await
+        {
+            tracing::warn!(%error, "cannot write the peer cache");
+        }
+    }
+
+    fn list_starting_peers(&self, group: GroupId) -> VecDeque<Peer> {
+        let sample_members = |members: Vec<Member>, count| {
+            self.peers
+                .resolve_members(members.choose_multiple(&mut rand::rng(), count))
+        };
+        let mut peers = VecDeque::from_iter(self.lock_route(group).leader.clone());
+        peers.extend(sample_members(self.list_voters(group), usize::MAX));
+        peers.extend(sample_members(
+            self.list_voters(GroupId::Cluster),
+            usize::MAX,
+        ));
+        peers.extend(self.peers.list_seeds());
+        peers.extend(sample_members(
+            self.peers.list_contacts(),
+            SAMPLED_CONTACT_COUNT,
+        ));
+        peers
+    }
+
+    async fn search_leader(&self, group: GroupId) -> Option<(Member, ReplicaReport)> {
+        let mut queue = self.list_starting_peers(group);
+        let mut visited = HashSet::new();
+        let mut pending = FuturesUnordered::new();
+        let mut leaderless_count = 0;
+        loop {
+            if let Some(peer) =
+                std::iter::from_fn(|| queue.pop_front()).find(|peer| visited.insert(peer.clone()))
+            {
+                pending.push(self.peers.inspect_peer(peer, group, &[]));
+            }
+            let Ok(next) = tokio::time::timeout(HEDGE_DELAY, pending.next()).await else {
+                continue;
+            };
+            let Some(mut report) = next? else { continue };
+            let Some(replica) = report.replica else {
+                report.referrals.shuffle(&mut rand::rng());
+                queue = self
+                    .peers
+                    .resolve_members(&report.referrals)
+                    .into_iter()
+                    .chain(queue)
+                    .collect();
+                continue;
+            };
+            if self
+                .bootstrap_id
+                .get()
+                .is_some_and(|id| *id != replica.bootstrap_id)
+            {
+                continue;
+            }
+            if replica.is_leader() {
+                return Some((report.member, replica));
+            }
+            let instance = replica.instance.as_ref();
+            let mut hints = self
+                .peers
+                .resolve_members(instance.and_then(|instance| instance.leader.as_ref()));
+            hints.retain(|peer| !visited.contains(peer));
+            leaderless_count += usize::from(hints.is_empty());
+            if leaderless_count < MAX_LEADERLESS_REPORTS {
+                queue.extend(
+                    self.peers
+                        .resolve_members(collect_voters(&replica.log.effective).values()),
+                );
+            } else {
+                queue.clear();
+            }
+            queue = hints.into_iter().chain(queue).collect();
+        }
+    }
+}

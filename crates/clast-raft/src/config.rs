@@ -1,0 +1,43 @@
+//! Settings of a [`RaftHost`](crate::RaftHost).
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Settings of one node's Raft layer.
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    /// Holds the replicas and the peer cache. It is created if absent.
+    pub directory: PathBuf,
+    /// The address at which other processes reach this node.
+    pub advertised_address: SocketAddr,
+    /// Addresses of a few nodes. A seed lists itself too, and first bootstrap needs every seed.
+    pub seeds: Vec<SocketAddr>,
+    /// Whether the node accepts a seat in a Raft group.
+    pub may_vote: bool,
+    /// Whether the node, as a seed, may create a cluster when it finds none.
+    pub may_bootstrap: bool,
+    /// Delays and log retention.
+    pub timing: Timing,
+}
+
+/// When voters are replaced, groups are cold-started and logs are compacted.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How long a voter must be unreachable before the leader replaces it.
+    pub voter_replacement_delay: Duration,
+    /// How long a cold start waits for the remaining voters once enough of them have answered.
+    pub cold_start_grace_period: Duration,
+    /// The number of applied entries that log compaction keeps.
+    pub retained_entry_count: u64,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            voter_replacement_delay: Duration::from_secs(60),
+            cold_start_grace_period: Duration::from_secs(5),
+            retained_entry_count: 5_000,
+        }
+    }
+}

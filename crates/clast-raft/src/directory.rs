@@ -1,0 +1,52 @@
+//! The group directory: the cluster group's record of the voters of every group.
+//!
+//! It lets any process find a catalog shard, lets leaders count each node's seats, and makes the
+//! creation of a shard happen exactly once.
+
+use clast_rpc::encoding::encode;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{ReadView, StoreError, Transaction};
+use crate::types::Members;
+use crate::{Candidate, GroupId};
+
+const KEY_PREFIX: &str = "group/";
+
+/// The voters of one group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GroupRecord {
+    pub group: GroupId,
+    /// The log index of this membership in its group; `None` until the group has had a leader.
+    pub membership_index: Option<u64>,
+    pub voters: Members,
+}
+
+/// What a leader needs from the cluster group in order to choose voters.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub candidates: Vec<Candidate>,
+    pub groups: Vec<GroupRecord>,
+}
+
+pub(crate) fn get_group(
+    view: &ReadView,
+    group: GroupId,
+) -> Result<Option<GroupRecord>, StoreError> {
+    view.get_system_value(&format!("{KEY_PREFIX}{group}"))
+}
+
+pub(crate) fn list_groups(view: &ReadView) -> Result<Vec<GroupRecord>, StoreError> {
+    view.list_system_values(KEY_PREFIX)
+}
+
+/// Stores `record` unless the directory has one for its group that is at least as recent.
+pub(crate) fn record_group(
+    transaction: &mut Transaction,
+    record: &GroupRecord,
+) -> Result<(), StoreError> {
+    let current = get_group(transaction, record.group)?;
+    if current.is_none_or(|current| current.membership_index < record.membership_index) {
+        transaction.put_system_value(&format!("{KEY_PREFIX}{}", record.group), encode(record));
+    }
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! Finds the cluster when a node starts, or creates it on first start.
+//!
+//! Only the seed with the smallest name creates a cluster. It does so when every seed, and enough
+//! nodes to hold a volume, have answered that they have never seen one. A single process that has
+//! seen a cluster vetoes this, and a running cluster announces itself to its seeds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::Host;
+use super::enlistment::{Enlister, initialize_group};
+use crate::directory::Roster;
+use crate::protocol::{Initialize, NodeReport};
+use crate::storage::{read_file, write_file};
+use crate::types::BootstrapId;
+use crate::{Candidate, GroupId, StoreError};
+
+/// How often the cluster group's leader tells the seeds that a cluster exists.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a seed listens for an announcement before it may create a cluster.
+const MIN_UPTIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(3);
+const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The range of seconds after which a node refreshes its peer cache.
+const REFRESH_SECONDS: std::ops::Range<u64> = 120..240;
+
+/// Holds the first voters, so that a seed that crashes during bootstrap continues with the same ones.
+const PLAN_FILE: &str = "bootstrap";
+
+/// Searches for the cluster group's leader until it is found, then keeps the peer cache current.
+pub(super) async fn join_cluster(host: Arc<Host>) {
+    let started_at = Instant::now();
+    let discovery = &host.client.discovery;
+    while discovery
+        .find_leader(GroupId::Cluster, SEARCH_INTERVAL)
+        .await
+        .is_none()
+    {
+        if host.config.may_bootstrap
+            && started_at.elapsed() >= MIN_UPTIME
+            && let Err(error) = attempt_bootstrap(&host).await
+        {
+            tracing::warn!(%error, "bootstrap failed");
+        }
+        sleep(SEARCH_INTERVAL).await;
+    }
+    loop {
+        let interval = Duration::from_secs(rand::random_range(REFRESH_SECONDS));
+        sleep(interval).await;
+        discovery.find_leader(GroupId::Cluster, interval).await;
+    }
+}
+
+/// Runs on the cluster group's leader.
+pub(super) async fn announce_to_seeds(host: &Host) {
+    join_all(host.peers.list_seeds().into_iter().map(|seed| async move {
+        loop {
+            host.peers
+                .inspect_peer(seed.clone(), GroupId::Cluster, &[])
+                .await;
+            sleep(ANNOUNCEMENT_INTERVAL).await;
+        }
+    }))
+    .await;
+}
+
+async fn attempt_bootstrap(host: &Host) -> Result<(), StoreError> {
+    if !host
+        .client
+        .discovery
+        .list_voters(GroupId::Cluster)
+        .is_empty()
+    {
+        return Ok(());
+    }
+    let path = host.config.directory.join(PLAN_FILE);
+    let request = match read_file(&path)? {
+        Some(request) => request,
+        None => {
+            let Some(request) = plan_cluster(host).await else {
+                return Ok(());
+            };
+            write_file(&path, &request).await?;
+            tracing::info!(voter_count = request.voters.len(), "creating a new cluster");
+            request
+        }
+    };
+    initialize_group(host, &request).await;
+    Ok(())
+}
+
+/// Enlists the cluster group's first voters, if this node may create a cluster now.
+async fn plan_cluster(host: &Host) -> Option<Initialize> {
+    // Only a seed is contacted by this many nodes.
+    let contacts = host.peers.list_contacts();
+    if host.peers.has_seen_cluster() || contacts.len() < host.slot_count {
+        return None;
+    }
+    let seeds: Vec<_> = inspect_peers(host, host.peers.list_seeds())
+        .await
+        .into_iter()
+        .collect::<Option<_>>()?;
+    if *seeds.iter().map(|seed| &seed.member.name).min()? != host.member.name {
+        return None;
+    }
+    let reports = inspect_peers(host, host.peers.resolve_members(&contacts)).await;
+    let candidates: Vec<_> = reports
+        .into_iter()
+        .flatten()
+        .map(|report| Candidate::from_live_member(report.member))
+        .collect();
+    if host.peers.has_seen_cluster() || candidates.len() < host.slot_count {
+        return None;
+    }
+    let enlister = Enlister::new(host, GroupId::Cluster, BootstrapId(rand::random()));
+    let voters = enlister
+        .enlist_first_voters(&Roster {
+            candidates,
+            groups: Vec::new(),
+        })
+        .await?;
+    (!host.peers.has_seen_cluster()).then_some(Initialize {
+        group: GroupId::Cluster,
+        voters,
+    })
+}
+
+pub(super) async fn inspect_peers(
+    host: &Host,
+    peers: Vec<clast_rpc::Peer>,
+) -> Vec<Option<NodeReport>> {
+    join_all(
+        peers
+            .into_iter()
+            .map(|peer| host.peers.inspect_peer(peer, GroupId::Cluster, &[])),
+    )
+    .await
+}

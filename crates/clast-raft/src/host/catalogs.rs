@@ -1,0 +1,106 @@
+//! Creates each catalog shard exactly once.
+//!
+//! The cluster group commits the IDs of a shard's first voters before any of them gets a log. Those
+//! IDs exist only on the enlisted disks, so no later leader can create the shard again.
+
+use std::time::Duration;
+
+use clast_rpc::encoding::decode;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::Host;
+use super::enlistment::{Enlister, initialize_group};
+use super::execute::commit_command;
+use crate::GroupId;
+use crate::directory::{GroupRecord, Roster};
+use crate::protocol::{Initialize, Operation};
+use crate::replica::Instance;
+use crate::types::{BootstrapId, Command};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Reads the node table and the group directory linearizably.
+pub(super) async fn fetch_roster(host: &Host) -> Option<Roster> {
+    let reply = host
+        .client
+        .execute_operation(GroupId::Cluster, Operation::GetRoster, bytes::Bytes::new())
+        .await;
+    let reply = reply
+        .inspect_err(|error| tracing::debug!(%error, "cannot read the node table"))
+        .ok()?;
+    decode(&reply.body)
+        .inspect_err(|error| tracing::warn!(%error, "cannot decode the node table"))
+        .ok()
+}
+
+/// Runs on the cluster group's leader, until every shard has had a leader.
+pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_id: BootstrapId) {
+    let mut previous_node_count = 0;
+    loop {
+        let roster = fetch_roster(host).await.unwrap_or_default();
+        let is_missing =
+            |group: &GroupId| roster.groups.iter().all(|record| record.group != *group);
+        let missing_groups: Vec<_> = host
+            .client
+            .list_catalog_groups()
+            .filter(is_missing)
+            .collect();
+        let pending_requests: Vec<_> = (roster.groups.iter())
+            .filter(|record| record.membership_index.is_none())
+            .map(|record| Initialize {
+                group: record.group,
+                voters: record.voters.clone(),
+            })
+            .collect();
+        if missing_groups.is_empty() && pending_requests.is_empty() {
+            return;
+        }
+        join_all(
+            pending_requests
+                .iter()
+                .map(|request| initialize_group(host, request)),
+        )
+        .await;
+
+        // Waiting for registrations to pause avoids moving seats right after they are assigned.
+        let node_count = roster.candidates.len();
+        let is_stable = node_count >= host.slot_count && node_count == previous_node_count;
+        previous_node_count = node_count;
+        let is_recorded = match missing_groups.first() {
+            Some(&group) if is_stable => {
+                record_catalog(host, instance, bootstrap_id, group, &roster)
+                    .await
+                    .is_some()
+            }
+            _ => false,
+        };
+        if !is_recorded {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Enlists and proposes the first voters of `group`. An earlier leader's proposal may win, so the
+/// caller initializes only what it reads back.
+async fn record_catalog(
+    host: &Host,
+    instance: &Instance,
+    bootstrap_id: BootstrapId,
+    group: GroupId,
+    roster: &Roster,
+) -> Option<()> {
+    let voters = Enlister::new(host, group, bootstrap_id)
+        .enlist_first_voters(roster)
+        .await?;
+    let record = GroupRecord {
+        group,
+        membership_index: None,
+        voters,
+    };
+    commit_command(instance, Command::RecordGroup(record))
+        .await
+        .ok()?;
+    tracing::info!(%group, "chose the first voters of a catalog shard");
+    Some(())
+}

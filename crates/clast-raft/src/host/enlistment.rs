@@ -1,0 +1,134 @@
+//! Asks nodes to start replicas, for a new group or as learners of an existing one.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use clast_rpc::CallError;
+use futures::future::join_all;
+
+use super::Host;
+use crate::GroupId;
+use crate::directory::Roster;
+use crate::plan::seats::SeatPlanner;
+use crate::protocol::{Addressed, Campaign, Enlist, Initialize, Refusal};
+use crate::types::{BootstrapId, Member, Members, ReplicaId};
+
+/// The timeout of a call that makes a node sync its disk and start or stop a Raft instance.
+pub(super) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(10);
+const EXCLUSION_AFTER_FAILURE: Duration = Duration::from_secs(5);
+const EXCLUSION_AFTER_REJECTION: Duration = Duration::from_secs(600);
+
+/// Enlists nodes in one group, and remembers which ones could not be enlisted.
+pub(super) struct Enlister<'a> {
+    host: &'a Host,
+    request: Enlist,
+    excluded_until: HashMap<String, Instant>,
+}
+
+impl<'a> Enlister<'a> {
+    pub(super) fn new(host: &'a Host, group: GroupId, bootstrap_id: BootstrapId) -> Self {
+        Self {
+            host,
+            request: Enlist {
+                group,
+                bootstrap_id,
+            },
+            excluded_until: HashMap::new(),
+        }
+    }
+
+    pub(super) fn is_excluded(&self, name: &str) -> bool {
+        self.excluded_until
+            .get(name)
+            .is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// Returns the new IDs of those `members` that started a replica, and excludes the others.
+    pub(super) async fn enlist_members(&mut self, members: Vec<Member>) -> Members {
+        let calls = members.iter().map(|member| {
+            self.host
+                .peers
+                .call_member(member, &self.request, TRANSITION_TIMEOUT)
+        });
+        let results = join_all(calls).await;
+        let mut enlisted = Members::new();
+        for (member, result) in members.into_iter().zip(results) {
+            match result {
+                Ok(id) => {
+                    enlisted.insert(id, member);
+                }
+                Err(error) => {
+                    tracing::debug!(group = %self.request.group, node = member.name, %error, "cannot enlist a node");
+                    let duration = match error {
+                        CallError::Remote(Refusal::Rejected(_)) => EXCLUSION_AFTER_REJECTION,
+                        _ => EXCLUSION_AFTER_FAILURE,
+                    };
+                    self.excluded_until
+                        .insert(member.name, Instant::now() + duration);
+                }
+            }
+        }
+        enlisted
+    }
+
+    /// Enlists the voters of a new group, or returns `None` if too few nodes accept a seat.
+    pub(super) async fn enlist_first_voters(mut self, roster: &Roster) -> Option<Members> {
+        let planner = SeatPlanner::new(self.request.group, self.host.voter_count, roster);
+        let required_count = self.host.voter_count.min(self.host.slot_count);
+        let mut voters = Members::new();
+        loop {
+            let selected =
+                planner.select_members(&[], |name| self.excluded_until.contains_key(name));
+            if selected.len() < required_count {
+                tracing::warn!(group = %self.request.group, required_count, available_count = selected.len(), "too few nodes can vote");
+                return None;
+            }
+            voters.retain(|_, voter| selected.contains(&&*voter));
+            let is_missing = |member: &&Member| !voters.values().any(|voter| voter == *member);
+            let missing: Vec<_> = selected.into_iter().filter(is_missing).cloned().collect();
+            if missing.is_empty() {
+                return Some(voters);
+            }
+            voters.extend(self.enlist_members(missing).await);
+        }
+    }
+}
+
+/// Gives the enlisted voters of a new group their first log entry, and starts an election.
+/// Repeating this is harmless at any later time.
+pub(super) async fn initialize_group(host: &Host, request: &Initialize) {
+    let calls = request
+        .voters
+        .values()
+        .map(|voter| host.peers.call_member(voter, request, TRANSITION_TIMEOUT));
+    let results = join_all(calls).await;
+    if let Some(((id, voter), _)) = request
+        .voters
+        .iter()
+        .zip(results)
+        .find(|(_, result)| result.is_ok())
+    {
+        request_campaign(host, request.group, *id, voter).await;
+    }
+}
+
+/// Saves one election timeout. If the request fails, the timeout starts the election.
+pub(super) async fn request_campaign(
+    host: &Host,
+    group: GroupId,
+    target: ReplicaId,
+    member: &Member,
+) {
+    let request = Addressed {
+        group,
+        target,
+        message: Campaign {},
+    };
+    if let Err(error) = host
+        .peers
+        .call_member(member, &request, TRANSITION_TIMEOUT)
+        .await
+    {
+        tracing::debug!(%group, node = member.name, %error, "cannot start an election");
+    }
+}

@@ -1,0 +1,142 @@
+//! Executes clients' commands and queries on a leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_rpc::encoding::encode;
+use clast_rpc::{Identity, Payload, Role};
+
+use super::Host;
+use crate::client::check_command_length;
+use crate::directory::{GroupRecord, Roster, list_groups};
+use crate::protocol::{Execute, Operation, Refusal};
+use crate::replica::{Instance, Replica};
+use crate::storage::run_blocking;
+use crate::types::Command;
+use crate::{GroupId, MachineError, ReadView, StateMachine};
+
+const MAX_WATCH_DURATION: Duration = Duration::from_secs(600);
+
+/// The applied index and the state machine's response.
+type Response = Result<(u64, Payload), Refusal>;
+
+impl From<MachineError> for Refusal {
+    fn from(error: MachineError) -> Self {
+        match error {
+            MachineError::Rejected(reason) => Self::Rejected(reason),
+            MachineError::Store(error) => Self::from_transient(error),
+        }
+    }
+}
+
+pub(super) async fn execute_operation(
+    host: Arc<Host>,
+    caller: Arc<Identity>,
+    request: Execute,
+    body: Bytes,
+) -> Response {
+    let Execute { group, operation } = request;
+    if group != GroupId::Cluster && caller.role != Role::Gateway {
+        return Err(Refusal::Rejected(format!(
+            "only gateways may use group {group}"
+        )));
+    }
+    let replica = host.get_replica(group)?;
+    let instance = replica
+        .get_instance()
+        .filter(|instance| instance.raft.is_leader());
+    let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
+    let min_index = match operation {
+        Operation::Propose => {
+            check_command_length(&body).map_err(Refusal::Rejected)?;
+            // The copy returns the transport's buffer, which the log's tail would otherwise hold.
+            let authorize = move || {
+                replica
+                    .machine
+                    .authorize(&caller, &body)
+                    .map(|()| Bytes::copy_from_slice(&body))
+            };
+            return commit_command(&instance, Command::Machine(run_blocking(authorize).await?))
+                .await;
+        }
+        Operation::RecordGroup(record) => {
+            check_record(&host, &caller, &record)?;
+            return commit_command(&instance, Command::RecordGroup(record)).await;
+        }
+        Operation::GetRoster => {
+            instance.read_barrier.wait_until_current().await?;
+            return read_state(replica, 0, |machine, view| {
+                Ok(encode(&Roster {
+                    candidates: machine.list_candidates(view)?,
+                    groups: list_groups(view)?,
+                }))
+            })
+            .await;
+        }
+        Operation::Query => {
+            instance.read_barrier.wait_until_current().await?;
+            0
+        }
+        Operation::Watch { after_index, wait } => {
+            // After a timeout the query sees the unchanged state.
+            let _ = tokio::time::timeout(
+                wait.min(MAX_WATCH_DURATION),
+                replica.store.wait_past_index(after_index),
+            )
+            .await;
+            after_index
+        }
+    };
+    read_state(replica, min_index, move |machine, view| {
+        machine.query(&caller, &body, view)
+    })
+    .await
+}
+
+pub(super) async fn commit_command(instance: &Instance, command: Command) -> Response {
+    let response = instance
+        .raft
+        .client_write(command)
+        .await
+        .map_err(Refusal::from_transient)?;
+    Ok((
+        response.log_id.index,
+        response.data.map_err(Refusal::Rejected)?.into(),
+    ))
+}
+
+fn check_record(host: &Host, caller: &Identity, record: &GroupRecord) -> Result<(), Refusal> {
+    let group = record.group;
+    let is_known_group = group < GroupId::Catalog(host.client.get_catalog_shard_count());
+    let is_voter = caller.role == Role::Node
+        && record
+            .voters
+            .values()
+            .any(|voter| voter.name == caller.name);
+    if is_known_group && is_voter && record.membership_index.is_some() {
+        return Ok(());
+    }
+    Err(Refusal::Rejected(format!(
+        "{} may not record the voters of group {group}",
+        caller.name
+    )))
+}
+
+async fn read_state(
+    replica: Arc<Replica>,
+    min_index: u64,
+    read: impl FnOnce(&dyn StateMachine, &ReadView) -> Result<Vec<u8>, MachineError> + Send + 'static,
+) -> Response {
+    run_blocking(move || {
+        let view = replica.store.get_view();
+        let applied_index = view.get_applied_index();
+        if applied_index < min_index {
+            return Err(Refusal::Unavailable(format!(
+                "applied index {applied_index} is below {min_index}"
+            )));
+        }
+        Ok((applied_index, read(&*replica.machine, &view)?.into()))
+    })
+    .await
+}

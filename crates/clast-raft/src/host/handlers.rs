@@ -1,0 +1,142 @@
+//! Routes the Raft layer's RPC methods to replicas.
+
+use std::sync::Arc;
+
+use clast_rpc::{Identity, Method, Payload, Role, Router};
+
+use super::Host;
+use super::execute::execute_operation;
+use crate::GroupId;
+use crate::directory::get_group;
+use crate::protocol::{
+    Addressed, Enlist, Execute, Fence, Initialize, Inspect, NodeReport, Refusal, Resume,
+};
+use crate::replica::Instance;
+use crate::storage::run_blocking;
+use crate::types::Member;
+
+pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
+    let mut registry = Registry { host, router };
+    registry.add_message(|instance, message| async move { instance.handle_append(message).await });
+    registry.add_message(|instance, message| async move { instance.handle_vote(message).await });
+    registry
+        .add_message(|instance, message| async move { instance.handle_transfer(message).await });
+    registry
+        .add_message(|instance, message| async move { instance.handle_campaign(message).await });
+    registry.add_message(|instance, message| async move {
+        instance.handle_snapshot_chunk(message).await
+    });
+    registry.add_message(|instance, message| async move {
+        instance.handle_install_snapshot(message).await
+    });
+    registry.add_method(handle_inspect);
+    registry
+        .add_method(|host, _, request: Enlist| async move { host.handle_enlist(request).await });
+    registry.add_method(|host, _, request: Initialize| async move {
+        host.peers.mark_cluster_seen();
+        host.get_replica(request.group)?
+            .initialize_log(request.voters)
+            .await
+    });
+    registry.add_method(|host, _, request: Fence| async move {
+        host.get_replica(request.group)?
+            .fence_term(request.term)
+            .await
+    });
+    registry.add_method(|host, _, request: Resume| async move {
+        host.get_replica(request.group)?
+            .resume_incarnation(request)
+            .await
+    });
+    let host = host.clone();
+    router.register(move |caller, request: Execute, body| {
+        execute_operation(host.clone(), caller, request, body)
+    });
+}
+
+struct Registry<'a> {
+    host: &'a Arc<Host>,
+    router: &'a mut Router,
+}
+
+impl Registry<'_> {
+    /// Registers a method that has no payload.
+    fn add_method<M, F>(
+        &mut self,
+        handler: impl Fn(Arc<Host>, Arc<Identity>, M) -> F + Copy + Send + Sync + 'static,
+    ) where
+        M: Method<Error = Refusal>,
+        F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+    {
+        let host = self.host.clone();
+        self.router.register(move |caller, request: M, _| {
+            let host = host.clone();
+            async move { Ok((handler(host, caller, request).await?, Payload::empty())) }
+        });
+    }
+
+    /// Registers a message for one Raft instance.
+    fn add_message<T, F>(&mut self, handler: fn(Arc<Instance>, T) -> F)
+    where
+        T: Send + 'static,
+        Addressed<T>: Method<Error = Refusal>,
+        F: Future<Output = Result<<Addressed<T> as Method>::Response, Refusal>> + Send + 'static,
+    {
+        self.add_method(move |host, _, request: Addressed<T>| async move {
+            let instance = host
+                .get_replica(request.group)?
+                .find_instance(request.target)
+                .await?;
+            handler(instance, request.message).await
+        });
+    }
+}
+
+async fn handle_inspect(
+    host: Arc<Host>,
+    caller: Arc<Identity>,
+    request: Inspect,
+) -> Result<NodeReport, Refusal> {
+    if request.has_seen_cluster {
+        host.peers.mark_cluster_seen();
+    }
+    if let (Role::Node, Some(address)) = (caller.role, request.caller_address) {
+        host.peers.record_contact(Member {
+            name: caller.name.clone(),
+            site: caller.site.clone(),
+            address,
+        });
+    }
+    let replica = match host.get_replica(request.group) {
+        Ok(replica) => Some(replica.get_report().await?),
+        // A host that is shutting down has closed its replicas, and must not look like an empty disk.
+        Err(refusal) if host.shutdown.is_cancelled() => return Err(refusal),
+        Err(_) => None,
+    };
+    let referrals = if replica.is_none() && request.names.is_empty() {
+        list_referrals(&host, request.group).await
+    } else {
+        request
+            .names
+            .iter()
+            .filter_map(|name| host.peers.get_contact(name))
+            .collect()
+    };
+    Ok(NodeReport {
+        member: host.member.clone(),
+        has_seen_cluster: host.peers.has_seen_cluster(),
+        replica,
+        referrals,
+    })
+}
+
+/// Returns the voters of `group` if this node has the group directory, and otherwise nodes that do.
+async fn list_referrals(host: &Host, group: GroupId) -> Vec<Member> {
+    if let Ok(replica) = host.get_replica(GroupId::Cluster)
+        && let Ok(Some(record)) =
+            run_blocking(move || get_group(&replica.store.get_view(), group)).await
+    {
+        return record.voters.into_values().collect();
+    }
+    host.client.discovery.list_voters(GroupId::Cluster)
+}

@@ -1,0 +1,248 @@
+//! What a group's leader does besides replicating: it readmits restarted voters, replaces dead and
+//! ineligible ones, and publishes the result in the group directory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::{ChangeMembers, LogIdOptionExt, Precondition, RaftMetrics};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::Host;
+use super::bootstrap::{announce_to_seeds, inspect_peers};
+use super::catalogs::{create_catalogs, fetch_roster};
+use super::enlistment::Enlister;
+use crate::GroupId;
+use crate::directory::{GroupRecord, Roster};
+use crate::plan::seats::{Health, Seat, SeatPlanner, Step};
+use crate::protocol::{Operation, Refusal};
+use crate::replica::Instance;
+use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
+
+const RECONCILE_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_ROSTER_INTERVAL: Duration = Duration::from_secs(15);
+/// A learner that is at most this many entries behind may be promoted.
+const MAX_PROMOTION_LAG: u64 = 256;
+
+type MembershipChange = ChangeMembers<ReplicaId, Member>;
+
+/// Runs until it is aborted, which the supervisor does when the term ends.
+pub(super) async fn lead_group(
+    host: Arc<Host>,
+    instance: Arc<Instance>,
+    group: GroupId,
+    bootstrap_id: BootstrapId,
+) {
+    tracing::info!(%group, term = instance.get_metrics().current_term, "became the leader");
+    host.peers.mark_cluster_seen();
+    // Failures from an earlier term say nothing about how long a member has been unreachable.
+    instance.failures.lock().clear();
+    let planner = Mutex::new(SeatPlanner::new(
+        group,
+        host.voter_count,
+        &Roster::default(),
+    ));
+    let leader = Leader {
+        host: &host,
+        instance: &instance,
+        group,
+        planner,
+    };
+    let manage_cluster = async {
+        if group == GroupId::Cluster {
+            tokio::join!(
+                create_catalogs(&host, &instance, bootstrap_id),
+                announce_to_seeds(&host)
+            );
+        }
+    };
+    tokio::join!(
+        leader.refresh_roster(),
+        leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
+        leader.publish_voters(),
+        manage_cluster
+    );
+}
+
+struct Leader<'a> {
+    host: &'a Host,
+    instance: &'a Instance,
+    group: GroupId,
+    /// Built from the last roster, so that voters can rejoin while the cluster group is unavailable.
+    planner: Mutex<SeatPlanner>,
+}
+
+impl Leader<'_> {
+    async fn refresh_roster(&self) {
+        let delay = self.host.config.timing.voter_replacement_delay;
+        loop {
+            if let Some(roster) = fetch_roster(self.host).await {
+                *self.planner.lock() = SeatPlanner::new(self.group, self.host.voter_count, &roster);
+                if self.group == GroupId::Cluster {
+                    self.announce_to_down_nodes(&roster).await;
+                }
+            }
+            sleep((delay / 4).clamp(RECONCILE_INTERVAL, MAX_ROSTER_INTERVAL)).await;
+        }
+    }
+
+    /// Lets a node that returns after its seeds and cached peers have all gone find the cluster.
+    async fn announce_to_down_nodes(&self, roster: &Roster) {
+        let down_nodes = roster
+            .candidates
+            .iter()
+            .filter(|node| node.is_eligible && !node.is_up);
+        let members: Vec<_> = down_nodes.map(|node| node.to_member()).collect();
+        inspect_peers(self.host, self.host.peers.resolve_members(&members)).await;
+    }
+
+    async fn publish_voters(&self) {
+        let mut published_voters = Members::new();
+        loop {
+            let membership = self.instance.get_metrics().committed_membership_config;
+            let voters = collect_voters(&membership);
+            if voters != published_voters && membership.get_joint_config().len() == 1 {
+                let record = GroupRecord {
+                    group: self.group,
+                    membership_index: membership.log_id().index(),
+                    voters: voters.clone(),
+                };
+                match self
+                    .host
+                    .client
+                    .execute_operation(
+                        GroupId::Cluster,
+                        Operation::RecordGroup(record),
+                        bytes::Bytes::new(),
+                    )
+                    .await
+                {
+                    Ok(_) => published_voters = voters,
+                    Err(error) => {
+                        tracing::debug!(group = %self.group, %error, "cannot publish the voters")
+                    }
+                }
+            }
+            sleep(RECONCILE_INTERVAL).await;
+        }
+    }
+
+    async fn reconcile_membership(&self, mut enlister: Enlister<'_>) {
+        loop {
+            sleep(RECONCILE_INTERVAL).await;
+            if let Err(error) = self.change_membership(&mut enlister).await {
+                tracing::debug!(group = %self.group, %error, "membership change failed");
+            }
+        }
+    }
+
+    async fn change_membership(&self, enlister: &mut Enlister<'_>) -> Result<(), Refusal> {
+        let metrics = self.instance.get_metrics();
+        let Some(change) = self.prepare_change(&metrics, enlister).await? else {
+            return Ok(());
+        };
+        let precondition = Precondition::LastMembershipLogId {
+            last_membership_log_id: *metrics.membership_config.log_id(),
+        };
+        let response = self
+            .instance
+            .raft
+            .change_membership_if(change, false, [precondition])
+            .await;
+        if let Some(membership) = response.map_err(Refusal::from_transient)?.membership {
+            let get_name = |id| Some(membership.get_node(&id)?.name.as_str());
+            let voters: Vec<_> = membership.voter_ids().filter_map(get_name).collect();
+            let learners: Vec<_> = membership
+                .non_write_voter_ids()
+                .filter_map(get_name)
+                .collect();
+            tracing::info!(group = %self.group, ?voters, ?learners, "changed the membership");
+        }
+        Ok(())
+    }
+
+    async fn prepare_change(
+        &self,
+        metrics: &RaftMetrics<TypeConfig>,
+        enlister: &mut Enlister<'_>,
+    ) -> Result<Option<MembershipChange>, Refusal> {
+        // An earlier leader may have stopped halfway through a change.
+        if let [_, .., new_voters] = metrics.membership_config.get_joint_config().as_slice() {
+            return Ok(Some(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
+        }
+        let seats = self.list_seats(metrics, enlister);
+        let step = self
+            .planner
+            .lock()
+            .plan_step(&seats, |name| enlister.is_excluded(name));
+        Ok(match step {
+            Some(Step::RemoveLearners(ids)) => Some(ChangeMembers::RemoveNodes(ids)),
+            Some(Step::ReplaceVoters(ids)) => Some(ChangeMembers::ReplaceAllVoters(ids)),
+            Some(Step::AddLearners(members)) => {
+                // Enlisting restarts a node's replica, which a deposed leader must not do.
+                self.instance.read_barrier.wait_until_current().await?;
+                let learners = enlister.enlist_members(members).await;
+                (!learners.is_empty()).then_some(ChangeMembers::AddNodes(learners))
+            }
+            None => self.plan_address_change(seats),
+        })
+    }
+
+    fn plan_address_change(&self, seats: Vec<Seat>) -> Option<MembershipChange> {
+        let moved_members: Members = seats
+            .into_iter()
+            .filter(|seat| seat.health == Health::Responsive)
+            .filter_map(|seat| {
+                let address = self.host.peers.get_changed_address(&seat.member)?;
+                Some((
+                    seat.id,
+                    Member {
+                        address,
+                        ..seat.member
+                    },
+                ))
+            })
+            .collect();
+        (!moved_members.is_empty()).then_some(ChangeMembers::SetNodes(moved_members))
+    }
+
+    fn list_seats(&self, metrics: &RaftMetrics<TypeConfig>, enlister: &Enlister<'_>) -> Vec<Seat> {
+        let membership = &metrics.membership_config;
+        let mut failures = self.instance.failures.lock();
+        failures.retain(|id, _| membership.get_node(id).is_some());
+        let promotion_index = metrics
+            .last_log_index
+            .map(|index| index.saturating_sub(MAX_PROMOTION_LAG));
+        let build_seat = |(&id, member): (&ReplicaId, &Member)| {
+            let matched_index = metrics
+                .replication
+                .as_ref()
+                .and_then(|matched| matched.get(&id)?.index());
+            Seat {
+                id,
+                member: member.clone(),
+                is_voter: membership
+                    .get_joint_config()
+                    .iter()
+                    .any(|voters| voters.contains(&id)),
+                health: match failures.get(&id) {
+                    None => Health::Responsive,
+                    Some(failure)
+                        if failure.has_restarted && !enlister.is_excluded(&member.name) =>
+                    {
+                        Health::Restarted
+                    }
+                    Some(failure)
+                        if failure.since.elapsed()
+                            < self.host.config.timing.voter_replacement_delay =>
+                    {
+                        Health::Unreachable
+                    }
+                    Some(_) => Health::Dead,
+                },
+                is_caught_up: matched_index >= promotion_index.max(membership.log_id().index()),
+            }
+        };
+        membership.nodes().map(build_seat).collect()
+    }
+}

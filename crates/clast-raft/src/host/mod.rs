@@ -1,0 +1,268 @@
+//! The Raft layer of one node: its replicas, and the tasks that keep them in their groups.
+
+mod bootstrap;
+mod catalogs;
+mod enlistment;
+mod execute;
+mod handlers;
+mod leader;
+mod recovery;
+mod supervisor;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use clast_rpc::{Bundle, ClusterId, Router};
+use futures::future::join_all;
+use parking_lot::RwLock;
+use tokio::sync::{Mutex, SetOnce};
+use tokio_util::sync::CancellationToken;
+
+use crate::peers::Peers;
+use crate::protocol::{Enlist, LogSummary, Refusal};
+use crate::replica::Replica;
+use crate::storage::{create_directory, read_file, write_file};
+use crate::types::{Member, ReplicaId};
+use crate::{GroupId, HostConfig, Machines, RaftClient, StoreError};
+
+/// Why a node's Raft layer cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    /// The directory or a replica in it cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The directory was created with another node's or cluster's bundle.
+    #[error("{} belongs to node {name} of cluster {cluster_id}", directory.display())]
+    ForeignDirectory {
+        /// The configured directory.
+        directory: PathBuf,
+        /// The cluster of its owner.
+        cluster_id: ClusterId,
+        /// The name of its owner.
+        name: String,
+    },
+    /// A running replica's storage failed.
+    #[error("Raft storage failed: {0}")]
+    ReplicaFailed(String),
+}
+
+/// Hosts this node's replicas. Every node runs one; without a seat it opens no database.
+pub struct RaftHost(Arc<Host>);
+
+impl RaftHost {
+    /// Opens the stored replicas and registers the RPC methods. Bootstrap or rejoin proceeds in the
+    /// background once `router` is served.
+    pub async fn start(
+        config: HostConfig,
+        bundle: &Bundle,
+        rpc: clast_rpc::Client,
+        machines: Machines,
+        router: &mut Router,
+    ) -> Result<Self, HostError> {
+        claim_directory(&config, bundle).await?;
+        let identity = bundle.identity();
+        let profile = bundle.parameters().profile;
+        let peers = Arc::new(Peers::new(
+            rpc,
+            config.seeds.clone(),
+            Some(config.advertised_address),
+        ));
+        let host = Self(Arc::new(Host {
+            member: Member {
+                name: identity.name.clone(),
+                site: identity.site.clone(),
+                address: config.advertised_address,
+            },
+            voter_count: profile.voter_count(),
+            slot_count: profile.slot_count(),
+            client: RaftClient::with_peers(
+                peers.clone(),
+                bundle,
+                Some(config.directory.join("peers")),
+            ),
+            replicas_directory: config.directory.join("replicas"),
+            config,
+            peers,
+            machines,
+            replicas: RwLock::default(),
+            replica_set_lock: Mutex::default(),
+            failure: SetOnce::new(),
+            shutdown: CancellationToken::new(),
+        }));
+        host.0.open_replicas().await?;
+        handlers::register_methods(&host.0, router);
+        host.0.spawn_task(bootstrap::join_cluster(host.0.clone()));
+        Ok(host)
+    }
+
+    /// Returns a client that shares this node's routes and peer cache.
+    pub fn get_client(&self) -> RaftClient {
+        self.0.client.clone()
+    }
+
+    /// Resolves when a replica's storage has failed, after which the node must exit.
+    pub async fn wait_for_failure(&self) -> HostError {
+        HostError::ReplicaFailed(self.0.failure.wait().await.clone())
+    }
+
+    /// Stops every replica and closes its database.
+    pub async fn shut_down(&self) {
+        self.0.shutdown.cancel();
+        let _guard = self.0.replica_set_lock.lock().await;
+        let replicas = std::mem::take(&mut *self.0.replicas.write());
+        join_all(replicas.into_values().map(Replica::close)).await;
+    }
+}
+
+impl Drop for RaftHost {
+    fn drop(&mut self) {
+        self.0.shutdown.cancel();
+    }
+}
+
+/// Records the owner of a new directory, and checks that of an existing one.
+async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), HostError> {
+    let path = config.directory.join("owner");
+    let owner = (bundle.identity().cluster_id, bundle.identity().name.clone());
+    match read_file::<(ClusterId, String)>(&path)? {
+        Some(stored) if stored == owner => Ok(()),
+        Some((cluster_id, name)) => Err(HostError::ForeignDirectory {
+            directory: config.directory.clone(),
+            cluster_id,
+            name,
+        }),
+        None => {
+            create_directory(&config.directory).await?;
+            Ok(write_file(&path, &owner).await?)
+        }
+    }
+}
+
+struct Host {
+    config: HostConfig,
+    member: Member,
+    voter_count: usize,
+    /// The number of nodes without which no write can succeed.
+    slot_count: usize,
+    peers: Arc<Peers>,
+    client: RaftClient,
+    machines: Machines,
+    replicas_directory: PathBuf,
+    replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,
+    /// Serializes the creation and deletion of replicas.
+    replica_set_lock: Mutex<()>,
+    failure: SetOnce<String>,
+    shutdown: CancellationToken,
+}
+
+impl Host {
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    fn get_replica(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
+        self.replicas
+            .read()
+            .get(&group)
+            .cloned()
+            .ok_or(Refusal::UnknownReplica)
+    }
+
+    async fn open_replicas(self: &Arc<Self>) -> Result<(), StoreError> {
+        let directory = &self.replicas_directory;
+        if !directory.exists() {
+            return create_directory(directory).await;
+        }
+        for entry in std::fs::read_dir(directory).map_err(StoreError::for_path(directory))? {
+            let path = entry.map_err(StoreError::for_path(directory))?.path();
+            if path.is_dir()
+                && let Some(replica) =
+                    Replica::open(path, &self.machines, self.peers.clone()).await?
+            {
+                if self.get_replica(replica.group).is_ok() {
+                    return Err(StoreError::Corrupt(format!(
+                        "{} has two replicas of group {}",
+                        directory.display(),
+                        replica.group
+                    )));
+                }
+                if !replica
+                    .get_report()
+                    .await
+                    .is_ok_and(|report| report.log.last_log_id.is_none())
+                {
+                    self.peers.mark_cluster_seen();
+                }
+                self.add_replica(replica);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_replica(self: &Arc<Self>, replica: Replica) -> Arc<Replica> {
+        let replica = Arc::new(replica);
+        self.replicas.write().insert(replica.group, replica.clone());
+        self.spawn_task(supervisor::supervise_replica(self.clone(), replica.clone()));
+        replica
+    }
+
+    async fn handle_enlist(self: &Arc<Self>, request: Enlist) -> Result<ReplicaId, Refusal> {
+        let Enlist {
+            group,
+            bootstrap_id,
+        } = request;
+        if !self.config.may_vote {
+            return Err(Refusal::Rejected(
+                "may_vote is false on this node".to_owned(),
+            ));
+        }
+        let _guard = self.replica_set_lock.lock().await;
+        if self.shutdown.is_cancelled() {
+            return Err(Refusal::from_transient("the node is shutting down"));
+        }
+        // An abandoned bootstrap attempt leaves empty replicas.
+        if let Ok(replica) = self.get_replica(group)
+            && replica.bootstrap_id != bootstrap_id
+            && !self
+                .delete_replica_if(&replica, |log| log.last_log_id.is_none())
+                .await?
+        {
+            return Err(Refusal::Rejected(format!(
+                "the node holds group {group} of another bootstrap"
+            )));
+        }
+        let replica = match self.get_replica(group) {
+            Ok(replica) => replica,
+            Err(_) => {
+                // The name is unique, because a deleted replica's database may still be open.
+                let directory = self
+                    .replicas_directory
+                    .join(format!("{group}.{:08x}", rand::random::<u32>()));
+                let replica = Replica::create(
+                    directory,
+                    group,
+                    bootstrap_id,
+                    &self.machines,
+                    self.peers.clone(),
+                );
+                self.add_replica(replica.await.map_err(Refusal::from_transient)?)
+            }
+        };
+        replica.start_incarnation().await
+    }
+
+    /// The caller holds `replica_set_lock`.
+    async fn delete_replica_if(
+        &self,
+        replica: &Replica,
+        is_obsolete: impl Fn(&LogSummary) -> bool,
+    ) -> Result<bool, Refusal> {
+        let is_deleted = replica.invalidate_if(is_obsolete).await?;
+        if is_deleted {
+            self.replicas.write().remove(&replica.group);
+            tracing::info!(group = %replica.group, "deleted a replica that has no seat");
+        }
+        Ok(is_deleted)
+    }
+}

@@ -1,0 +1,262 @@
+//! What a replica does while no leader contacts it.
+//!
+//! If the group has a leader, the replica waits to be enlisted, or deletes itself if it has lost its
+//! seat. Otherwise it surveys the voters, and coordinates a cold start when the rule in
+//! [`crate::plan::cold_start`] allows one. Concurrent coordinators are safe, because a replica
+//! resumes only for the one that fenced it last.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use clast_rpc::Peer;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use super::Host;
+use super::enlistment::{TRANSITION_TIMEOUT, request_campaign};
+use crate::plan::cold_start::{ColdStart, Reports, plan_cold_start};
+use crate::protocol::{Fence, LogSummary, Refusal, Resume};
+use crate::replica::Replica;
+use crate::types::{Member, collect_voters};
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// A running replica starts to survey after this long without a leader.
+const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
+/// The range of milliseconds for which the other replicas leave a cold start to the preferred one.
+const COORDINATOR_BACKOFF_MS: std::ops::Range<u64> = 3000..9000;
+/// Puts the new term far beyond any candidacy that only unreachable voters and old disks knew of.
+const TERM_INCREMENT: u64 = 1000;
+
+/// The answers of a group's voters.
+#[derive(Default)]
+struct Survey {
+    reports: Reports,
+    members: BTreeMap<String, Member>,
+}
+
+/// Runs until `replica` is closed.
+pub(super) async fn recover_replica(host: &Host, replica: &Replica) {
+    let backoff = Duration::from_millis(rand::random_range(COORDINATOR_BACKOFF_MS));
+    let mut recovery = Recovery {
+        host,
+        replica,
+        backoff,
+        possible_since: None,
+    };
+    while !replica.closed.is_cancelled() {
+        if let Err(error) = recovery.run_round().await {
+            tracing::warn!(group = %replica.group, %error, "recovery of a replica failed");
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+struct Recovery<'a> {
+    host: &'a Host,
+    replica: &'a Replica,
+    backoff: Duration,
+    /// Since when every round has found a cold start both needed and possible.
+    possible_since: Option<Instant>,
+}
+
+impl Recovery<'_> {
+    async fn run_round(&mut self) -> Result<(), Refusal> {
+        let possible_since = self.possible_since.take();
+        let report = self
+            .replica
+            .get_instance()
+            .map(|instance| instance.get_report());
+        if report.is_some_and(|report| report.leaderless_duration < MAX_LEADERLESS_DURATION) {
+            return Ok(());
+        }
+        if let Some(leader) = self
+            .host
+            .client
+            .discovery
+            .find_leader(self.replica.group, Duration::ZERO)
+            .await
+        {
+            return self.delete_if_removed(leader).await;
+        }
+        let survey = self.survey_voters().await?;
+        if let Some(leader) = survey.find_leader() {
+            return self.delete_if_removed(leader).await;
+        }
+        let Some(plan) = plan_cold_start(&survey.reports).filter(|plan| plan.is_needed) else {
+            return Ok(());
+        };
+        let possible_since = possible_since.unwrap_or_else(Instant::now);
+        if possible_since.elapsed() < self.get_start_delay(&plan, &survey) {
+            self.possible_since = Some(possible_since);
+            return Ok(());
+        }
+        self.coordinate_cold_start(survey, plan.absent_count).await
+    }
+
+    /// The grace period if a voter is absent, plus a backoff unless this is the first stopped voter.
+    fn get_start_delay(&self, plan: &ColdStart, survey: &Survey) -> Duration {
+        let is_stopped = |name: &&String| {
+            survey.reports[*name]
+                .as_ref()
+                .is_some_and(|report| report.instance.is_none())
+        };
+        let is_preferred = plan.assignments.keys().find(is_stopped) == Some(&self.host.member.name);
+        let grace_period = self.host.config.timing.cold_start_grace_period;
+        grace_period * u32::from(plan.absent_count > 0) + self.backoff * u32::from(!is_preferred)
+    }
+
+    /// Deletes the replica if `leader` has committed a membership without this node. A deposed leader
+    /// cannot cause that: its log lacks the entry that added this node.
+    async fn delete_if_removed(&self, leader: Peer) -> Result<(), Refusal> {
+        let report = self
+            .host
+            .peers
+            .inspect_peer(leader, self.replica.group, &[])
+            .await;
+        let Some(leader) = report.and_then(|report| report.replica) else {
+            return Ok(());
+        };
+        let has_seat = leader
+            .log
+            .effective
+            .nodes()
+            .any(|(_, member)| member.name == self.host.member.name);
+        if leader.is_leader() && leader.log.preceding.is_none() && !has_seat {
+            let is_same_bootstrap = leader.bootstrap_id == self.replica.bootstrap_id;
+            let is_obsolete = |log: &LogSummary| {
+                log.last_log_id <= leader.log.last_log_id.filter(|_| is_same_bootstrap)
+            };
+            let _guard = self.host.replica_set_lock.lock().await;
+            self.host
+                .delete_replica_if(self.replica, is_obsolete)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Inspects this replica's voters and those of every more advanced log that is found. The seeds
+    /// are asked for addresses, in case all voters have moved.
+    async fn survey_voters(&self) -> Result<Survey, Refusal> {
+        let peers = &self.host.peers;
+        let own_log = self.replica.get_report().await?.log;
+        let voters = collect_voters(&own_log.effective);
+        let names: Vec<_> = voters.values().map(|voter| voter.name.clone()).collect();
+        let mut targets = [
+            peers.resolve_members(voters.values().chain([&self.host.member])),
+            peers.list_seeds(),
+        ]
+        .concat();
+        let mut visited = HashSet::new();
+        let mut pending = FuturesUnordered::new();
+        let mut survey = Survey::default();
+        loop {
+            for peer in targets {
+                if visited.insert(peer.clone()) {
+                    let names = if peer.name.is_none() {
+                        names.as_slice()
+                    } else {
+                        &[]
+                    };
+                    pending.push(peers.inspect_peer(peer, self.replica.group, names));
+                }
+            }
+            targets = Vec::new();
+            let Some(answer) = pending.next().await else {
+                return Ok(survey);
+            };
+            let Some(report) = answer else { continue };
+            targets = peers.resolve_members(
+                report
+                    .referrals
+                    .iter()
+                    .filter(|member| names.contains(&member.name)),
+            );
+            let replica = report
+                .replica
+                .filter(|replica| replica.bootstrap_id == self.replica.bootstrap_id);
+            if let Some(replica) = replica
+                .as_ref()
+                .filter(|replica| replica.log.last_log_id > own_log.last_log_id)
+            {
+                targets
+                    .extend(peers.resolve_members(collect_voters(&replica.log.effective).values()));
+            }
+            survey.reports.insert(report.member.name.clone(), replica);
+            survey
+                .members
+                .insert(report.member.name.clone(), report.member);
+        }
+    }
+
+    /// Fences every surveyed replica, plans again from their now final logs, and resumes the voters.
+    async fn coordinate_cold_start(
+        &self,
+        survey: Survey,
+        absent_count: usize,
+    ) -> Result<(), Refusal> {
+        let (group, peers, members) = (self.replica.group, &self.host.peers, &survey.members);
+        let term = survey
+            .reports
+            .values()
+            .flatten()
+            .map(|report| report.log.term)
+            .max()
+            .unwrap_or(0)
+            + TERM_INCREMENT;
+        let fences = survey.reports.iter().map(|(name, report)| async move {
+            let fenced = match report {
+                Some(_) => Some(
+                    peers
+                        .call_member(&members[name], &Fence { group, term }, TRANSITION_TIMEOUT)
+                        .await
+                        .ok()?,
+                ),
+                None => None,
+            };
+            Some((name.clone(), fenced))
+        });
+        let reports: Reports = join_all(fences).await.into_iter().flatten().collect();
+        let plan = plan_cold_start(&reports)
+            .filter(|plan| plan.absent_count <= absent_count)
+            .ok_or_else(|| {
+                Refusal::Unavailable(format!("a surveyed voter did not move to term {term}"))
+            })?;
+        tracing::info!(%group, term, voter_count = plan.assignments.len(), absent_count, "cold start");
+        let best_log_id = plan.best_log_id;
+        join_all(plan.assignments.iter().map(|(name, &id)| async move {
+            let request = Resume {
+                group,
+                term,
+                id,
+                best_log_id,
+            };
+            if let Err(error) = peers
+                .call_member(&members[name], &request, TRANSITION_TIMEOUT)
+                .await
+            {
+                tracing::debug!(%group, node = name, %error, "cannot resume a voter");
+            }
+        }))
+        .await;
+        request_campaign(
+            self.host,
+            group,
+            plan.assignments[&plan.candidate],
+            &members[&plan.candidate],
+        )
+        .await;
+        Ok(())
+    }
+}
+
+impl Survey {
+    fn find_leader(&self) -> Option<Peer> {
+        let (name, _) = self
+            .reports
+            .iter()
+            .find(|(_, report)| report.as_ref().is_some_and(|report| report.is_leader()))?;
+        Some(Peer::new(name.as_str(), self.members[name].address))
+    }
+}

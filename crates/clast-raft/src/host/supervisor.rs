@@ -1,0 +1,100 @@
+//! The periodic work of one replica: leader tasks, log compaction, and recovery without a leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::Fatal;
+use openraft::{LogIdOptionExt, RaftMetrics};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Host;
+use super::leader::lead_group;
+use super::recovery::recover_replica;
+use crate::replica::{Instance, Replica};
+use crate::types::TypeConfig;
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader keeps up to this many entries for a member that is catching up. At 500 entries a
+/// second they outlast a snapshot transfer of an hour.
+const MAX_RETAINED_ENTRY_COUNT: u64 = 2_000_000;
+
+/// Runs until `replica` is closed.
+pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
+    tokio::join!(
+        recover_replica(&host, &replica),
+        supervise_instances(&host, &replica)
+    );
+}
+
+async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
+    let mut leader_task = None;
+    while !replica.closed.is_cancelled() {
+        let state = replica
+            .get_instance()
+            .map(|instance| (instance.get_metrics(), instance));
+        let leader_vote = state
+            .as_ref()
+            .and_then(|(metrics, _)| metrics.state.is_leader().then_some(metrics.vote));
+        leader_task.take_if(|(vote, _)| Some(*vote) != leader_vote);
+        if let Some((metrics, instance)) = state {
+            if let Some(vote) = leader_vote {
+                leader_task.get_or_insert_with(|| {
+                    let task = lead_group(
+                        host.clone(),
+                        instance.clone(),
+                        replica.group,
+                        replica.bootstrap_id,
+                    );
+                    (vote, AbortOnDropHandle::new(tokio::spawn(task)))
+                });
+            }
+            instance.enable_elections_unless_behind();
+            let compaction =
+                compact_log(&instance, &metrics, host.config.timing.retained_entry_count).await;
+            match metrics.running_state.and(compaction) {
+                Ok(()) | Err(Fatal::Stopped) => {}
+                Err(Fatal::StorageError(error)) => {
+                    // Only the first failure is reported.
+                    let _ = host
+                        .failure
+                        .set(format!("group {}: {error}", replica.group));
+                }
+                Err(error) => {
+                    tracing::error!(group = %replica.group, %error, "a Raft instance failed and will rejoin");
+                    replica.discard_instance(&instance).await;
+                }
+            }
+        }
+        sleep(SUPERVISION_INTERVAL).await;
+    }
+}
+
+/// Purges all but `retained_count` applied entries once there are twice as many, unless a reachable
+/// member still needs them or is receiving a snapshot.
+async fn compact_log(
+    instance: &Instance,
+    metrics: &RaftMetrics<TypeConfig>,
+    retained_count: u64,
+) -> Result<(), Fatal<TypeConfig>> {
+    let purge_index = metrics
+        .last_applied
+        .next_index()
+        .saturating_sub(retained_count + 1);
+    let purgeable_count = purge_index.saturating_sub(metrics.purged.next_index());
+    let is_needed = metrics.replication.iter().flatten().any(|(id, matched)| {
+        matched.next_index() <= purge_index && !instance.failures.lock().contains_key(id)
+    });
+    if purgeable_count
+        <= if is_needed {
+            MAX_RETAINED_ENTRY_COUNT
+        } else {
+            retained_count
+        }
+    {
+        return Ok(());
+    }
+    // openraft purges no further than its last snapshot, so this purge may take a second round.
+    instance.raft.trigger().snapshot().await?;
+    instance.raft.trigger().purge_log(purge_index).await
+}

@@ -1,0 +1,142 @@
+//! Calls to other nodes by name, at their most recently reported addresses.
+//!
+//! A reported address is only a hint: the transport checks the certified name of whoever answers.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use clast_rpc::{CallError, Client, Method, Payload, Peer};
+use parking_lot::Mutex;
+
+use crate::GroupId;
+use crate::protocol::{Inspect, NodeReport};
+use crate::types::Member;
+
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Peers {
+    pub rpc: Client,
+    seeds: Vec<SocketAddr>,
+    own_address: Option<SocketAddr>,
+    /// Nodes that have inspected this process or answered it, by name.
+    contacts: Mutex<HashMap<String, Member>>,
+    has_seen_cluster: AtomicBool,
+}
+
+impl Peers {
+    pub(crate) fn new(
+        rpc: Client,
+        seeds: Vec<SocketAddr>,
+        own_address: Option<SocketAddr>,
+    ) -> Self {
+        Self {
+            rpc,
+            seeds,
+            own_address,
+            contacts: Mutex::default(),
+            has_seen_cluster: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether this process, or one that it has spoken to, has evidence that a cluster exists.
+    pub(crate) fn has_seen_cluster(&self) -> bool {
+        self.has_seen_cluster.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn mark_cluster_seen(&self) {
+        self.has_seen_cluster.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_contact(&self, member: Member) {
+        self.contacts.lock().insert(member.name.clone(), member);
+    }
+
+    pub(crate) fn get_contact(&self, name: &str) -> Option<Member> {
+        self.contacts.lock().get(name).cloned()
+    }
+
+    pub(crate) fn list_contacts(&self) -> Vec<Member> {
+        self.contacts.lock().values().cloned().collect()
+    }
+
+    pub(crate) fn list_seeds(&self) -> Vec<Peer> {
+        self.seeds.iter().copied().map(Peer::from_seed).collect()
+    }
+
+    /// Returns the address that `member` last reported, if it differs from `member.address`.
+    pub(crate) fn get_changed_address(&self, member: &Member) -> Option<SocketAddr> {
+        let address = self.contacts.lock().get(&member.name)?.address;
+        (address != member.address).then_some(address)
+    }
+
+    /// Returns every known address of `members`, the reported one first.
+    pub(crate) fn resolve_members<'a>(
+        &self,
+        members: impl IntoIterator<Item = &'a Member>,
+    ) -> Vec<Peer> {
+        let resolve_member = |member: &'a Member| {
+            let addresses = self
+                .get_changed_address(member)
+                .into_iter()
+                .chain([member.address]);
+            addresses.map(|address| Peer::new(member.name.as_str(), address))
+        };
+        members.into_iter().flat_map(resolve_member).collect()
+    }
+
+    /// Calls `member` at its reported address or, if the request cannot be sent, at `member.address`.
+    pub(crate) async fn call_member<M: Method>(
+        &self,
+        member: &Member,
+        request: &M,
+        timeout: Duration,
+    ) -> Result<M::Response, CallError<M::Error>> {
+        let call_address = async |address| {
+            let peer = Peer::new(member.name.as_str(), address);
+            let (response, _) = self
+                .rpc
+                .call(&peer, request, Payload::empty(), timeout)
+                .await?;
+            Ok(response)
+        };
+        let Some(changed_address) = self.get_changed_address(member) else {
+            return call_address(member.address).await;
+        };
+        match call_address(changed_address).await {
+            Err(CallError::NotSent(_)) => {}
+            result => return result,
+        }
+        let response = call_address(member.address).await?;
+        self.record_contact(member.clone());
+        Ok(response)
+    }
+
+    /// Asks `peer` about `group` and about the addresses of `names`.
+    pub(crate) async fn inspect_peer(
+        &self,
+        peer: Peer,
+        group: GroupId,
+        names: &[String],
+    ) -> Option<NodeReport> {
+        let request = Inspect {
+            group,
+            caller_address: self.own_address,
+            has_seen_cluster: self.has_seen_cluster(),
+            names: names.to_vec(),
+        };
+        let result = self
+            .rpc
+            .call(&peer, &request, Payload::empty(), INSPECT_TIMEOUT)
+            .await;
+        let (report, _) = result
+            .inspect_err(|error| tracing::trace!(%peer, %error, "inspection failed"))
+            .ok()?;
+        if report.has_seen_cluster {
+            self.mark_cluster_seen();
+        }
+        self.record_contact(report.member.clone());
+        Some(report)
+    }
+}

@@ -1,0 +1,4 @@
+//! Membership decisions, as pure functions of what was observed.
+
+pub(crate) mod cold_start;
+pub(crate) mod seats;

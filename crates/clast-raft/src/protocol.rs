@@ -1,0 +1,228 @@
+//! The RPC methods of the Raft layer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_rpc::{Lane, Method, Role};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+use crate::directory::GroupRecord;
+use crate::types::{
+    BootstrapId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
+    Vote,
+};
+
+/// Why a node did not carry out a request.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    /// The node has restarted or deleted the replica.
+    #[error("the node is not running the addressed replica")]
+    UnknownReplica,
+    /// A retry may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A retry would fail again.
+    #[error("{0}")]
+    Rejected(String),
+}
+
+impl Refusal {
+    pub(crate) fn from_transient(error: impl ToString) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// An openraft message for one incarnation. Any other incarnation on the node refuses it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Addressed<T> {
+    pub group: GroupId,
+    pub target: ReplicaId,
+    pub message: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RequestVote {
+    pub request: VoteRequest<TypeConfig>,
+    pub is_pre_vote: bool,
+}
+
+/// Consecutive rows of a snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub transfer_id: u64,
+    pub sequence: u64,
+    pub rows: Vec<(Bytes, Bytes)>,
+}
+
+/// Installs the rows that the transfer's `chunk_count` chunks carried.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InstallSnapshot {
+    pub transfer_id: u64,
+    pub chunk_count: u64,
+    pub vote: Vote,
+    pub meta: SnapshotMeta,
+}
+
+/// Asks a node what it knows about a group, and tells it about the caller.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inspect {
+    pub group: GroupId,
+    /// The caller's advertised address; gateways have none.
+    pub caller_address: Option<SocketAddr>,
+    pub has_seen_cluster: bool,
+    /// Nodes whose current addresses the caller needs.
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub member: Member,
+    pub has_seen_cluster: bool,
+    pub replica: Option<ReplicaReport>,
+    /// The nodes that `Inspect::names` listed or, if it was empty, the nodes to ask next.
+    pub referrals: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub bootstrap_id: BootstrapId,
+    /// The IDs under which this disk has run, oldest first.
+    pub incarnations: Vec<ReplicaId>,
+    pub log: LogSummary,
+    /// `None` for a replica that has not run since its process started.
+    pub instance: Option<InstanceReport>,
+}
+
+impl ReplicaReport {
+    pub(crate) fn is_leader(&self) -> bool {
+        self.instance
+            .as_ref()
+            .is_some_and(|instance| instance.is_leader)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub term: u64,
+    pub last_log_id: Option<LogId>,
+    pub effective: Arc<StoredMembership>,
+    /// The committed membership, if the effective one is not known to be committed.
+    pub preceding: Option<Arc<StoredMembership>>,
+}
+
+impl LogSummary {
+    pub(crate) fn new(
+        term: u64,
+        last_log_id: Option<LogId>,
+        effective: &Arc<StoredMembership>,
+        committed: &Arc<StoredMembership>,
+    ) -> Self {
+        let preceding = (committed.log_id() != effective.log_id()).then(|| committed.clone());
+        Self {
+            term,
+            last_log_id,
+            effective: effective.clone(),
+            preceding,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct InstanceReport {
+    pub id: ReplicaId,
+    /// Whether the instance leads and a quorum has recently acknowledged it.
+    pub is_leader: bool,
+    pub leader: Option<Member>,
+    pub leaderless_duration: Duration,
+    /// Whether the log is less advanced than the best one reported at the last cold start.
+    pub is_behind: bool,
+}
+
+/// Makes a node run a replica under a new ID, keeping whatever log it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enlist {
+    pub group: GroupId,
+    pub bootstrap_id: BootstrapId,
+}
+
+/// Writes the first log entry of a new group, if the replica was enlisted as one of `voters`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Initialize {
+    pub group: GroupId,
+    pub voters: Members,
+}
+
+/// Starts an election without waiting for the election timeout.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Campaign {}
+
+/// The first phase of a cold start: durably moves a replica to `term`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fence {
+    pub group: GroupId,
+    pub term: u64,
+}
+
+/// The second phase of a cold start: runs a replica that was fenced at `term` as `id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub group: GroupId,
+    pub term: u64,
+    pub id: ReplicaId,
+    /// The replica votes only for a log at least this advanced.
+    pub best_log_id: Option<LogId>,
+}
+
+/// A client request for a group's leader. The command or query is the payload.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Execute {
+    pub group: GroupId,
+    pub operation: Operation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Propose,
+    Query,
+    Watch { after_index: u64, wait: Duration },
+    RecordGroup(GroupRecord),
+    GetRoster,
+}
+
+macro_rules! define_methods {
+    ($($id:literal, $lane:ident, $callers:expr, $request:ty => $response:ty $(, $option:ident)?;)*) => {$(
+        impl Method for $request {
+            const ID: u16 = $id;
+            const LANE: Lane = Lane::$lane;
+            const CALLERS: &'static [Role] = $callers;
+            $(const $option: bool = true;)?
+            type Response = $response;
+            type Error = Refusal;
+        }
+    )*};
+}
+
+const NODES: &[Role] = &[Role::Node];
+const ALL_ROLES: &[Role] = &[Role::Node, Role::Gateway];
+
+define_methods! {
+    100, Control, NODES, Addressed<AppendEntriesRequest<TypeConfig>> => StreamAppendResult<TypeConfig>;
+    101, Control, NODES, Addressed<RequestVote> => VoteResponse<TypeConfig>;
+    102, Control, NODES, Addressed<TransferLeaderRequest<TypeConfig>> => TransferLeaderResponse<TypeConfig>;
+    103, Bulk, NODES, Addressed<SnapshotChunk> => ();
+    104, Bulk, NODES, Addressed<InstallSnapshot> => SnapshotResponse<TypeConfig>;
+    105, Control, NODES, Addressed<Campaign> => ();
+    110, Control, NODES, Enlist => ReplicaId;
+    111, Control, NODES, Initialize => ();
+    112, Control, NODES, Fence => ReplicaReport;
+    113, Control, NODES, Resume => ();
+    120, Control, ALL_ROLES, Inspect => NodeReport;
+    121, Control, ALL_ROLES, Execute => u64, CANCELLABLE;
+}

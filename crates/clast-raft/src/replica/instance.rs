@@ -1,0 +1,270 @@
+//! A running openraft instance under one ID.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteResponse,
+};
+use openraft::{Config, Instant as _, RaftMetrics, Snapshot, SnapshotPolicy};
+use parking_lot::Mutex;
+
+use super::Replica;
+use super::network::{Failures, Network};
+use super::read_barrier::ReadBarrier;
+use crate::protocol::{
+    Campaign, InstallSnapshot, InstanceReport, LogSummary, Refusal, RequestVote, SnapshotChunk,
+};
+use crate::storage::{SnapshotReceiver, StateStore, Store};
+use crate::types::{LogId, ReplicaId, TypeConfig};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 400;
+const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
+/// Also openraft's leader lease. A follower campaigns after the lease plus an election timeout, so
+/// a leader may stall for the sum of the two constants without causing an election.
+const MAX_ELECTION_TIMEOUT_MS: u64 = 2000;
+const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
+
+pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
+
+pub(crate) struct Instance {
+    pub id: ReplicaId,
+    pub raft: Raft,
+    pub failures: Arc<Failures>,
+    pub read_barrier: ReadBarrier,
+    /// The most advanced log reported at the cold start that resumed this instance.
+    pub(super) best_log_id: Option<LogId>,
+    /// The start, the last message from a leader, or the last observation of leading with a quorum.
+    leader_seen_at: Mutex<Instant>,
+    store: Arc<Store>,
+    snapshot_receiver: tokio::sync::Mutex<Option<SnapshotReceiver>>,
+}
+
+impl Instance {
+    pub(super) async fn start(
+        replica: &Replica,
+        id: ReplicaId,
+        best_log_id: Option<LogId>,
+    ) -> Result<Self, Refusal> {
+        let config = Config {
+            cluster_name: replica.group.to_string(),
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: MIN_ELECTION_TIMEOUT_MS,
+            election_timeout_max: MAX_ELECTION_TIMEOUT_MS,
+            enable_pre_vote: Some(true),
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            // The supervisor decides when to compact the log.
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            ..Config::default()
+        };
+        let failures = Arc::<Failures>::default();
+        let network = Network {
+            group: replica.group,
+            peers: replica.peers.clone(),
+            failures: failures.clone(),
+        };
+        let raft = Raft::new(
+            id,
+            Arc::new(config),
+            network,
+            replica.log.clone(),
+            replica.acquire_state().await,
+        )
+        .await
+        .map_err(Refusal::from_transient)?;
+        // The core publishes its first metrics before it answers a request.
+        raft.with_raft_state(|_| ())
+            .await
+            .map_err(Refusal::from_transient)?;
+        let instance = Self {
+            id,
+            read_barrier: ReadBarrier::start(raft.clone()),
+            raft,
+            failures,
+            best_log_id,
+            leader_seen_at: Mutex::new(Instant::now()),
+            store: replica.store.clone(),
+            snapshot_receiver: tokio::sync::Mutex::default(),
+        };
+        instance.enable_elections_unless_behind();
+        Ok(instance)
+    }
+
+    pub(super) async fn stop(&self) {
+        if let Err(error) = self.raft.shutdown().await {
+            tracing::warn!(%error, "a Raft instance failed while stopping");
+        }
+    }
+
+    pub(crate) fn get_metrics(&self) -> RaftMetrics<TypeConfig> {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.get_last_log_id() < self.best_log_id
+    }
+
+    /// A candidate votes for itself, so the cold-start rule applies to its own log too.
+    pub(crate) fn enable_elections_unless_behind(&self) {
+        let config = self.raft.runtime_config();
+        if !config.is_elect_enabled() && !self.is_behind() {
+            config.elect(true);
+        }
+    }
+
+    pub(crate) fn get_report(&self) -> InstanceReport {
+        let receiver = self.raft.metrics();
+        let metrics = receiver.borrow_watched();
+        let has_quorum = metrics
+            .last_quorum_acked
+            .is_some_and(|acked_at| acked_at.elapsed() < LEADER_LEASE);
+        let is_leader = metrics.state.is_leader() && has_quorum;
+        if is_leader {
+            self.record_leader_contact();
+        }
+        let leaderless_duration = self.leader_seen_at.lock().elapsed();
+        let leader_id = metrics
+            .current_leader
+            .filter(|_| leaderless_duration < LEADER_LEASE);
+        let leader = leader_id.and_then(|id| metrics.membership_config.get_node(&id).cloned());
+        drop(metrics);
+        InstanceReport {
+            id: self.id,
+            is_leader,
+            leader,
+            leaderless_duration,
+            is_behind: self.is_behind(),
+        }
+    }
+
+    pub(super) fn summarize_log(&self) -> LogSummary {
+        let last_log_id = self.get_last_log_id();
+        let receiver = self.raft.server_metrics();
+        let metrics = receiver.borrow_watched();
+        LogSummary::new(
+            metrics.vote.leader_id.term,
+            last_log_id,
+            &metrics.membership_config,
+            &metrics.committed_membership_config,
+        )
+    }
+
+    pub(crate) async fn handle_append(
+        &self,
+        request: AppendEntriesRequest<TypeConfig>,
+    ) -> Result<StreamAppendResult<TypeConfig>, Refusal> {
+        let result = self
+            .raft
+            .append_entries(request)
+            .await
+            .map_err(Refusal::from_transient)?;
+        if !matches!(result, Err(AppendError::HigherVote(_))) {
+            self.record_leader_contact();
+        }
+        Ok(result.map_err(Into::into))
+    }
+
+    pub(crate) async fn handle_vote(
+        &self,
+        message: RequestVote,
+    ) -> Result<VoteResponse<TypeConfig>, Refusal> {
+        let RequestVote {
+            request,
+            is_pre_vote,
+        } = message;
+        self.check_candidate_log(request.last_log_id)?;
+        let response = if is_pre_vote {
+            self.raft.pre_vote(request).await
+        } else {
+            self.raft.vote(request).await
+        };
+        response.map_err(Refusal::from_transient)
+    }
+
+    pub(crate) async fn handle_transfer(
+        &self,
+        request: TransferLeaderRequest<TypeConfig>,
+    ) -> Result<TransferLeaderResponse<TypeConfig>, Refusal> {
+        self.check_candidate_log(self.get_last_log_id())?;
+        self.raft
+            .handle_transfer_leader(request)
+            .await
+            .map_err(Refusal::from_transient)
+    }
+
+    pub(crate) async fn handle_campaign(&self, _: Campaign) -> Result<(), Refusal> {
+        self.check_candidate_log(self.get_last_log_id())?;
+        self.raft
+            .trigger()
+            .elect(true)
+            .await
+            .map_err(Refusal::from_transient)
+    }
+
+    pub(crate) async fn handle_snapshot_chunk(&self, chunk: SnapshotChunk) -> Result<(), Refusal> {
+        self.record_leader_contact();
+        let mut receiver = self.snapshot_receiver.lock().await;
+        if chunk.sequence == 0 {
+            *receiver = Some(SnapshotReceiver::start(
+                self.store.clone(),
+                chunk.transfer_id,
+            ));
+        }
+        let receiver = receiver
+            .as_mut()
+            .filter(|receiver| receiver.has_received(chunk.transfer_id, chunk.sequence));
+        let receiver = receiver.ok_or_else(|| build_superseded_error(chunk.transfer_id))?;
+        receiver
+            .write_chunk(chunk.rows)
+            .await
+            .map_err(Refusal::from_transient)
+    }
+
+    pub(crate) async fn handle_install_snapshot(
+        &self,
+        request: InstallSnapshot,
+    ) -> Result<SnapshotResponse<TypeConfig>, Refusal> {
+        let InstallSnapshot {
+            transfer_id,
+            chunk_count,
+            vote,
+            meta,
+        } = request;
+        let receiver = self
+            .snapshot_receiver
+            .lock()
+            .await
+            .take_if(|receiver| receiver.has_received(transfer_id, chunk_count));
+        let receiver = receiver.ok_or_else(|| build_superseded_error(transfer_id))?;
+        let snapshot = receiver.finish().await.map_err(Refusal::from_transient)?;
+        self.raft
+            .install_full_snapshot(vote, Snapshot { meta, snapshot })
+            .await
+            .map_err(Refusal::from_transient)
+    }
+
+    fn check_candidate_log(&self, last_log_id: Option<LogId>) -> Result<(), Refusal> {
+        if last_log_id < self.best_log_id {
+            return Err(Refusal::from_transient(
+                "the candidate's log is behind the best one reported at cold start",
+            ));
+        }
+        Ok(())
+    }
+
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.raft.data_metrics().borrow_watched().last_log
+    }
+
+    fn record_leader_contact(&self) {
+        *self.leader_seen_at.lock() = Instant::now();
+    }
+}
+
+fn build_superseded_error(transfer_id: u64) -> Refusal {
+    Refusal::Unavailable(format!("snapshot transfer {transfer_id} was superseded"))
+}

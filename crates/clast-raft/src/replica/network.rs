@@ -1,0 +1,217 @@
+//! openraft's network over clast-rpc. It also records which members fail to answer, and why.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clast_rpc::{CallError, Method};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+
+use crate::GroupId;
+use crate::peers::Peers;
+use crate::protocol::{Addressed, InstallSnapshot, Refusal, RequestVote, SnapshotChunk};
+use crate::storage::{SnapshotData, SnapshotReader};
+use crate::types::{Member, ReplicaId, TypeConfig, Vote};
+
+/// Replaces openraft's deadline of one heartbeat interval, which a slow fsync exceeds.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Short, because the next heartbeat to a member waits for the previous one.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+const SNAPSHOT_MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The members whose most recent call failed.
+pub(crate) type Failures = Mutex<HashMap<ReplicaId, Failure>>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Failure {
+    /// The time of the first of the consecutive failures.
+    pub since: Instant,
+    /// Whether the node answered, but no longer runs this ID.
+    pub has_restarted: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Network {
+    pub group: GroupId,
+    pub peers: Arc<Peers>,
+    pub failures: Arc<Failures>,
+}
+
+impl RaftNetworkFactory<TypeConfig> for Network {
+    type Network = MemberClient;
+
+    async fn new_client(&mut self, target: ReplicaId, member: &Member) -> MemberClient {
+        MemberClient {
+            network: self.clone(),
+            target,
+            member: member.clone(),
+        }
+    }
+}
+
+pub(super) struct MemberClient {
+    network: Network,
+    target: ReplicaId,
+    member: Member,
+}
+
+impl MemberClient {
+    async fn send_message<T>(
+        &self,
+        message: T,
+        timeout: Duration,
+    ) -> Result<<Addressed<T> as Method>::Response, Unreachable<TypeConfig>>
+    where
+        Addressed<T>: Method<Error = Refusal>,
+    {
+        let request = Addressed {
+            group: self.network.group,
+            target: self.target,
+            message,
+        };
+        let result = self
+            .network
+            .peers
+            .call_member(&self.member, &request, timeout)
+            .await;
+        let mut failures = self.network.failures.lock();
+        let previous = failures.remove(&self.target);
+        result.map_err(|error| {
+            let since = previous.map_or_else(Instant::now, |failure| failure.since);
+            let has_restarted = matches!(error, CallError::Remote(Refusal::UnknownReplica));
+            failures.insert(
+                self.target,
+                Failure {
+                    since,
+                    has_restarted,
+                },
+            );
+            Unreachable::from_string(format!("{}: {error}", self.member.name))
+        })
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: SnapshotOf<TypeConfig, SnapshotData>,
+    ) -> Result<SnapshotResponse<TypeConfig>, Unreachable<TypeConfig>> {
+        let SnapshotData::View(view) = snapshot.snapshot else {
+            return Err(Unreachable::from_string(
+                "a snapshot must be installed before it is sent",
+            ));
+        };
+        let mut reader = SnapshotReader::start(view);
+        let transfer_id = rand::random();
+        let mut sequence = 0;
+        loop {
+            let rows = reader
+                .read_chunk()
+                .await
+                .map_err(Unreachable::from_string)?;
+            if rows.is_empty() {
+                break;
+            }
+            self.send_message(
+                SnapshotChunk {
+                    transfer_id,
+                    sequence,
+                    rows,
+                },
+                SNAPSHOT_MESSAGE_TIMEOUT,
+            )
+            .await?;
+            sequence += 1;
+        }
+        tracing::info!(group = %self.network.group, node = self.member.name, chunk_count = sequence, "sent a snapshot");
+        let request = InstallSnapshot {
+            transfer_id,
+            chunk_count: sequence,
+            vote,
+            meta: snapshot.meta,
+        };
+        self.send_message(request, SNAPSHOT_MESSAGE_TIMEOUT).await
+    }
+}
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+impl RaftNetworkV2<TypeConfig> for MemberClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        let timeout = if request.entries.is_empty() {
+            HEARTBEAT_TIMEOUT
+        } else {
+            MESSAGE_TIMEOUT
+        };
+        Ok(self
+            .send_message(request, timeout)
+            .await?
+            .map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self
+            .send_message(
+                RequestVote {
+                    request,
+                    is_pre_vote: false,
+                },
+                MESSAGE_TIMEOUT,
+            )
+            .await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self
+            .send_message(
+                RequestVote {
+                    request,
+                    is_pre_vote: true,
+                },
+                MESSAGE_TIMEOUT,
+            )
+            .await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        Ok(self.send_message(request, MESSAGE_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<TypeConfig, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = self.send_snapshot(vote, snapshot) => Ok(result?),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Snapshots as streams of rows, in memory that does not depend on the size of the state.
+//!
+//! The sender iterates over a view of its state. The receiver ingests the rows into a new keyspace,
+//! bypassing the journal, and installation switches to that keyspace with one durable write.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fjall::{Keyspace, KvPair, Readable};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::store::{STATE_KEYSPACE, open_keyspace};
+use super::{ReadView, Store, StoreError};
+
+/// A chunk ends with the row that reaches this size.
+const CHUNK_SIZE: usize = 4 << 20;
+
+type Rows = Vec<(Bytes, Bytes)>;
+
+/// A handle to a complete state.
+pub(crate) enum SnapshotData {
+    View(ReadView),
+    Staged(StagedState),
+}
+
+pub(super) fn scan_rows(view: &ReadView) -> impl Iterator<Item = fjall::Result<KvPair>> {
+    view.snapshot
+        .iter(&view.keyspace)
+        .map(fjall::Guard::into_inner)
+}
+
+/// A received state in its own keyspace, which is deleted unless it is installed.
+pub(crate) struct StagedState {
+    keyspace: Keyspace,
+    store: Arc<Store>,
+    is_installed: bool,
+}
+
+impl StagedState {
+    pub(super) fn ingest(
+        store: Arc<Store>,
+        rows: impl Iterator<Item = fjall::Result<KvPair>>,
+    ) -> Result<Self, StoreError> {
+        let name = format!("{STATE_KEYSPACE}-{:016x}", rand::random::<u64>());
+        let staged = Self {
+            keyspace: open_keyspace(&store.database, &name)?,
+            store,
+            is_installed: false,
+        };
+        let mut ingestion = staged.keyspace.start_ingestion()?;
+        for row in rows {
+            let (key, value) = row?;
+            ingestion.write(key, value)?;
+        }
+        ingestion.finish()?;
+        Ok(staged)
+    }
+
+    pub(super) fn install(mut self) -> Result<(), StoreError> {
+        self.is_installed = true;
+        self.store.replace_state(self.keyspace.clone())
+    }
+}
+
+impl Drop for StagedState {
+    fn drop(&mut self) {
+        if !self.is_installed
+            && let Err(error) = self.store.database.delete_keyspace(self.keyspace.clone())
+        {
+            tracing::warn!(%error, "cannot delete an unused snapshot");
+        }
+    }
+}
+
+/// Reads a view in chunks on a blocking thread, one chunk ahead of the consumer.
+pub(crate) struct SnapshotReader(mpsc::Receiver<fjall::Result<Rows>>);
+
+impl SnapshotReader {
+    pub(crate) fn start(view: ReadView) -> Self {
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::task::spawn_blocking(move || {
+            let mut rows = scan_rows(&view).fuse();
+            while sender.blocking_send(collect_chunk(&mut rows)).is_ok() {}
+        });
+        Self(receiver)
+    }
+
+    /// Returns the next chunk, which is empty at the end of the snapshot.
+    pub(crate) async fn read_chunk(&mut self) -> Result<Rows, StoreError> {
+        Ok(self
+            .0
+            .recv()
+            .await
+            .ok_or_else(|| build_thread_error("the snapshot reader stopped"))??)
+    }
+}
+
+fn collect_chunk(rows: &mut impl Iterator<Item = fjall::Result<KvPair>>) -> fjall::Result<Rows> {
+    let mut chunk = Vec::new();
+    let mut size = 0;
+    while size < CHUNK_SIZE
+        && let Some((key, value)) = rows.next().transpose()?
+    {
+        size += key.len() + value.len();
+        chunk.push((Bytes::from_owner(key), Bytes::from_owner(value)));
+    }
+    Ok(chunk)
+}
+
+/// Ingests the chunks of one transfer on a blocking thread.
+pub(crate) struct SnapshotReceiver {
+    transfer_id: u64,
+    chunk_count: u64,
+    sender: mpsc::Sender<Rows>,
+    ingestion: JoinHandle<Result<StagedState, StoreError>>,
+}
+
+impl SnapshotReceiver {
+    pub(crate) fn start(store: Arc<Store>, transfer_id: u64) -> Self {
+        let (sender, mut receiver) = mpsc::channel::<Rows>(1);
+        let ingestion = tokio::task::spawn_blocking(move || {
+            let rows = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
+            StagedState::ingest(
+                store,
+                rows.map(|(key, value)| Ok((key[..].into(), value[..].into()))),
+            )
+        });
+        Self {
+            transfer_id,
+            chunk_count: 0,
+            sender,
+            ingestion,
+        }
+    }
+
+    /// Whether this is transfer `transfer_id` and it has received exactly `chunk_count` chunks.
+    pub(crate) fn has_received(&self, transfer_id: u64, chunk_count: u64) -> bool {
+        (self.transfer_id, self.chunk_count) == (transfer_id, chunk_count)
+    }
+
+    pub(crate) async fn write_chunk(&mut self, rows: Rows) -> Result<(), StoreError> {
+        self.sender
+            .send(rows)
+            .await
+            .map_err(|_| build_thread_error("snapshot ingestion failed"))?;
+        self.chunk_count += 1;
+        Ok(())
+    }
+
+    pub(crate) async fn finish(self) -> Result<SnapshotData, StoreError> {
+        drop(self.sender);
+        self.ingestion
+            .await
+            .map_err(build_thread_error)?
+            .map(SnapshotData::Staged)
+    }
+}
+
+fn build_thread_error(reason: impl ToString) -> StoreError {
+    fjall::Error::Io(std::io::Error::other(reason.to_string())).into()
+}

@@ -1,0 +1,92 @@
+//! The types with which openraft is instantiated.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::GroupRecord;
+
+openraft::declare_raft_types!(
+    pub(crate) TypeConfig: D = Command, R = Outcome, NodeId = ReplicaId, Node = Member
+);
+
+pub(crate) type Entry = openraft::type_config::alias::EntryOf<TypeConfig>;
+pub(crate) type LogId = openraft::type_config::alias::LogIdOf<TypeConfig>;
+pub(crate) type Membership = openraft::type_config::alias::MembershipOf<TypeConfig>;
+pub(crate) type SnapshotMeta = openraft::type_config::alias::SnapshotMetaOf<TypeConfig>;
+pub(crate) type StoredMembership = openraft::type_config::alias::StoredMembershipOf<TypeConfig>;
+pub(crate) type Vote = openraft::type_config::alias::VoteOf<TypeConfig>;
+
+/// The members of a group by Raft ID.
+pub(crate) type Members = BTreeMap<ReplicaId, Member>;
+
+/// A state machine's response, or its reason for rejecting the command.
+pub(crate) type Outcome = Result<Vec<u8>, String>;
+
+/// The Raft ID of one incarnation of one node in one group.
+///
+/// It is random, because a counter would repeat after the node's disk is wiped or restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ReplicaId(u64);
+
+impl ReplicaId {
+    /// Belongs to no replica, and orders before every real ID.
+    pub(crate) const RESERVED: Self = Self(0);
+
+    pub(crate) fn generate() -> Self {
+        Self(rand::random_range(1..=u64::MAX))
+    }
+}
+
+impl From<u64> for ReplicaId {
+    fn from(value: u64) -> Self {
+        Self(value)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// Identifies one bootstrap. Replicas from different bootstraps never exchange data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BootstrapId(pub u64);
+
+/// A node's certified name and site, and its address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub name: String,
+    pub site: String,
+    pub address: SocketAddr,
+}
+
+/// The payload of a log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// A command for the group's state machine.
+    Machine(Bytes),
+    /// An update of the group directory, in the cluster group only.
+    RecordGroup(GroupRecord),
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Machine(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
+            Self::RecordGroup(record) => write!(formatter, "record of group {}", record.group),
+        }
+    }
+}
+
+/// Returns the voters of every configuration of `membership`.
+pub(crate) fn collect_voters(membership: &StoredMembership) -> Members {
+    membership
+        .voter_ids()
+        .filter_map(|id| Some((id, membership.get_node(&id)?.clone())))
+        .collect()
+}

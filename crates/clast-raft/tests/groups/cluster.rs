@@ -1,0 +1,313 @@
+//! A cluster with the small profile: 9 voters in 3 sites, and one catalog shard.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clast_raft::{
+    Candidate, GroupDescription, GroupId, HostConfig, Machines, RaftClient, RaftHost, Timing,
+};
+use clast_rpc::encoding::encode;
+use clast_rpc::{Authority, Bundle, Client, Role, Router, TransportConfig};
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::net::TcpSocket;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::machine::{KeyValueMachine, encode_put};
+
+pub const CATALOG: GroupId = GroupId::Catalog(0);
+pub const GROUPS: [GroupId; 2] = [GroupId::Cluster, CATALOG];
+pub const VOTER_COUNT: usize = 9;
+pub const SEED_COUNT: usize = 2;
+pub const SITE_COUNT: usize = 3;
+pub const RETAINED_ENTRY_COUNT: u64 = 16;
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Polls `probe` until it returns a value.
+pub async fn wait_until<T>(description: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = probe().await {
+            return value;
+        }
+        assert!(
+            start.elapsed() < TIMEOUT,
+            "timed out waiting until {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+pub fn parse_node_index(name: &str) -> usize {
+    name.strip_prefix("node-").unwrap().parse().unwrap()
+}
+
+fn bind_socket(port: u16) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], port).into()).unwrap();
+    socket
+}
+
+struct Node {
+    bundle: Bundle,
+    /// Bound but not listening, so that no other process is given the port while the node is down.
+    reservation: TcpSocket,
+    process: Option<(RaftHost, CancellationToken, JoinHandle<()>)>,
+}
+
+pub struct Cluster {
+    pub client: RaftClient,
+    pub timing: Timing,
+    pub non_voters: BTreeSet<usize>,
+    nodes: Vec<Node>,
+    seeds: Vec<SocketAddr>,
+    gateway: Bundle,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// Creates the credentials of `node_count` nodes, and starts none.
+    pub fn new(node_count: usize) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_env("CLAST_LOG");
+        // Every test calls this, and only the first call succeeds.
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_test_writer()
+            .try_init();
+        let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+        let create_node = |index| Node {
+            bundle: authority
+                .issue(
+                    Role::Node,
+                    &format!("node-{index}"),
+                    &format!("site-{}", index % SITE_COUNT),
+                )
+                .unwrap(),
+            reservation: bind_socket(0),
+            process: None,
+        };
+        let nodes: Vec<_> = (0..node_count).map(create_node).collect();
+        let seeds: Vec<_> = nodes[..SEED_COUNT]
+            .iter()
+            .map(|node| node.reservation.local_addr().unwrap())
+            .collect();
+        let gateway = authority.issue(Role::Gateway, "gateway", "site-0").unwrap();
+        let directory = TempDir::new().unwrap();
+        Self {
+            client: create_client(&gateway, &seeds, &directory),
+            timing: Timing {
+                voter_replacement_delay: Duration::from_secs(3600),
+                retained_entry_count: RETAINED_ENTRY_COUNT,
+                cold_start_grace_period: Duration::from_secs(1),
+            },
+            non_voters: BTreeSet::new(),
+            nodes,
+            seeds,
+            gateway,
+            directory,
+        }
+    }
+
+    /// Starts every node that is not running, the seeds last, and registers all nodes.
+    pub async fn bootstrap(mut self) -> Self {
+        let stopped: Vec<_> = (0..self.nodes.len())
+            .rev()
+            .filter(|&index| self.nodes[index].process.is_none())
+            .collect();
+        self.start_nodes(stopped).await;
+        join_all((0..self.nodes.len()).map(|index| self.register_node(index, true))).await;
+        self.write_marker("bootstrapped").await;
+        self
+    }
+
+    pub async fn register_node(&self, index: usize, is_eligible: bool) {
+        let node = &self.nodes[index];
+        let candidate = Candidate {
+            name: node.bundle.identity().name.clone(),
+            site: node.bundle.identity().site.clone(),
+            address: node.reservation.local_addr().unwrap(),
+            is_up: node.process.is_some(),
+            is_eligible,
+        };
+        self.put_value(
+            GroupId::Cluster,
+            &format!("node/{index}"),
+            &encode(&candidate),
+        )
+        .await;
+    }
+
+    /// Opens all the nodes' stores first, so that they begin to answer together.
+    pub async fn start_nodes(&mut self, indices: impl IntoIterator<Item = usize>) {
+        let opened = join_all(
+            indices
+                .into_iter()
+                .map(async |index| (index, self.open_host(index).await)),
+        )
+        .await;
+        for (index, (host, router)) in opened {
+            let node = &mut self.nodes[index];
+            let listener = bind_socket(node.reservation.local_addr().unwrap().port())
+                .listen(128)
+                .unwrap();
+            let shutdown = CancellationToken::new();
+            let server = clast_rpc::serve(
+                listener,
+                node.bundle.clone(),
+                TransportConfig::default(),
+                router,
+                shutdown.clone(),
+            );
+            node.process = Some((host, shutdown, tokio::spawn(server)));
+        }
+    }
+
+    async fn open_host(&self, index: usize) -> (RaftHost, Router) {
+        let node = &self.nodes[index];
+        let config = HostConfig {
+            directory: self.get_directory(index),
+            advertised_address: node.reservation.local_addr().unwrap(),
+            seeds: self.seeds.clone(),
+            may_vote: !self.non_voters.contains(&index),
+            may_bootstrap: true,
+            timing: self.timing,
+        };
+        let machines = Machines {
+            cluster: Arc::new(KeyValueMachine),
+            catalog: Arc::new(KeyValueMachine),
+        };
+        let rpc = Client::new(&node.bundle, TransportConfig::default());
+        let mut router = Router::new();
+        (
+            RaftHost::start(config, &node.bundle, rpc, machines, &mut router)
+                .await
+                .unwrap(),
+            router,
+        )
+    }
+
+    pub async fn stop_nodes(&mut self, indices: impl IntoIterator<Item = usize>) {
+        let processes = indices
+            .into_iter()
+            .map(|index| self.nodes[index].process.take().unwrap());
+        join_all(processes.map(async |(host, shutdown, server)| {
+            shutdown.cancel();
+            server.await.unwrap();
+            host.shut_down().await;
+        }))
+        .await;
+    }
+
+    pub fn change_address(&mut self, index: usize) {
+        self.nodes[index].reservation = bind_socket(0);
+    }
+
+    pub fn restart_client(&mut self) {
+        self.client = create_client(&self.gateway, &self.seeds, &self.directory);
+    }
+
+    pub fn get_node_client(&self, index: usize) -> RaftClient {
+        self.nodes[index].process.as_ref().unwrap().0.get_client()
+    }
+
+    fn get_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    pub fn count_replicas(&self, index: usize) -> usize {
+        std::fs::read_dir(self.get_directory(index).join("replicas"))
+            .unwrap()
+            .count()
+    }
+
+    pub fn wipe_disks(&self, indices: impl IntoIterator<Item = usize>) {
+        for index in indices {
+            std::fs::remove_dir_all(self.get_directory(index)).unwrap();
+        }
+    }
+
+    pub fn back_up_disk(&self, index: usize) {
+        let directory = self.get_directory(index);
+        assert!(
+            Command::new("cp")
+                .arg("-R")
+                .arg(&directory)
+                .arg(directory.with_extension("old"))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    pub fn restore_disk(&self, index: usize) {
+        self.wipe_disks([index]);
+        let directory = self.get_directory(index);
+        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+    }
+
+    pub async fn put_value(&self, group: GroupId, key: &str, value: &[u8]) {
+        let description = format!("{key} is written to {group}");
+        wait_until(&description, async || {
+            self.client
+                .propose(group, encode_put(key, value))
+                .await
+                .ok()
+        })
+        .await;
+    }
+
+    /// Checks the first answer that the group gives.
+    pub async fn assert_value(&self, group: GroupId, key: &str, expected: &[u8]) {
+        let description = format!("{key} is read from {group}");
+        let reply = wait_until(&description, async || {
+            self.client.query(group, key.to_owned().into()).await.ok()
+        })
+        .await;
+        assert!(
+            reply.body == expected,
+            "{key} has a wrong value of {} bytes in {group}",
+            reply.body.len()
+        );
+    }
+
+    pub async fn write_marker(&self, key: &str) {
+        join_all(GROUPS.map(|group| self.put_value(group, key, key.as_bytes()))).await;
+    }
+
+    pub async fn assert_marker(&self, key: &str) {
+        join_all(GROUPS.map(|group| self.assert_value(group, key, key.as_bytes()))).await;
+    }
+
+    /// Waits until `group` has a leader and voters that satisfy `condition`, and returns their indices.
+    pub async fn wait_for_voters(
+        &self,
+        group: GroupId,
+        condition: impl Fn(&[usize]) -> bool,
+    ) -> (usize, Vec<usize>) {
+        wait_until(&format!("{group} has the expected voters"), async || {
+            let descriptions = self.client.describe_groups().await;
+            let GroupDescription { leader, voters, .. } = descriptions
+                .into_iter()
+                .find(|description| description.group == group)?;
+            let voters: Vec<_> = voters.iter().map(|name| parse_node_index(name)).collect();
+            condition(&voters).then_some((parse_node_index(&leader?), voters))
+        })
+        .await
+    }
+}
+
+fn create_client(bundle: &Bundle, seeds: &[SocketAddr], directory: &TempDir) -> RaftClient {
+    let rpc = Client::new(bundle, TransportConfig::default());
+    RaftClient::new(
+        rpc,
+        bundle,
+        seeds.to_vec(),
+        Some(directory.path().join("gateway-peers")),
+    )
+}

@@ -1,0 +1,48 @@
+//! A key-value state machine whose `node/` rows are the node table.
+
+use bytes::Bytes;
+use clast_raft::{Candidate, MachineError, ReadView, StateMachine, Transaction};
+use clast_rpc::encoding::{decode, encode};
+use clast_rpc::{Identity, Role};
+
+pub struct KeyValueMachine;
+
+pub fn encode_put(key: &str, value: &[u8]) -> Bytes {
+    encode(&(key, Bytes::copy_from_slice(value))).into()
+}
+
+fn decode_put(command: &[u8]) -> Result<(String, Bytes), MachineError> {
+    decode(command).map_err(|error| MachineError::Rejected(error.to_string()))
+}
+
+impl StateMachine for KeyValueMachine {
+    fn authorize(&self, caller: &Identity, command: &[u8]) -> Result<(), MachineError> {
+        match caller.role {
+            Role::Gateway => decode_put(command).map(drop),
+            Role::Node => Err(MachineError::Rejected(format!(
+                "{} may not write",
+                caller.name
+            ))),
+        }
+    }
+
+    fn apply(
+        &self,
+        command: &[u8],
+        transaction: &mut Transaction,
+    ) -> Result<Vec<u8>, MachineError> {
+        let (key, value) = decode_put(command)?;
+        transaction.put(key.as_bytes(), &value);
+        Ok(Vec::new())
+    }
+
+    fn query(&self, _: &Identity, key: &[u8], view: &ReadView) -> Result<Vec<u8>, MachineError> {
+        Ok(view.get(key)?.map_or_else(Vec::new, |value| value.to_vec()))
+    }
+
+    fn list_candidates(&self, view: &ReadView) -> Result<Vec<Candidate>, MachineError> {
+        view.scan_prefix(b"node/")
+            .map(|row| Ok(decode(&row?.1).unwrap()))
+            .collect()
+    }
+}

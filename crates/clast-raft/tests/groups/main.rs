@@ -1,0 +1,7 @@
+//! Raft groups on in-process nodes that talk over the real RPC transport.
+
+mod bootstrap;
+mod cluster;
+mod machine;
+mod replacement;
+mod restart;

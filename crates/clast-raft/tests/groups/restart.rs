@@ -1,0 +1,78 @@
+//! Invariant I7: restarts with intact, empty and old disks.
+
+use clast_raft::{GroupId, RaftError};
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, GROUPS, SEED_COUNT, VOTER_COUNT};
+
+async fn assert_unavailable(cluster: &Cluster) {
+    for result in join_all(GROUPS.map(|group| cluster.client.query(group, "key".into()))).await {
+        assert!(
+            matches!(result, Err(RaftError::Unavailable { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_restart_survives_new_addresses_empty_disks_and_absent_voters() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    cluster.stop_nodes(0..9).await;
+    cluster.start_nodes(3..9).await;
+    cluster.restart_client();
+    cluster.assert_marker("bootstrapped").await;
+    cluster.write_marker("without-seeds").await;
+
+    cluster.stop_nodes(3..9).await;
+    cluster.wipe_disks(0..4);
+    (SEED_COUNT..9).for_each(|index| cluster.change_address(index));
+    cluster.start_nodes(0..9).await;
+    cluster.assert_marker("without-seeds").await;
+    cluster.write_marker("moved").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn majority_restarts_while_the_leader_keeps_running() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    let (leader, _) = cluster.wait_for_voters(GroupId::Cluster, |_| true).await;
+    let majority: Vec<_> = (0..9).filter(|&index| index != leader).take(6).collect();
+    cluster.stop_nodes(majority.clone()).await;
+    cluster.start_nodes(majority).await;
+    cluster.assert_marker("bootstrapped").await;
+    cluster.write_marker("restarted").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_do_not_lose_a_commit() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    cluster.stop_nodes(0..9).await;
+    cluster.back_up_disk(4);
+    cluster.start_nodes(0..9).await;
+    cluster.assert_marker("bootstrapped").await;
+    cluster.stop_nodes(0..4).await;
+    cluster.write_marker("on-a-bare-quorum").await;
+    cluster.stop_nodes(4..9).await;
+    cluster.restore_disk(4);
+
+    // These five voters are a quorum, and none of them has the commit.
+    cluster.start_nodes(0..5).await;
+    assert_unavailable(&cluster).await;
+    cluster.start_nodes([5]).await;
+    cluster.assert_marker("on-a-bare-quorum").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overlapping_restarts_lose_nothing() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    // The growing pause makes the next restart interrupt a different phase of the previous rejoin.
+    for round in 0..12 {
+        let nodes: Vec<_> = (0..4).map(|offset| (round * 4 + offset) % 9).collect();
+        cluster.stop_nodes(nodes.clone()).await;
+        cluster.start_nodes(nodes).await;
+        cluster.write_marker(&format!("round-{round}")).await;
+        tokio::time::sleep(std::time::Duration::from_millis(round as u64 * 120)).await;
+    }
+    for round in 0..12 {
+        cluster.assert_marker(&format!("round-{round}")).await;
+    }
+}
