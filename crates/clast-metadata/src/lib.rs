@@ -1,1 +1,37 @@
-//! Cluster and catalog state machines and their client.
+//! The `cluster` and `catalog` state machines, their typed client, and the gateways' replica of
+//! the cluster state.
+//!
+//! The Raft client retries a proposal whose outcome is unknown, and a delayed copy can be applied
+//! long after its sender has moved on. Every command is therefore idempotent or fenced: an
+//! immediate repeat gives the same response, and a late repeat never undoes a later command.
+
+mod catalog;
+mod client;
+mod cluster;
+mod error;
+mod request;
+mod table;
+mod unique_id;
+mod view;
+mod watcher;
+
+use std::sync::Arc;
+
+pub use catalog::chunk_ref::ChunkRef;
+pub use catalog::types::*;
+use clast_codec::Profile;
+use clast_raft::Machines;
+pub use client::{MetadataClient, Transport};
+pub use cluster::types::*;
+pub use error::{MetadataError, Rejection};
+pub use unique_id::UniqueId;
+pub use view::ClusterView;
+pub use watcher::ClusterWatcher;
+
+/// Creates the state machines that a node hosts.
+pub fn create_machines(profile: Profile) -> Machines {
+    Machines {
+        cluster: Arc::new(cluster::ClusterMachine { profile }),
+        catalog: Arc::new(catalog::CatalogMachine { profile }),
+    }
+}

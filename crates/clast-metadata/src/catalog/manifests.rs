@@ -1,0 +1,118 @@
+//! Write-once manifests and their secondary rows.
+
+use bytes::Bytes;
+use clast_codec::Profile;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::release::{ChunkSet, queue_unreferenced};
+use super::schema::{MANIFESTS, SECONDARY_ROWS, SUMMARIES};
+use crate::error::{Outcome, ensure_argument};
+use crate::request::{Command, Query};
+use crate::{
+    ChunkRef, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, ObjectSummary,
+    SecondaryRow,
+};
+
+/// Checks that `chunks` are within the limits and hold `size` bytes.
+pub(super) fn check_content(chunks: &[ChunkRef], size: u64, profile: Profile) -> Outcome<()> {
+    let chunk_count = chunks.len();
+    ensure_argument!(
+        chunk_count <= MAX_CHUNK_COUNT,
+        "{chunk_count} chunks exceed the limit of {MAX_CHUNK_COUNT}"
+    );
+    let mut total_length = 0;
+    for chunk in chunks {
+        let length = u64::from(chunk.address.length);
+        ensure_argument!(
+            length <= profile.chunk_size() as u64,
+            "a chunk of {length} bytes exceeds the chunk size"
+        );
+        total_length += length;
+    }
+    ensure_argument!(
+        total_length == size,
+        "the chunks hold {total_length} bytes, expected {size}"
+    );
+    Ok(())
+}
+
+/// Inserts the manifest unless its key has one, and returns the key's manifest.
+pub(super) fn insert_if_absent(
+    transaction: &mut Transaction,
+    insert: &ManifestInsert,
+    profile: Profile,
+) -> Outcome<Manifest> {
+    let manifest = &insert.manifest;
+    let name = (&manifest.bucket, &manifest.key);
+    if let Some(existing) = MANIFESTS.get(transaction, name)? {
+        return Ok(existing);
+    }
+    ensure_argument!(!manifest.key.is_empty(), "the object key is empty");
+    check_content(&manifest.chunks, manifest.size, profile)?;
+    let summary = ObjectSummary {
+        key: manifest.key.clone(),
+        size: manifest.size,
+        etag: manifest.etag.clone(),
+        created_at: manifest.created_at,
+    };
+    MANIFESTS.put(transaction, name, manifest)?;
+    SUMMARIES.put(transaction, name, &summary)?;
+    for row in &insert.secondary_rows {
+        SECONDARY_ROWS.put(transaction, &row.key[..], row)?;
+    }
+    Ok(manifest.clone())
+}
+
+impl Command for ManifestInsert {
+    type Response = Manifest;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Manifest> {
+        let winner = insert_if_absent(transaction, &self, profile)?;
+        queue_unreferenced(
+            transaction,
+            self.owned_chunks.iter_addresses(),
+            winner.iter_addresses(),
+        )?;
+        Ok(winner)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetManifest {
+    pub bucket: String,
+    pub key: String,
+}
+
+impl Query for GetManifest {
+    type Response = Option<Manifest>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<Manifest>> {
+        MANIFESTS.get(view, (self.bucket, self.key))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScanSecondaryRows {
+    pub start: Bytes,
+    pub end: Bytes,
+    pub limit: usize,
+}
+
+impl Query for ScanSecondaryRows {
+    type Response = Vec<SecondaryRow>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<SecondaryRow>> {
+        // A short page means the end of the range, so the limit cannot be capped silently.
+        let limit = self.limit;
+        ensure_argument!(
+            limit <= MAX_PAGE_LENGTH,
+            "limit {limit} exceeds {MAX_PAGE_LENGTH}"
+        );
+        SECONDARY_ROWS
+            .scan_range(view, &self.start[..], &self.end[..])?
+            .take(limit)
+            .collect()
+    }
+}

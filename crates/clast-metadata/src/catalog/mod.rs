@@ -1,0 +1,38 @@
+//! The `catalog` state machine: one shard of the manifests and multipart uploads.
+//!
+//! Everything about one key is in one shard, so a completion is a single atomic command.
+
+pub(crate) mod chunk_ref;
+pub(crate) mod listing;
+pub(crate) mod manifests;
+pub(crate) mod release;
+mod schema;
+pub(crate) mod types;
+pub(crate) mod uploads;
+
+use listing::{ListObjects, ListUploads};
+use manifests::{GetManifest, ScanSecondaryRows};
+use release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
+use types::ManifestInsert;
+use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
+
+crate::request::define_machine! {
+    CatalogMachine,
+    CatalogCommand {
+        ManifestInsert,
+        CreateUpload,
+        PutPart,
+        CompleteUpload,
+        AbortUpload,
+        RemoveUnreferencedChunks,
+    },
+    CatalogQuery {
+        GetManifest,
+        ListObjects,
+        ScanSecondaryRows,
+        GetUpload,
+        ListParts,
+        ListUploads,
+        ListUnreferencedChunks,
+    },
+}

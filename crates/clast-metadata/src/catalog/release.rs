@@ -1,0 +1,97 @@
+//! The queue of chunks that no manifest does or ever can refer to.
+//!
+//! A chunk enters the catalog through exactly one part or manifest insert, and so belongs to one
+//! key. It is queued by the same command that makes it unreachable. A gateway then releases its
+//! range in the `cluster` group and removes it from the queue; both steps are idempotent.
+
+use std::collections::BTreeSet;
+
+use clast_codec::Profile;
+use clast_planner::ChunkAddress;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::schema::UNREFERENCED_CHUNKS;
+use crate::error::Outcome;
+use crate::request::{Command, Query};
+use crate::{Attachment, ChunkRef, MAX_PAGE_LENGTH, Manifest, Part};
+
+/// A value that refers to chunks.
+pub(super) trait ChunkSet {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress>;
+}
+
+impl ChunkSet for ChunkRef {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        std::iter::once(self.address)
+    }
+}
+
+impl ChunkSet for Attachment {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        self.chunks.iter_addresses()
+    }
+}
+
+impl ChunkSet for Part {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        self.chunks
+            .iter_addresses()
+            .chain(self.attachments.iter_addresses())
+    }
+}
+
+impl ChunkSet for Manifest {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        self.chunks
+            .iter_addresses()
+            .chain(self.attachments.iter_addresses())
+    }
+}
+
+impl<T: ChunkSet> ChunkSet for [T] {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        self.iter().flat_map(T::iter_addresses)
+    }
+}
+
+/// Queues each of `candidates` that is not in `referenced`.
+pub(super) fn queue_unreferenced(
+    transaction: &mut Transaction,
+    candidates: impl Iterator<Item = ChunkAddress>,
+    referenced: impl Iterator<Item = ChunkAddress>,
+) -> Outcome<()> {
+    let referenced = BTreeSet::from_iter(referenced);
+    candidates
+        .filter(|address| !referenced.contains(address))
+        .try_for_each(|address| UNREFERENCED_CHUNKS.put(transaction, address, &address))
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUnreferencedChunks {
+    pub limit: usize,
+}
+
+impl Query for ListUnreferencedChunks {
+    type Response = Vec<ChunkAddress>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<ChunkAddress>> {
+        UNREFERENCED_CHUNKS.scan_page(view, (), (), self.limit.min(MAX_PAGE_LENGTH))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RemoveUnreferencedChunks {
+    pub addresses: Vec<ChunkAddress>,
+}
+
+impl Command for RemoveUnreferencedChunks {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        self.addresses
+            .iter()
+            .try_for_each(|address| UNREFERENCED_CHUNKS.delete(transaction, address))
+    }
+}

@@ -1,0 +1,51 @@
+//! The tables of a catalog shard. The prefixes are part of the stored format.
+
+use clast_codec::Hash;
+use clast_planner::ChunkAddress;
+use serde::{Deserialize, Serialize};
+
+use crate::table::{Key, Table};
+use crate::{Manifest, ObjectSummary, Part, SecondaryRow, UniqueId, Upload, UploadRef};
+
+/// By bucket and key.
+pub(super) const MANIFESTS: Table<Manifest> = Table::new(1);
+/// By bucket and key. Separate from the manifests, so that a listing reads no chunk references.
+pub(super) const SUMMARIES: Table<ObjectSummary> = Table::new(2);
+/// By the row's own key.
+pub(super) const SECONDARY_ROWS: Table<SecondaryRow> = Table::new(3);
+/// By upload.
+pub(super) const OPEN_UPLOADS: Table<Upload> = Table::new(4);
+/// By upload. Never deleted, so that a late duplicate cannot reopen an upload.
+pub(super) const CLOSED_UPLOADS: Table<ClosedUpload> = Table::new(5);
+/// By open upload and part number.
+pub(super) const PARTS: Table<Part> = Table::new(6);
+/// Every part that was ever submitted, by open upload and part ID.
+pub(super) const PART_HISTORY: Table<PartDecision> = Table::new(7);
+/// The number of data chunks in the current parts, by open upload.
+pub(super) const UPLOAD_CHUNK_COUNTS: Table<usize> = Table::new(8);
+/// Chunks that await release, by address.
+pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ClosedUpload {
+    Aborted,
+    Completed {
+        etag: String,
+        size: u64,
+        crc64: u64,
+        content_hash: Hash,
+        part_sizes: Vec<u64>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartDecision {
+    pub id: UniqueId,
+    pub is_accepted: bool,
+}
+
+impl Key for UploadRef {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        ((&self.bucket, &self.key), self.id).append_to(bytes);
+    }
+}

@@ -1,0 +1,243 @@
+//! Public types of the catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use clast_codec::Hash;
+use clast_planner::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::chunk_ref::packed;
+use crate::{ChunkRef, UniqueId};
+
+/// The most data chunks in one manifest, which keeps it within one log entry.
+pub const MAX_CHUNK_COUNT: usize = 65_536;
+
+/// The most entries in one page of a listing or scan.
+pub const MAX_PAGE_LENGTH: usize = 1000;
+
+/// An S3 checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// The S3 name of the algorithm, such as `CRC32`.
+    pub algorithm: String,
+    /// The value as S3 prints it: base64, followed by `-` and the part count if it is composite.
+    pub value: String,
+}
+
+/// What a client stores with an object and gets back unchanged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectAttributes {
+    /// Representation headers, such as `content-type`, by lower-case name.
+    pub headers: BTreeMap<String, String>,
+    /// The `x-amz-meta-*` headers, without that prefix.
+    pub user_metadata: BTreeMap<String, String>,
+    /// The checksum that the client chose.
+    pub checksum: Option<Checksum>,
+}
+
+/// Derived data that is stored in volumes beside an object, such as a time index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The kind of data.
+    pub name: String,
+    /// The data.
+    #[serde(with = "packed")]
+    pub chunks: Arc<[ChunkRef]>,
+}
+
+/// The immutable description of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The object's key.
+    pub key: String,
+    /// The sum of the chunk lengths.
+    pub size: u64,
+    /// The root of the hash tree.
+    pub content_hash: Hash,
+    /// CRC-64/NVME of the content, which does not depend on part boundaries.
+    pub crc64: u64,
+    /// The S3 ETag, without quotes.
+    pub etag: String,
+    /// The size of each uploaded part.
+    pub part_sizes: Vec<u64>,
+    /// The content, in order.
+    #[serde(with = "packed")]
+    pub chunks: Arc<[ChunkRef]>,
+    /// When the object was stored.
+    pub created_at: Timestamp,
+    /// Headers and user metadata.
+    pub attributes: ObjectAttributes,
+    /// Derived data.
+    pub attachments: Vec<Attachment>,
+    /// A gateway's MAC over the other fields.
+    #[serde(with = "serde_bytes")]
+    pub mac: [u8; 32],
+}
+
+/// A row of an ordered index that is inserted atomically with a manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecondaryRow {
+    /// Must be unique among the rows of all manifests.
+    pub key: Bytes,
+    /// Opaque to the catalog.
+    pub value: Bytes,
+}
+
+/// A manifest to insert if its key is absent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestInsert {
+    /// The proposed manifest.
+    pub manifest: Manifest,
+    /// Chunks written for this request alone: not those of parts or of a copy's source.
+    ///
+    /// Those that the key's manifest does not use are queued for release, so they must never
+    /// appear in a different request.
+    #[serde(with = "packed")]
+    pub owned_chunks: Arc<[ChunkRef]>,
+    /// Inserted only if `manifest` is.
+    pub secondary_rows: Vec<SecondaryRow>,
+}
+
+/// Names a multipart upload.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UploadRef {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The object's key.
+    pub key: String,
+    /// The upload ID.
+    pub id: UniqueId,
+}
+
+/// An open multipart upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The object's key.
+    pub key: String,
+    /// The upload ID.
+    pub id: UniqueId,
+    /// When the upload was created.
+    pub created_at: Timestamp,
+    /// The attributes of the future object.
+    pub attributes: ObjectAttributes,
+    /// The checksum algorithm that the client announced.
+    pub checksum_algorithm: Option<String>,
+    /// `COMPOSITE` or `FULL_OBJECT`.
+    pub checksum_type: Option<String>,
+}
+
+impl Upload {
+    /// Returns the name of this upload.
+    pub fn to_ref(&self) -> UploadRef {
+        UploadRef {
+            bucket: self.bucket.clone(),
+            key: self.key.clone(),
+            id: self.id,
+        }
+    }
+}
+
+/// The state of a multipart upload that was not aborted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadState {
+    /// The upload accepts parts.
+    Open(Upload),
+    /// The upload was completed.
+    Completed {
+        /// The ETag of the manifest that the completion proposed.
+        etag: String,
+        /// The size of the proposed manifest.
+        size: u64,
+        /// The CRC-64 of the proposed manifest.
+        crc64: u64,
+        /// The content hash of the proposed manifest.
+        content_hash: Hash,
+        /// The part sizes of the proposed manifest.
+        part_sizes: Vec<u64>,
+        /// The manifest that the key holds, which is another one if the key was taken first.
+        winner: Manifest,
+    },
+}
+
+/// One uploaded part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The S3 part number.
+    pub number: u32,
+    /// Distinguishes uploads of one part number. A part's chunks must never get a second ID.
+    pub id: UniqueId,
+    /// The sum of the chunk lengths.
+    pub size: u64,
+    /// CRC-64/NVME of the part.
+    pub crc64: u64,
+    /// The S3 ETag, without quotes.
+    pub etag: String,
+    /// The checksum that the client chose.
+    pub checksum: Option<Checksum>,
+    /// The content, in order. No other part or manifest may refer to these chunks.
+    #[serde(with = "packed")]
+    pub chunks: Arc<[ChunkRef]>,
+    /// Derived data.
+    pub attachments: Vec<Attachment>,
+    /// When the part was stored.
+    pub created_at: Timestamp,
+    /// A gateway's MAC over the other fields and the upload's name.
+    #[serde(with = "serde_bytes")]
+    pub mac: [u8; 32],
+}
+
+/// Parts of an open upload, by ascending number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartListing {
+    /// The upload.
+    pub upload: Upload,
+    /// The parts.
+    pub parts: Vec<Part>,
+    /// Whether there are parts with higher numbers.
+    pub is_truncated: bool,
+}
+
+/// Selects one page of a bucket's keys, in UTF-8 byte order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRequest {
+    /// The bucket's name.
+    pub bucket: String,
+    /// Only keys that start with this are listed.
+    pub prefix: String,
+    /// Keys that contain this after `prefix` are rolled up into common prefixes.
+    pub delimiter: Option<String>,
+    /// Only keys and common prefixes above this are listed.
+    pub start_after: Option<String>,
+    /// The most items and common prefixes together; capped at [`MAX_PAGE_LENGTH`].
+    pub limit: usize,
+}
+
+/// What a listing shows of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectSummary {
+    /// The object's key.
+    pub key: String,
+    /// The object's size.
+    pub size: u64,
+    /// The S3 ETag, without quotes.
+    pub etag: String,
+    /// When the object was stored.
+    pub created_at: Timestamp,
+}
+
+/// One page of objects or uploads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing<T> {
+    /// The items that were not rolled up.
+    pub items: Vec<T>,
+    /// The rolled-up prefixes, each ending with the delimiter.
+    pub common_prefixes: Vec<String>,
+    /// The `start_after` of the next page, if there is one: the last key or common prefix.
+    pub next_marker: Option<String>,
+}

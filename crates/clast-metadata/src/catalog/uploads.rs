@@ -1,0 +1,304 @@
+//! Multipart uploads.
+//!
+//! Three rules make it safe to release a chunk as soon as it leaves an upload:
+//!
+//! - A part ID is decided once. A late duplicate cannot bring back a replaced or rejected part.
+//! - A completion names the ID of each part, so it fails if one was replaced after it was read.
+//! - A closed upload never reopens, and its parts' chunks live on only in the key's manifest.
+//!
+//! A refused part or completion still queues its chunks, so these commands return their
+//! rejections inside a successful response, which is not rolled back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use clast_codec::Profile;
+use clast_planner::ChunkAddress;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::manifests::{check_content, insert_if_absent};
+use super::release::{ChunkSet, queue_unreferenced};
+use super::schema::{
+    CLOSED_UPLOADS, ClosedUpload, MANIFESTS, OPEN_UPLOADS, PART_HISTORY, PARTS, PartDecision,
+    UPLOAD_CHUNK_COUNTS,
+};
+use crate::error::{Outcome, ensure_argument};
+use crate::request::{Command, Query};
+use crate::{
+    MAX_CHUNK_COUNT, Manifest, ManifestInsert, Part, PartListing, Rejection, UniqueId, Upload,
+    UploadRef, UploadState,
+};
+
+/// Bounds the work of closing an upload and the size of a part listing. It exceeds the limit of a
+/// manifest because a completion may leave parts out.
+const MAX_UPLOAD_CHUNK_COUNT: usize = 2 * MAX_CHUNK_COUNT;
+
+/// Queues each of `candidates` that neither the key's manifest nor a current part refers to.
+fn release_chunks(
+    transaction: &mut Transaction,
+    upload: &UploadRef,
+    candidates: impl Iterator<Item = ChunkAddress>,
+) -> Outcome<()> {
+    let manifest = MANIFESTS.get(transaction, (&upload.bucket, &upload.key))?;
+    let parts = PARTS.scan_all(transaction, upload)?;
+    let referenced = manifest
+        .as_slice()
+        .iter_addresses()
+        .chain(parts.iter_addresses());
+    queue_unreferenced(transaction, candidates, referenced)
+}
+
+/// Deletes an open upload and its `parts`, and releases what the key's manifest does not use.
+fn close_upload(
+    transaction: &mut Transaction,
+    upload: &UploadRef,
+    parts: &[Part],
+    state: &ClosedUpload,
+) -> Outcome<()> {
+    for part in parts {
+        PARTS.delete(transaction, (upload, part.number))?;
+    }
+    for decision in PART_HISTORY.scan_all(transaction, upload)? {
+        PART_HISTORY.delete(transaction, (upload, decision.id))?;
+    }
+    UPLOAD_CHUNK_COUNTS.delete(transaction, upload)?;
+    OPEN_UPLOADS.delete(transaction, upload)?;
+    CLOSED_UPLOADS.put(transaction, upload, state)?;
+    release_chunks(transaction, upload, parts.iter_addresses())
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CreateUpload {
+    pub upload: Upload,
+}
+
+impl Command for CreateUpload {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let name = self.upload.to_ref();
+        if !OPEN_UPLOADS.contains(transaction, &name)?
+            && !CLOSED_UPLOADS.contains(transaction, &name)?
+        {
+            OPEN_UPLOADS.put(transaction, &name, &self.upload)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PutPart {
+    pub upload: UploadRef,
+    pub part: Part,
+}
+
+impl Command for PutPart {
+    type Response = Result<(), Rejection>;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
+        let Self { upload, part } = &self;
+        check_content(&part.chunks, part.size, profile)?;
+        if !OPEN_UPLOADS.contains(transaction, upload)? {
+            release_chunks(transaction, upload, part.iter_addresses())?;
+            return Ok(Err(Rejection::NoSuchUpload));
+        }
+        let is_accepted = match PART_HISTORY.get(transaction, (upload, part.id))? {
+            Some(decision) => decision.is_accepted,
+            None => {
+                let is_accepted = store_part(transaction, upload, part)?;
+                PART_HISTORY.put(
+                    transaction,
+                    (upload, part.id),
+                    &PartDecision {
+                        id: part.id,
+                        is_accepted,
+                    },
+                )?;
+                is_accepted
+            }
+        };
+        if !is_accepted {
+            release_chunks(transaction, upload, part.iter_addresses())?;
+            let reason = format!("the upload exceeds the limit of {MAX_UPLOAD_CHUNK_COUNT} chunks");
+            return Ok(Err(Rejection::InvalidArgument(reason)));
+        }
+        Ok(Ok(()))
+    }
+}
+
+/// Makes `part` current and releases the part that it replaces. Returns false if it does not fit.
+fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) -> Outcome<bool> {
+    let replaced = PARTS.get(transaction, (upload, part.number))?;
+    let replaced_count = replaced
+        .as_ref()
+        .map_or(0, |replaced| replaced.chunks.len());
+    let previous_count = UPLOAD_CHUNK_COUNTS.get(transaction, upload)?.unwrap_or(0);
+    let chunk_count = previous_count.saturating_sub(replaced_count) + part.chunks.len();
+    if chunk_count > MAX_UPLOAD_CHUNK_COUNT {
+        return Ok(false);
+    }
+    UPLOAD_CHUNK_COUNTS.put(transaction, upload, &chunk_count)?;
+    PARTS.put(transaction, (upload, part.number), part)?;
+    queue_unreferenced(
+        transaction,
+        replaced.as_slice().iter_addresses(),
+        part.iter_addresses(),
+    )?;
+    Ok(true)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompleteUpload {
+    pub upload: UploadRef,
+    /// The number and ID of each part that the manifest was assembled from.
+    pub parts: Vec<(u32, UniqueId)>,
+    pub insert: ManifestInsert,
+}
+
+impl Command for CompleteUpload {
+    type Response = Result<Manifest, Rejection>;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
+        let Self { upload, insert, .. } = &self;
+        let name = (&upload.bucket, &upload.key);
+        let manifest_name = (&insert.manifest.bucket, &insert.manifest.key);
+        ensure_argument!(
+            manifest_name == name,
+            "the manifest names {manifest_name:?}, expected {name:?}"
+        );
+        let response = if OPEN_UPLOADS.contains(transaction, upload)? {
+            self.complete_open_upload(transaction, profile)?
+        } else if let Some(ClosedUpload::Completed { .. }) =
+            CLOSED_UPLOADS.get(transaction, upload)?
+        {
+            Ok(MANIFESTS.get_referenced(transaction, name)?)
+        } else {
+            Err(Rejection::NoSuchUpload)
+        };
+        release_chunks(transaction, upload, insert.owned_chunks.iter_addresses())?;
+        Ok(response)
+    }
+}
+
+impl CompleteUpload {
+    fn complete_open_upload(
+        &self,
+        transaction: &mut Transaction,
+        profile: Profile,
+    ) -> Outcome<Result<Manifest, Rejection>> {
+        let current_parts = PARTS.scan_all(transaction, &self.upload)?;
+        let current_ids =
+            BTreeMap::from_iter(current_parts.iter().map(|part| (part.number, part.id)));
+        if let Some(&(part_number, _)) = self
+            .parts
+            .iter()
+            .find(|(number, id)| current_ids.get(number) != Some(id))
+        {
+            return Ok(Err(Rejection::PartChanged { part_number }));
+        }
+        let manifest = &self.insert.manifest;
+        let usable = BTreeSet::from_iter(
+            current_parts
+                .iter_addresses()
+                .chain(self.insert.owned_chunks.iter_addresses()),
+        );
+        ensure_argument!(
+            manifest
+                .iter_addresses()
+                .all(|address| usable.contains(&address)),
+            "the manifest has a chunk that is in neither a current part nor owned_chunks"
+        );
+        let winner = insert_if_absent(transaction, &self.insert, profile)?;
+        let state = ClosedUpload::Completed {
+            etag: manifest.etag.clone(),
+            size: manifest.size,
+            crc64: manifest.crc64,
+            content_hash: manifest.content_hash,
+            part_sizes: manifest.part_sizes.clone(),
+        };
+        close_upload(transaction, &self.upload, &current_parts, &state)?;
+        Ok(Ok(winner))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AbortUpload {
+    pub upload: UploadRef,
+}
+
+impl Command for AbortUpload {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        if OPEN_UPLOADS.contains(transaction, &self.upload)? {
+            let parts = PARTS.scan_all(transaction, &self.upload)?;
+            return close_upload(transaction, &self.upload, &parts, &ClosedUpload::Aborted);
+        }
+        match CLOSED_UPLOADS.get(transaction, &self.upload)? {
+            Some(ClosedUpload::Aborted) => Ok(()),
+            _ => Err(Rejection::NoSuchUpload.into()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetUpload {
+    pub upload: UploadRef,
+}
+
+impl Query for GetUpload {
+    type Response = UploadState;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<UploadState> {
+        if let Some(upload) = OPEN_UPLOADS.get(view, &self.upload)? {
+            return Ok(UploadState::Open(upload));
+        }
+        let Some(ClosedUpload::Completed {
+            etag,
+            size,
+            crc64,
+            content_hash,
+            part_sizes,
+        }) = CLOSED_UPLOADS.get(view, &self.upload)?
+        else {
+            return Err(Rejection::NoSuchUpload.into());
+        };
+        let winner = MANIFESTS.get_referenced(view, (self.upload.bucket, self.upload.key))?;
+        Ok(UploadState::Completed {
+            etag,
+            size,
+            crc64,
+            content_hash,
+            part_sizes,
+            winner,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListParts {
+    pub upload: UploadRef,
+    pub after_part_number: u32,
+    pub limit: usize,
+}
+
+impl Query for ListParts {
+    type Response = PartListing;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<PartListing> {
+        let upload = OPEN_UPLOADS
+            .get(view, &self.upload)?
+            .ok_or(Rejection::NoSuchUpload)?;
+        let successor = (self.after_part_number, 0_u8);
+        let mut parts =
+            PARTS.scan_page(view, &self.upload, successor, self.limit.saturating_add(1))?;
+        let is_truncated = parts.len() > self.limit;
+        parts.truncate(self.limit);
+        Ok(PartListing {
+            upload,
+            parts,
+            is_truncated,
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! Calls to the catalog shards.
+
+use std::ops::Range;
+
+use clast_planner::ChunkAddress;
+use clast_raft::GroupId;
+use futures::future::try_join_all;
+
+use super::{MetadataClient, Result, Transport, decode_response, encode_request};
+use crate::catalog::listing::{ListObjects, ListUploads, merge_entries};
+use crate::catalog::manifests::{GetManifest, ScanSecondaryRows};
+use crate::catalog::release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
+use crate::catalog::uploads::{
+    AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart,
+};
+use crate::catalog::{CatalogCommand, CatalogQuery};
+use crate::request::{Command, Query};
+use crate::{
+    ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing, SecondaryRow,
+    UniqueId, Upload, UploadRef, UploadState,
+};
+
+impl<T: Transport> MetadataClient<T> {
+    /// Returns the shard of a key. The hash function is part of the stored format.
+    pub fn compute_shard(&self, bucket: &str, key: &str) -> u32 {
+        let hash = blake3::hash(format!("{bucket}/{key}").as_bytes());
+        let prefix = std::array::from_fn(|index| hash.as_bytes()[index]);
+        u32::from_be_bytes(prefix) % self.transport.get_catalog_shard_count()
+    }
+
+    fn compute_upload_shard(&self, upload: &UploadRef) -> u32 {
+        self.compute_shard(&upload.bucket, &upload.key)
+    }
+
+    async fn propose_to_shard<C: Command + Into<CatalogCommand>>(
+        &self,
+        shard: u32,
+        command: C,
+    ) -> Result<C::Response> {
+        let command = encode_request::<CatalogCommand>(command);
+        decode_response(
+            &self
+                .transport
+                .propose(GroupId::Catalog(shard), command)
+                .await?,
+        )
+    }
+
+    async fn query_shard<Q: Query + Into<CatalogQuery>>(
+        &self,
+        shard: u32,
+        query: Q,
+    ) -> Result<Q::Response> {
+        let query = encode_request::<CatalogQuery>(query);
+        decode_response(&self.transport.query(GroupId::Catalog(shard), query).await?)
+    }
+
+    /// Concatenates the rows of all shards. Fails if any shard does, so no result is partial.
+    async fn query_all_shards<Row, Q>(&self, query: Q) -> Result<Vec<Row>>
+    where
+        Q: Query<Response = Vec<Row>> + Into<CatalogQuery> + Clone,
+    {
+        let shards = 0..self.transport.get_catalog_shard_count();
+        let responses = try_join_all(shards.map(|shard| self.query_shard(shard, query.clone())));
+        Ok(responses.await?.into_iter().flatten().collect())
+    }
+
+    /// Inserts a manifest unless its key has one, and returns the key's manifest.
+    pub async fn insert_manifest(&self, insert: ManifestInsert) -> Result<Manifest> {
+        let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
+        self.propose_to_shard(shard, insert).await
+    }
+
+    /// Returns the manifest of a key.
+    pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
+        let group = GroupId::Catalog(self.compute_shard(bucket, key));
+        let query = encode_request::<CatalogQuery>(GetManifest {
+            bucket: bucket.to_owned(),
+            key: key.to_owned(),
+        });
+        // Manifests are immutable, so only "not found" needs the confirmation of a quorum.
+        match decode_response(&self.transport.query_committed(group, query.clone()).await?)? {
+            None => decode_response(&self.transport.query(group, query).await?),
+            manifest => Ok(manifest),
+        }
+    }
+
+    /// Lists one page of objects.
+    pub async fn list_objects(&self, request: &ListRequest) -> Result<Listing<ObjectSummary>> {
+        let query = ListObjects {
+            request: request.clone(),
+        };
+        Ok(merge_entries(request, self.query_all_shards(query).await?))
+    }
+
+    /// Returns the first `limit` secondary rows in `keys`. `limit` is at most
+    /// [`MAX_PAGE_LENGTH`](crate::MAX_PAGE_LENGTH).
+    pub async fn scan_secondary_rows(
+        &self,
+        keys: Range<Vec<u8>>,
+        limit: usize,
+    ) -> Result<Vec<SecondaryRow>> {
+        let query = ScanSecondaryRows {
+            start: keys.start.into(),
+            end: keys.end.into(),
+            limit,
+        };
+        let mut rows = self.query_all_shards(query).await?;
+        rows.sort_by(|left, right| left.key.cmp(&right.key));
+        rows.truncate(limit);
+        Ok(rows)
+    }
+
+    /// Opens a multipart upload. Its ID must not be used before this call has succeeded.
+    pub async fn create_upload(&self, upload: Upload) -> Result<()> {
+        let shard = self.compute_shard(&upload.bucket, &upload.key);
+        self.propose_to_shard(shard, CreateUpload { upload }).await
+    }
+
+    /// Returns the state of an open or completed upload.
+    pub async fn get_upload(&self, upload: &UploadRef) -> Result<UploadState> {
+        let query = GetUpload {
+            upload: upload.clone(),
+        };
+        self.query_shard(self.compute_upload_shard(upload), query)
+            .await
+    }
+
+    /// Adds or replaces a part. The chunks of a replaced or refused part are queued for release.
+    pub async fn put_part(&self, upload: &UploadRef, part: Part) -> Result<()> {
+        let command = PutPart {
+            upload: upload.clone(),
+            part,
+        };
+        Ok(self
+            .propose_to_shard(self.compute_upload_shard(upload), command)
+            .await??)
+    }
+
+    /// Lists up to `limit` parts of an open upload, from one consistent state.
+    pub async fn list_parts(
+        &self,
+        upload: &UploadRef,
+        after_part_number: u32,
+        limit: usize,
+    ) -> Result<PartListing> {
+        let query = ListParts {
+            upload: upload.clone(),
+            after_part_number,
+            limit,
+        };
+        self.query_shard(self.compute_upload_shard(upload), query)
+            .await
+    }
+
+    /// Closes an upload and inserts its manifest atomically, if each of `parts` (number and ID) is
+    /// still current. Returns the key's manifest, also when the upload was already completed.
+    pub async fn complete_upload(
+        &self,
+        upload: &UploadRef,
+        parts: Vec<(u32, UniqueId)>,
+        insert: ManifestInsert,
+    ) -> Result<Manifest> {
+        let command = CompleteUpload {
+            upload: upload.clone(),
+            parts,
+            insert,
+        };
+        Ok(self
+            .propose_to_shard(self.compute_upload_shard(upload), command)
+            .await??)
+    }
+
+    /// Aborts an upload and queues its chunks for release. Succeeds if it was already aborted.
+    pub async fn abort_upload(&self, upload: &UploadRef) -> Result<()> {
+        let command = AbortUpload {
+            upload: upload.clone(),
+        };
+        self.propose_to_shard(self.compute_upload_shard(upload), command)
+            .await
+    }
+
+    /// Lists one page of open uploads by key and creation time.
+    ///
+    /// If a page ends with an upload, pass its ID as `upload_id_marker` for the next page.
+    pub async fn list_uploads(
+        &self,
+        request: &ListRequest,
+        upload_id_marker: Option<UniqueId>,
+    ) -> Result<Listing<Upload>> {
+        let query = ListUploads {
+            request: request.clone(),
+            upload_id_marker,
+        };
+        Ok(merge_entries(request, self.query_all_shards(query).await?))
+    }
+
+    /// Returns the first chunks in the release queue of `shard`, by address.
+    pub async fn list_unreferenced_chunks(
+        &self,
+        shard: u32,
+        limit: usize,
+    ) -> Result<Vec<ChunkAddress>> {
+        self.query_shard(shard, ListUnreferencedChunks { limit })
+            .await
+    }
+
+    /// Removes chunks from the release queue of `shard`, after [`Self::release_ranges`].
+    pub async fn remove_unreferenced_chunks(
+        &self,
+        shard: u32,
+        addresses: Vec<ChunkAddress>,
+    ) -> Result<()> {
+        self.propose_to_shard(shard, RemoveUnreferencedChunks { addresses })
+            .await
+    }
+}

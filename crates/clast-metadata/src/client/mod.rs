@@ -1,0 +1,118 @@
+//! The typed client of both state machines.
+
+mod catalog;
+mod cluster;
+mod volumes;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_raft::{GroupId, RaftClient, RaftError, Reply};
+use clast_rpc::encoding;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{MetadataError, Rejection};
+
+pub(crate) type Result<T, E = MetadataError> = std::result::Result<T, E>;
+
+/// Delivers encoded requests to the state machines: [`RaftClient`] in a cluster, local machines in
+/// tests. A proposal may be applied more than once.
+pub trait Transport: Send + Sync + 'static {
+    /// Returns the number of catalog shards.
+    fn get_catalog_shard_count(&self) -> u32;
+
+    /// Commits and applies `command`.
+    fn propose(
+        &self,
+        group: GroupId,
+        command: Bytes,
+    ) -> impl Future<Output = Result<Reply, RaftError>> + Send;
+
+    /// Executes `query` linearizably.
+    fn query(
+        &self,
+        group: GroupId,
+        query: Bytes,
+    ) -> impl Future<Output = Result<Reply, RaftError>> + Send;
+
+    /// Executes `query` on committed state that may be stale.
+    fn query_committed(
+        &self,
+        group: GroupId,
+        query: Bytes,
+    ) -> impl Future<Output = Result<Reply, RaftError>> + Send;
+
+    /// Executes `query` once the applied index exceeds `after_index`, or after `timeout`.
+    fn watch(
+        &self,
+        group: GroupId,
+        after_index: u64,
+        timeout: Duration,
+        query: Bytes,
+    ) -> impl Future<Output = Result<Reply, RaftError>> + Send;
+}
+
+impl Transport for RaftClient {
+    fn get_catalog_shard_count(&self) -> u32 {
+        self.get_catalog_shard_count()
+    }
+
+    async fn propose(&self, group: GroupId, command: Bytes) -> Result<Reply, RaftError> {
+        self.propose(group, command).await
+    }
+
+    async fn query(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
+        self.query(group, query).await
+    }
+
+    async fn query_committed(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
+        self.query_committed(group, query).await
+    }
+
+    async fn watch(
+        &self,
+        group: GroupId,
+        after_index: u64,
+        timeout: Duration,
+        query: Bytes,
+    ) -> Result<Reply, RaftError> {
+        self.watch(group, after_index, timeout, query).await
+    }
+}
+
+/// Calls the `cluster` group and the catalog shards. All reads are linearizable.
+///
+/// A method needs a gateway's certificate unless its documentation says otherwise.
+#[derive(Clone)]
+pub struct MetadataClient<T = RaftClient> {
+    transport: T,
+    renewal_count: Arc<AtomicU64>,
+}
+
+impl<T: Transport> MetadataClient<T> {
+    /// Creates a client. A process uses clones of one client, which share its lease renewal count.
+    pub fn new(transport: T) -> Self {
+        Self {
+            transport,
+            renewal_count: Arc::default(),
+        }
+    }
+
+    /// Returns the underlying client.
+    pub fn raft(&self) -> &T {
+        &self.transport
+    }
+}
+
+fn encode_request<Envelope: Serialize>(request: impl Into<Envelope>) -> Bytes {
+    encoding::encode(&request.into()).into()
+}
+
+fn decode_response<Response: DeserializeOwned>(reply: &Reply) -> Result<Response> {
+    let response: Result<Response, Rejection> = encoding::decode(&reply.body)
+        .map_err(|error| MetadataError::Protocol(format!("malformed response: {error}")))?;
+    Ok(response?)
+}

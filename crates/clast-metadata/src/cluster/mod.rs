@@ -1,0 +1,60 @@
+//! The `cluster` state machine: nodes, gateways, volumes, buckets and access keys.
+
+pub(crate) mod access;
+pub(crate) mod changes;
+pub(crate) mod gateways;
+pub(crate) mod nodes;
+mod placement;
+pub(crate) mod registration;
+pub(crate) mod repair;
+mod schema;
+pub(crate) mod slots;
+pub(crate) mod types;
+pub(crate) mod volume_store;
+pub(crate) mod volumes;
+
+use access::{CreateAccessKey, CreateBucket, GetBucket, RevokeAccessKey, SetAnonymousRead};
+use changes::ListChanges;
+use clast_raft::{Candidate, MachineError, ReadView};
+use gateways::{ExpireLease, RegisterGateway, RenewLease};
+use nodes::{GetNode, RegisterNode, UpdateNodes};
+use registration::DescribeCaller;
+use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
+use slots::{ListOwnSlots, MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
+use volumes::{
+    AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
+    SetTemplateMatrix,
+};
+
+crate::request::define_machine! {
+    ClusterMachine,
+    ClusterCommand {
+        RegisterNode,
+        UpdateNodes,
+        RegisterGateway,
+        RenewLease,
+        ExpireLease,
+        SetTemplateMatrix,
+        CreateVolume,
+        ReopenVolume,
+        SealVolume,
+        AdvanceLengths,
+        ReleaseRanges,
+        MarkSlotsLost,
+        MarkRangeDamaged,
+        MarkRangeVerified,
+        BeginRepair,
+        RecordRepairProgress,
+        CommitRepair,
+        AbortRepair,
+        CreateBucket,
+        SetAnonymousRead,
+        CreateAccessKey,
+        RevokeAccessKey,
+    },
+    ClusterQuery { DescribeCaller, GetNode, GetVolume, GetBucket, ListOwnSlots, ListChanges },
+
+    fn list_candidates(&self, view: &ReadView) -> Result<Vec<Candidate>, MachineError> {
+        Ok(nodes::list_candidates(view)?)
+    }
+}

@@ -1,0 +1,240 @@
+//! The commands of the write path: create, reopen, advance and seal (I8, I9).
+//!
+//! A write epoch belongs to one request of one session. Once it is sealed its committed range is
+//! final, and the next write epoch starts at the end of that range, so no address is reused.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use clast_codec::{Matrix, Profile};
+use clast_planner::{GatewaySession, NodeId, RangeSet, Slot, Volume, VolumeId, WriteEpoch};
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{Entity, record_change};
+use super::gateways::check_lease;
+use super::nodes::is_in_service;
+use super::placement::{check_placement, check_recipients};
+use super::schema::{Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation};
+use super::volume_store::{
+    VolumeFence, load_volume, modify_volume, resolve_matrix, retain_matrix, seal_volume,
+    store_volume,
+};
+use crate::error::{Outcome, ensure_argument};
+use crate::request::{Command, Query};
+use crate::{LengthAdvance, Rejection, UniqueId};
+
+/// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
+fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<()> {
+    let shape = (matrix.row_count(), matrix.column_count());
+    let expected = (profile.slot_count(), profile.symbol_count());
+    ensure_argument!(
+        shape == expected,
+        "the matrix has shape {shape:?}, expected {expected:?}"
+    );
+    Ok(())
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetTemplateMatrix {
+    pub matrix: Arc<Matrix>,
+}
+
+impl Command for SetTemplateMatrix {
+    type Response = Arc<Matrix>;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Arc<Matrix>> {
+        if let Some(existing) = TEMPLATE_MATRIX.get(transaction, ())? {
+            return Ok(existing);
+        }
+        check_matrix_shape(&self.matrix, profile)?;
+        TEMPLATE_MATRIX.put(transaction, (), &self.matrix)?;
+        record_change(transaction, Entity::TemplateMatrix)?;
+        Ok(self.matrix)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CreateVolume {
+    pub request: UniqueId,
+    pub session: GatewaySession,
+    pub matrix: Arc<Matrix>,
+    pub holders: Vec<NodeId>,
+}
+
+impl Command for CreateVolume {
+    type Response = Volume;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
+        let Self {
+            request,
+            session,
+            matrix,
+            holders,
+        } = self;
+        if let Some(id) = VOLUME_CREATIONS.get(transaction, request)? {
+            let volume = load_volume(transaction, id)?;
+            // A later write epoch belongs to another request.
+            if volume.owner != Some(session) || volume.current_write_epoch() != WriteEpoch(1) {
+                return Err(Rejection::Conflict.into());
+            }
+            return resolve_matrix(transaction, volume);
+        }
+        check_lease(transaction, session)?;
+        check_matrix_shape(&matrix, profile)?;
+        let slot_count = profile.slot_count();
+        ensure_argument!(
+            holders.len() == slot_count,
+            "{} holders given, expected {slot_count}",
+            holders.len()
+        );
+        check_recipients(transaction, holders.iter().copied(), is_in_service)?;
+        check_placement(transaction, profile, &holders, &[])?;
+
+        let id = VolumeId(Sequence::Volume.issue_number(transaction)?);
+        let create_slot = |node| Ok(Slot::new(node, issue_generation(transaction)?));
+        let slots = holders
+            .into_iter()
+            .map(create_slot)
+            .collect::<Outcome<_>>()?;
+        let mut volume = Volume::new(id, retain_matrix(transaction, &matrix)?, slots);
+        volume.owner = Some(session);
+        store_volume(transaction, &volume, &BTreeSet::new())?;
+        VOLUME_CREATIONS.put(transaction, request, &id)?;
+        Ok(volume.with_matrix(matrix))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReopenVolume {
+    pub fence: VolumeFence,
+    pub session: GatewaySession,
+}
+
+impl Command for ReopenVolume {
+    type Response = Volume;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Volume> {
+        self.fence.swap_volume(transaction, |transaction, volume| {
+            check_lease(transaction, self.session)?;
+            let is_idle = volume.owner.is_none() && volume.transfers.is_empty();
+            if !is_idle || !volume.slots.iter().all(Slot::is_intact) {
+                return Err(Rejection::Conflict.into());
+            }
+            check_recipients(transaction, volume.iter_nodes(), is_in_service)?;
+            let write_epoch = volume
+                .current_write_epoch()
+                .0
+                .checked_add(1)
+                .ok_or(Rejection::Conflict)?;
+            let length = volume.committed_length;
+            volume.write_epochs.retain(|&(_, start)| start < length);
+            volume.write_epochs.push((WriteEpoch(write_epoch), length));
+            volume.owner = Some(self.session);
+            Ok(())
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SealVolume {
+    pub volume: VolumeId,
+    pub write_epoch: WriteEpoch,
+}
+
+impl Command for SealVolume {
+    type Response = Volume;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Volume> {
+        let volume = modify_volume(transaction, self.volume, |volume| {
+            if volume.current_write_epoch() == self.write_epoch {
+                seal_volume(volume);
+            }
+            Ok(())
+        })?;
+        resolve_matrix(transaction, volume)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AdvanceLengths {
+    pub session: GatewaySession,
+    pub advances: Vec<LengthAdvance>,
+}
+
+impl Command for AdvanceLengths {
+    type Response = Vec<bool>;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Vec<bool>> {
+        let advances = self.advances.into_iter();
+        advances
+            .map(|advance| advance_length(transaction, self.session, advance))
+            .collect()
+    }
+}
+
+/// Returns whether the records of `advance` are committed afterwards.
+fn advance_length(
+    transaction: &mut Transaction,
+    session: GatewaySession,
+    advance: LengthAdvance,
+) -> Outcome<bool> {
+    let LengthAdvance {
+        volume,
+        write_epoch,
+        length,
+    } = advance;
+    let Some(mut head) = VOLUME_HEADS.get(transaction, volume)? else {
+        return Ok(false);
+    };
+    if head.owner != Some(session) || head.write_epoch != write_epoch {
+        // An earlier attempt may have been applied before the seal.
+        let committed = load_volume(transaction, volume)?.get_committed_range(write_epoch);
+        return Ok(committed.is_some_and(|range| length <= range.end));
+    }
+    if length > head.committed_length {
+        head.committed_length = length;
+        VOLUME_HEADS.put(transaction, volume, &head)?;
+        record_change(transaction, Entity::CommittedLength(volume))?;
+    }
+    Ok(true)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReleaseRanges {
+    pub volume: VolumeId,
+    pub ranges: RangeSet,
+}
+
+impl Command for ReleaseRanges {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        modify_volume(transaction, self.volume, |volume| {
+            let length = volume.committed_length;
+            for range in self.ranges.iter() {
+                ensure_argument!(
+                    range.end <= length,
+                    "range {range:?} exceeds the committed length {length}"
+                );
+                volume.released.insert(range);
+            }
+            Ok(())
+        })?;
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetVolume {
+    pub volume: VolumeId,
+}
+
+impl Query for GetVolume {
+    type Response = Volume;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Volume> {
+        resolve_matrix(view, load_volume(view, self.volume)?)
+    }
+}

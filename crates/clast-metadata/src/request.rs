@@ -1,0 +1,172 @@
+//! Typed commands and queries over the byte-level state machine interface.
+//!
+//! Each request is a struct that implements [`Command`] or [`Query`]. A machine lists its requests
+//! in two enums, whose variant and field names are the format of the log and the wire.
+
+use clast_codec::Profile;
+use clast_raft::{MachineError, ReadView, Transaction};
+use clast_rpc::{Identity, Role, encoding};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Rejection;
+use crate::error::{ExecutionError, Outcome};
+
+/// A request that changes the state.
+pub(crate) trait Command {
+    type Response: Serialize + DeserializeOwned;
+
+    /// Checked on the leader before the command is logged.
+    fn is_permitted(&self, caller: &Identity) -> bool {
+        caller.role == Role::Gateway
+    }
+
+    /// Must be deterministic. A rejection discards the command's writes.
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response>;
+}
+
+/// A request that reads the state.
+pub(crate) trait Query {
+    type Response: Serialize + DeserializeOwned;
+    const CALLERS: &'static [Role] = &[Role::Gateway];
+
+    fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<Self::Response>;
+}
+
+/// Defines an enum with one variant, of the same name, for each request type.
+macro_rules! define_requests {
+    ($name:ident { $($request:ident),+ }) => {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub(crate) enum $name {
+            $($request(Box<$request>)),+
+        }
+
+        $(impl From<$request> for $name {
+            fn from(request: $request) -> Self {
+                Self::$request(Box::new(request))
+            }
+        })+
+    };
+}
+pub(crate) use define_requests;
+
+/// Defines a state machine that dispatches to the listed commands and queries.
+macro_rules! define_machine {
+    (
+        $machine:ident,
+        $commands:ident { $($command:ident),+ $(,)? },
+        $queries:ident { $($query:ident),+ $(,)? },
+        $($method:item)*
+    ) => {
+        $crate::request::define_requests!($commands { $($command),+ });
+        $crate::request::define_requests!($queries { $($query),+ });
+
+        pub(crate) struct $machine {
+            pub(crate) profile: clast_codec::Profile,
+        }
+
+        impl clast_raft::StateMachine for $machine {
+            fn authorize(
+                &self,
+                caller: &clast_rpc::Identity,
+                command: &[u8],
+            ) -> Result<(), clast_raft::MachineError> {
+                match $crate::request::decode_request(command)? {
+                    $($commands::$command(command) => {
+                        $crate::request::authorize_command(&*command, caller)
+                    })+
+                }
+            }
+
+            fn apply(
+                &self,
+                command: &[u8],
+                transaction: &mut clast_raft::Transaction,
+            ) -> Result<Vec<u8>, clast_raft::MachineError> {
+                match $crate::request::decode_request(command)? {
+                    $($commands::$command(command) => {
+                        $crate::request::apply_command(*command, transaction, self.profile)
+                    })+
+                }
+            }
+
+            fn query(
+                &self,
+                caller: &clast_rpc::Identity,
+                query: &[u8],
+                view: &clast_raft::ReadView,
+            ) -> Result<Vec<u8>, clast_raft::MachineError> {
+                match $crate::request::decode_request(query)? {
+                    $($queries::$query(query) => {
+                        $crate::request::execute_query(*query, view, caller)
+                    })+
+                }
+            }
+
+            $($method)*
+        }
+    };
+}
+pub(crate) use define_machine;
+
+pub(crate) fn decode_request<R: DeserializeOwned>(bytes: &[u8]) -> Result<R, MachineError> {
+    encoding::decode(bytes)
+        .map_err(|error| MachineError::Rejected(format!("malformed request: {error}")))
+}
+
+pub(crate) fn authorize_command(
+    command: &impl Command,
+    caller: &Identity,
+) -> Result<(), MachineError> {
+    check_permission(command.is_permitted(caller), caller)
+}
+
+pub(crate) fn apply_command(
+    command: impl Command,
+    transaction: &mut Transaction,
+    profile: Profile,
+) -> Result<Vec<u8>, MachineError> {
+    encode_outcome(
+        command
+            .apply(transaction, profile)
+            .inspect_err(|_| transaction.roll_back()),
+    )
+}
+
+pub(crate) fn execute_query<Q: Query>(
+    query: Q,
+    view: &ReadView,
+    caller: &Identity,
+) -> Result<Vec<u8>, MachineError> {
+    check_permission(Q::CALLERS.contains(&caller.role), caller)?;
+    encode_outcome(query.execute(view, caller))
+}
+
+fn check_permission(is_permitted: bool, caller: &Identity) -> Result<(), MachineError> {
+    let Identity { role, name, .. } = caller;
+    if is_permitted {
+        Ok(())
+    } else {
+        Err(MachineError::Rejected(format!(
+            "{role} {name} is not permitted to make this request"
+        )))
+    }
+}
+
+fn encode_outcome<T: Serialize>(outcome: Outcome<T>) -> Result<Vec<u8>, MachineError> {
+    let response: Result<T, Rejection> = match outcome {
+        Ok(response) => Ok(response),
+        Err(ExecutionError::Rejected(rejection)) => Err(rejection),
+        Err(ExecutionError::Store(error)) => return Err(error.into()),
+    };
+    Ok(encoding::encode(&response))
+}
+
+impl From<ExecutionError> for MachineError {
+    fn from(error: ExecutionError) -> Self {
+        match error {
+            ExecutionError::Rejected(rejection) => Self::Rejected(rejection.to_string()),
+            ExecutionError::Store(error) => error.into(),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! An immutable snapshot of the `cluster` group.
+//!
+//! The collections are persistent, so a new snapshot shares everything that did not change with
+//! the previous one, and readers take no lock.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+
+use clast_codec::{Hash, Matrix};
+use clast_planner::{GatewayId, Generation, NodeId, Topology, Volume, VolumeId};
+use imbl::ordmap::DiffItem;
+use imbl::{OrdMap, OrdSet};
+
+use crate::cluster::changes::{Change, ChangePage};
+use crate::{AccessKey, Bucket, GatewayRecord, MetadataError, RepairCounters};
+
+/// The state of the `cluster` group at one log index.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ClusterView {
+    revision: u64,
+    topology: Arc<Topology>,
+    gateways: OrdMap<GatewayId, GatewayRecord>,
+    volumes: OrdMap<VolumeId, Arc<Volume>>,
+    node_volumes: OrdMap<NodeId, OrdSet<VolumeId>>,
+    buckets: OrdMap<String, Bucket>,
+    access_keys: OrdMap<String, AccessKey>,
+    template_matrix: Option<Arc<Matrix>>,
+    repair_counters: RepairCounters,
+    next_generation: Generation,
+}
+
+impl ClusterView {
+    /// Returns a number that increases with every change.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Returns the nodes and sites. The allocation is shared until one of them changes.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// Iterates over every gateway that has registered.
+    pub fn gateways(&self) -> impl Iterator<Item = &GatewayRecord> {
+        self.gateways.values()
+    }
+
+    /// Looks up a gateway.
+    pub fn get_gateway(&self, id: GatewayId) -> Option<&GatewayRecord> {
+        self.gateways.get(&id)
+    }
+
+    /// Iterates over the gateways whose lease has not expired.
+    pub fn live_gateways(&self) -> impl Iterator<Item = GatewayId> {
+        self.gateways()
+            .filter(|record| record.is_live)
+            .map(|record| record.session.gateway)
+    }
+
+    /// Looks up a volume.
+    pub fn get_volume(&self, id: VolumeId) -> Option<&Arc<Volume>> {
+        self.volumes.get(&id)
+    }
+
+    /// Iterates over the volumes in ID order.
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
+        self.volumes.values()
+    }
+
+    /// Returns the number of volumes.
+    pub fn volume_count(&self) -> usize {
+        self.volumes.len()
+    }
+
+    /// Returns the volumes that differ from those in `older`, without visiting shared subtrees.
+    pub fn diff_volumes(&self, older: &Self) -> Vec<VolumeId> {
+        let get_id = |difference| match difference {
+            DiffItem::Add(&id, _)
+            | DiffItem::Remove(&id, _)
+            | DiffItem::Update { new: (&id, _), .. } => id,
+        };
+        older.volumes.diff(&self.volumes).map(get_id).collect()
+    }
+
+    /// Iterates over the volumes of which `node` is a holder or a transfer target.
+    pub fn get_node_volumes(&self, node: NodeId) -> impl Iterator<Item = &Arc<Volume>> {
+        self.node_volumes
+            .get(&node)
+            .into_iter()
+            .flatten()
+            .filter_map(|&id| self.get_volume(id))
+    }
+
+    /// Returns the length of [`Self::get_node_volumes`] without iterating.
+    pub fn count_node_volumes(&self, node: NodeId) -> usize {
+        self.node_volumes.get(&node).map_or(0, OrdSet::len)
+    }
+
+    /// Looks up a bucket.
+    pub fn get_bucket(&self, name: &str) -> Option<&Bucket> {
+        self.buckets.get(name)
+    }
+
+    /// Iterates over the buckets in name order.
+    pub fn buckets(&self) -> impl Iterator<Item = &Bucket> {
+        self.buckets.values()
+    }
+
+    /// Looks up an access key that is not revoked.
+    pub fn get_access_key(&self, id: &str) -> Option<&AccessKey> {
+        self.access_keys.get(id).filter(|key| !key.revoked)
+    }
+
+    /// Iterates over the access keys, revoked ones included.
+    pub fn access_keys(&self) -> impl Iterator<Item = &AccessKey> {
+        self.access_keys.values()
+    }
+
+    /// Returns the certified matrix for new volumes, once a gateway has drawn it.
+    pub fn template_matrix(&self) -> Option<&Arc<Matrix>> {
+        self.template_matrix.as_ref()
+    }
+
+    /// Returns the totals over all finished repairs.
+    pub fn repair_counters(&self) -> RepairCounters {
+        self.repair_counters
+    }
+
+    /// Returns the first unissued generation. A lower one that is in no slot or transfer of this
+    /// view can never become current.
+    pub fn next_generation(&self) -> Generation {
+        self.next_generation
+    }
+
+    /// Applies a page of the change log. The view is consistent only after a last page.
+    pub(crate) fn apply_page(
+        &mut self,
+        mut page: ChangePage,
+        interner: &mut MatrixInterner,
+    ) -> Result<(), MetadataError> {
+        interner.intern_matrices(&mut page.matrices);
+        for change in page.changes {
+            self.apply_change(change, &page.matrices)?;
+        }
+        self.revision = page.revision;
+        self.next_generation = page.next_generation;
+        Ok(())
+    }
+
+    fn apply_change(
+        &mut self,
+        change: Change,
+        matrices: &BTreeMap<Hash, Arc<Matrix>>,
+    ) -> Result<(), MetadataError> {
+        match change {
+            Change::Site(id, name) => Arc::make_mut(&mut self.topology).insert_site(id, name),
+            Change::Node(node) => Arc::make_mut(&mut self.topology).insert_node(node),
+            Change::Gateway(record) => drop(self.gateways.insert(record.session.gateway, record)),
+            Change::Volume(volume) => {
+                let matrix = matrices.get(&volume.matrix).ok_or_else(|| {
+                    MetadataError::Protocol(format!(
+                        "the matrix of volume {} is missing",
+                        volume.id
+                    ))
+                })?;
+                self.insert_volume(volume.with_matrix(Arc::clone(matrix)));
+            }
+            Change::CommittedLength(id, length) => {
+                if let Some(volume) = self.volumes.get_mut(&id) {
+                    Arc::make_mut(volume).committed_length = length;
+                }
+            }
+            Change::TemplateMatrix(matrix) => self.template_matrix = Some(matrix),
+            Change::RepairCounters(counters) => self.repair_counters = counters,
+            Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),
+            Change::AccessKey(key) => drop(self.access_keys.insert(key.id.clone(), key)),
+        }
+        Ok(())
+    }
+
+    fn insert_volume(&mut self, volume: Volume) {
+        let id = volume.id;
+        let nodes = BTreeSet::from_iter(volume.iter_nodes());
+        let previous = self.volumes.insert(id, Arc::new(volume));
+        let previous_nodes =
+            BTreeSet::from_iter(previous.iter().flat_map(|volume| volume.iter_nodes()));
+        for node in previous_nodes.difference(&nodes) {
+            let volumes = self.node_volumes.entry(*node).or_default();
+            volumes.remove(&id);
+            if volumes.is_empty() {
+                self.node_volumes.remove(node);
+            }
+        }
+        for node in nodes.difference(&previous_nodes) {
+            self.node_volumes.entry(*node).or_default().insert(id);
+        }
+    }
+}
+
+/// Makes volumes with equal matrices share one allocation.
+#[derive(Default)]
+pub(crate) struct MatrixInterner {
+    matrices: HashMap<Hash, Weak<Matrix>>,
+    /// The size above which unused entries are removed.
+    prune_threshold: usize,
+}
+
+impl MatrixInterner {
+    fn intern_matrices(&mut self, matrices: &mut BTreeMap<Hash, Arc<Matrix>>) {
+        if self.matrices.len() > self.prune_threshold {
+            self.matrices.retain(|_, matrix| matrix.strong_count() > 0);
+            self.prune_threshold = 2 * self.matrices.len();
+        }
+        for (hash, matrix) in matrices {
+            let entry = self.matrices.entry(*hash).or_default();
+            match entry.upgrade() {
+                Some(shared) => *matrix = shared,
+                None => *entry = Arc::downgrade(matrix),
+            }
+        }
+    }
+}

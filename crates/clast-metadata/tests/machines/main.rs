@@ -1,0 +1,12 @@
+//! Tests of both state machines through the typed client, on real stores without replication.
+
+mod access;
+mod fixture;
+mod listing;
+mod manifests;
+mod membership;
+mod repair;
+mod transport;
+mod uploads;
+mod volumes;
+mod watcher;

@@ -1,0 +1,183 @@
+//! Registration, leases, and node status.
+
+use clast_metadata::*;
+use clast_planner::*;
+use clast_rpc::Role;
+
+use crate::fixture::*;
+
+async fn load_node(fixture: &Fixture, id: u32) -> Node {
+    fixture
+        .load_view()
+        .await
+        .topology()
+        .get_node(NodeId(id))
+        .cloned()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn restart_keeps_the_id_and_seals_only_the_nodes_volumes() {
+    let fixture = Fixture::start().await;
+    let volume = fixture.create_volume(512).await;
+    assert_eq!(fixture.register_node(4).await.slots, []);
+    assert!(fixture.advance_length(&volume, 1024).await);
+
+    let registered = fixture
+        .connect_node(2)
+        .register_node(build_registration(7))
+        .await
+        .unwrap();
+    let expected = ExpectedSlot {
+        file: volume.get_slot_file(SlotIndex(1)),
+        state: ExpectedSlotState::Active,
+        committed_length: 1024,
+        write_epochs: vec![(WriteEpoch(1), 0)],
+        released: RangeSet::default(),
+    };
+    assert_eq!(
+        (registered.node, registered.slots),
+        (NodeId(2), vec![expected])
+    );
+    assert!(!fixture.advance_length(&volume, 2048).await);
+    assert_eq!(load_node(&fixture, 2).await.address.port(), 7);
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn stale_failure_report_does_not_mark_a_restarted_node_down() {
+    let fixture = Fixture::start().await;
+    let update = NodeUpdate {
+        liveness: Some(Liveness::Down {
+            since: Timestamp(5),
+        }),
+        suspected_by: Some([fixture.session.gateway].into()),
+        ..NodeUpdate::new(&load_node(&fixture, 1).await)
+    };
+    assert_eq!(
+        fixture
+            .client
+            .update_nodes(vec![update.clone()])
+            .await
+            .unwrap(),
+        [true]
+    );
+    assert!(!load_node(&fixture, 1).await.is_up());
+    fixture.register_node(1).await;
+    assert_eq!(
+        fixture.client.update_nodes(vec![update]).await.unwrap(),
+        [false]
+    );
+    let node = load_node(&fixture, 1).await;
+    assert!(node.is_up() && node.suspected_by.is_empty());
+}
+
+#[tokio::test]
+async fn quarantine_stops_appends_survives_a_restart_and_can_be_lifted() {
+    let fixture = Fixture::start().await;
+    let volume = fixture.create_volume(512).await;
+    fixture
+        .client
+        .set_node_quarantined(NodeId(1), true)
+        .await
+        .unwrap();
+    assert!(!fixture.advance_length(&volume, 1024).await);
+    fixture.register_node(1).await;
+    let volume = fixture.reload_volume(&volume).await;
+    assert!(matches!(
+        expect_rejection(fixture.reopen_volume(&volume).await),
+        Rejection::InvalidPlacement(_)
+    ));
+    fixture
+        .client
+        .set_node_quarantined(NodeId(1), false)
+        .await
+        .unwrap();
+    fixture.reopen_volume(&volume).await.unwrap();
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn draining_is_reversible_and_removal_is_not() {
+    let fixture = Fixture::start().await;
+    let set_membership = |membership| fixture.client.set_node_membership(NodeId(1), membership);
+    set_membership(Membership::Draining).await.unwrap();
+    assert!(matches!(
+        expect_rejection(fixture.place_volume(&HOLDERS).await),
+        Rejection::InvalidPlacement(_)
+    ));
+    set_membership(Membership::Active).await.unwrap();
+    fixture.place_volume(&HOLDERS).await.unwrap();
+
+    set_membership(Membership::Removed).await.unwrap();
+    assert_eq!(
+        expect_rejection(set_membership(Membership::Active).await),
+        Rejection::NodeRemoved
+    );
+    let registration = fixture
+        .connect_node(1)
+        .register_node(build_registration(1))
+        .await;
+    assert_eq!(expect_rejection(registration), Rejection::NodeRemoved);
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn node_cannot_change_its_site() {
+    let fixture = Fixture::start().await;
+    let expected = fixture.load_view().await;
+    let moved = connect_client(&fixture.groups, Role::Node, "node-1", "site-9");
+    let rejection = expect_rejection(moved.register_node(build_registration(1)).await);
+    assert!(matches!(rejection, Rejection::InvalidArgument(_)));
+    assert_eq!(fixture.load_view().await, expected);
+}
+
+#[tokio::test]
+async fn lease_expiry_seals_volumes_and_a_renewal_revives_the_session() {
+    let fixture = Fixture::start().await;
+    let Fixture {
+        client, session, ..
+    } = &fixture;
+    let volume = fixture.create_volume(512).await;
+    client.renew_lease(*session).await.unwrap();
+    assert!(!client.expire_lease(*session, 0).await.unwrap());
+    assert!(fixture.advance_length(&volume, 1024).await);
+
+    assert!(client.expire_lease(*session, 1).await.unwrap());
+    assert!(!fixture.advance_length(&volume, 2048).await);
+    assert_eq!(
+        expect_rejection(fixture.place_volume(&HOLDERS).await),
+        Rejection::LeaseExpired
+    );
+    assert_eq!(fixture.load_view().await.live_gateways().count(), 0);
+    fixture.assert_duplicates_change_nothing().await;
+
+    client.renew_lease(*session).await.unwrap();
+    assert!(!fixture.advance_length(&volume, 2048).await);
+    fixture.place_volume(&HOLDERS).await.unwrap();
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn gateway_restart_fences_the_previous_session() {
+    let fixture = Fixture::start().await;
+    let volume = fixture.create_volume(512).await;
+    let session = fixture.client.register_gateway().await.unwrap();
+    assert_eq!(
+        session,
+        GatewaySession {
+            number: 2,
+            ..fixture.session
+        }
+    );
+    assert!(!fixture.advance_length(&volume, 1024).await);
+    assert_eq!(
+        expect_rejection(fixture.client.renew_lease(fixture.session).await),
+        Rejection::SessionSuperseded
+    );
+    assert_eq!(
+        expect_rejection(fixture.place_volume(&HOLDERS).await),
+        Rejection::SessionSuperseded
+    );
+    fixture.assert_duplicates_change_nothing().await;
+}

@@ -1,0 +1,147 @@
+//! A transport that applies every command twice, and can apply it again much later.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_codec::Profile;
+use clast_metadata::{Rejection, Transport, create_machines};
+use clast_raft::{GroupId, LocalMachine, MachineError, RaftError, Reply};
+use clast_rpc::{Identity, encoding};
+use parking_lot::Mutex;
+use serde::de::IgnoredAny;
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+pub const SHARD_COUNT: u32 = 2;
+
+#[derive(Clone)]
+pub struct Proposal {
+    pub group: GroupId,
+    pub caller: Arc<Identity>,
+    pub command: Bytes,
+}
+
+pub struct LocalGroups {
+    machines: Vec<Mutex<LocalMachine>>,
+    /// Proposals that were not rolled back.
+    pub history: Mutex<Vec<Proposal>>,
+    applied_index: watch::Sender<u64>,
+    _directory: TempDir,
+}
+
+impl LocalGroups {
+    pub fn open(profile: Profile) -> Self {
+        let directory = TempDir::new().unwrap();
+        let machines = create_machines(profile);
+        let open_machine = |index: u32| {
+            let machine = if index == 0 {
+                &machines.cluster
+            } else {
+                &machines.catalog
+            };
+            let path = directory.path().join(index.to_string());
+            Mutex::new(LocalMachine::open(&path, Arc::clone(machine)).unwrap())
+        };
+        Self {
+            machines: (0..=SHARD_COUNT).map(open_machine).collect(),
+            history: Mutex::default(),
+            applied_index: watch::Sender::new(0),
+            _directory: directory,
+        }
+    }
+
+    fn get_machine(&self, group: GroupId) -> &Mutex<LocalMachine> {
+        match group {
+            GroupId::Cluster => &self.machines[0],
+            GroupId::Catalog(shard) => &self.machines[shard as usize + 1],
+        }
+    }
+
+    pub fn apply_proposal(&self, proposal: &Proposal) -> Result<Reply, RaftError> {
+        let mut machine = self.get_machine(proposal.group).lock();
+        let result = machine.propose(&proposal.caller, &proposal.command);
+        self.applied_index.send_modify(|index| *index += 1);
+        self.build_reply(result)
+    }
+
+    fn build_reply(&self, result: Result<Vec<u8>, MachineError>) -> Result<Reply, RaftError> {
+        match result {
+            Ok(body) => Ok(Reply {
+                applied_index: *self.applied_index.borrow(),
+                body: body.into(),
+            }),
+            Err(MachineError::Rejected(reason)) => Err(RaftError::Rejected(reason)),
+            Err(MachineError::Store(error)) => panic!("a request stopped the replica: {error}"),
+        }
+    }
+
+    /// Applies a delayed duplicate of every earlier command, newest first.
+    pub fn replay_history(&self) {
+        for proposal in self.history.lock().iter().rev() {
+            self.apply_proposal(proposal).unwrap();
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct LocalTransport {
+    pub groups: Arc<LocalGroups>,
+    pub caller: Arc<Identity>,
+}
+
+impl Transport for LocalTransport {
+    fn get_catalog_shard_count(&self) -> u32 {
+        SHARD_COUNT
+    }
+
+    async fn propose(&self, group: GroupId, command: Bytes) -> Result<Reply, RaftError> {
+        let proposal = Proposal {
+            group,
+            caller: Arc::clone(&self.caller),
+            command,
+        };
+        let first = self.groups.apply_proposal(&proposal)?;
+        let retry = self.groups.apply_proposal(&proposal)?;
+        assert_eq!(first.body, retry.body, "a retry got a different response");
+        if encoding::decode::<Result<IgnoredAny, Rejection>>(&first.body)
+            .unwrap()
+            .is_ok()
+        {
+            self.groups.history.lock().push(proposal);
+        }
+        Ok(retry)
+    }
+
+    async fn query(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
+        let reply = self.groups.build_reply(
+            self.groups
+                .get_machine(group)
+                .lock()
+                .query(&self.caller, &query),
+        );
+        // Lets other tasks change the state while the reply is in flight.
+        tokio::task::yield_now().await;
+        reply
+    }
+
+    async fn query_committed(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
+        self.query(group, query).await
+    }
+
+    async fn watch(
+        &self,
+        group: GroupId,
+        after_index: u64,
+        timeout: Duration,
+        query: Bytes,
+    ) -> Result<Reply, RaftError> {
+        let mut applied_index = self.groups.applied_index.subscribe();
+        let _ = tokio::time::timeout(
+            timeout,
+            applied_index.wait_for(|&index| index > after_index),
+        )
+        .await;
+        self.query(group, query).await
+    }
+}

@@ -1,0 +1,262 @@
+//! Multipart uploads and the release of their chunks.
+
+use std::collections::BTreeSet;
+
+use clast_metadata::*;
+use clast_planner::Timestamp;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::fixture::*;
+
+pub fn build_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Part {
+    let chunks = build_chunks(offsets);
+    Part {
+        number,
+        id: UniqueId::generate(),
+        size: chunks.len() as u64,
+        crc64: 0,
+        etag: "etag".to_owned(),
+        checksum: None,
+        chunks,
+        attachments: Vec::new(),
+        created_at: Timestamp(1),
+        mac: [0; 32],
+    }
+}
+
+fn build_completion(upload: &UploadRef, parts: &[Part]) -> (Vec<(u32, UniqueId)>, ManifestInsert) {
+    let chunks = parts
+        .iter()
+        .flat_map(|part| part.chunks.iter().copied())
+        .collect();
+    let insert = ManifestInsert {
+        owned_chunks: build_chunks([]),
+        ..build_insert(&upload.bucket, &upload.key, chunks)
+    };
+    (
+        parts.iter().map(|part| (part.number, part.id)).collect(),
+        insert,
+    )
+}
+
+pub async fn complete_upload(
+    client: &Client,
+    upload: &UploadRef,
+    parts: &[Part],
+) -> Result<Manifest, MetadataError> {
+    let (part_ids, insert) = build_completion(upload, parts);
+    client.complete_upload(upload, part_ids, insert).await
+}
+
+#[tokio::test]
+async fn completion_keeps_its_parts_releases_the_others_and_can_be_repeated() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let upload = create_upload(client, BUCKET, "key").await;
+    let parts = [
+        build_part(1, [10, 11]),
+        build_part(2, [20]),
+        build_part(300, [30]),
+    ];
+    for part in parts.iter().rev() {
+        client.put_part(&upload, part.clone()).await.unwrap();
+    }
+    let page = client.list_parts(&upload, 1, 1).await.unwrap();
+    assert_eq!((&page.parts[..], page.is_truncated), (&parts[1..2], true));
+    assert!(!client.list_parts(&upload, 0, 3).await.unwrap().is_truncated);
+
+    let manifest = complete_upload(client, &upload, &parts[..2]).await.unwrap();
+    assert_eq!(manifest.chunks, build_chunks([10, 11, 20]));
+    assert_eq!(
+        expect_rejection(client.abort_upload(&upload).await),
+        Rejection::NoSuchUpload
+    );
+    fixture.groups.replay_history();
+    assert_eq!(
+        complete_upload(client, &upload, &parts[..2]).await.unwrap(),
+        manifest
+    );
+    let state = client.get_upload(&upload).await.unwrap();
+    assert!(
+        matches!(state, UploadState::Completed { size: 3, winner, .. } if winner.chunks == manifest.chunks)
+    );
+    assert_eq!(fixture.list_released_offsets().await, [30]);
+}
+
+#[tokio::test]
+async fn completion_loses_a_race_with_a_replacement_or_an_abort() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let upload = create_upload(client, BUCKET, "key").await;
+    let parts = [build_part(1, [1]), build_part(1, [2])];
+    for part in &parts {
+        client.put_part(&upload, part.clone()).await.unwrap();
+    }
+    let result = complete_upload(client, &upload, &parts[..1]).await;
+    assert_eq!(
+        expect_rejection(result),
+        Rejection::PartChanged { part_number: 1 }
+    );
+    assert_eq!(fixture.list_released_offsets().await, [1]);
+
+    client.abort_upload(&upload).await.unwrap();
+    assert_eq!(
+        expect_rejection(complete_upload(client, &upload, &parts[1..]).await),
+        Rejection::NoSuchUpload
+    );
+    assert_eq!(
+        expect_rejection(client.put_part(&upload, build_part(2, [3])).await),
+        Rejection::NoSuchUpload
+    );
+    fixture.groups.replay_history();
+    assert_eq!(
+        expect_rejection(client.get_upload(&upload).await),
+        Rejection::NoSuchUpload
+    );
+    assert_eq!(client.get_manifest(BUCKET, "key").await.unwrap(), None);
+    assert_eq!(fixture.list_released_offsets().await, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn part_refused_for_size_stays_refused_when_the_upload_shrinks() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let upload = create_upload(client, BUCKET, "key").await;
+    let limit = MAX_CHUNK_COUNT as u64;
+    for part in [
+        build_part(1, 0..1),
+        build_part(2, 1..limit),
+        build_part(3, limit..2 * limit),
+    ] {
+        client.put_part(&upload, part).await.unwrap();
+    }
+    let refused = build_part(4, [2 * limit]);
+    expect_rejection(client.put_part(&upload, refused.clone()).await);
+    client.put_part(&upload, build_part(1, [])).await.unwrap();
+    expect_rejection(client.put_part(&upload, refused).await);
+    assert_eq!(fixture.list_released_offsets().await, [0, 2 * limit]);
+}
+
+/// A step of the gateways that work on two uploads of one key.
+#[derive(Clone, Debug)]
+enum Step {
+    PutPart(u32),
+    /// Reads the parts for a later completion.
+    ListParts,
+    /// Completes with the parts last read, optionally with a relocated copy of the first chunk.
+    Complete {
+        relocates: bool,
+    },
+    Abort,
+    PutObject,
+    Duplicate(Index),
+}
+
+fn generate_steps() -> impl Strategy<Value = Vec<(usize, Step)>> {
+    let step = prop_oneof![
+        10 => (1..4_u32).prop_map(Step::PutPart),
+        6 => Just(Step::ListParts),
+        3 => any::<bool>().prop_map(|relocates| Step::Complete { relocates }),
+        1 => Just(Step::Abort),
+        1 => Just(Step::PutObject),
+        8 => any::<Index>().prop_map(Step::Duplicate),
+    ];
+    prop::collection::vec((0..2_usize, step), 0..40)
+}
+
+/// Rejections are expected and ignored: the caller checks the resulting state.
+async fn execute_step(
+    fixture: &Fixture,
+    (upload, listed_parts): &mut (UploadRef, Vec<Part>),
+    step: Step,
+    chunk_count: &mut u64,
+) {
+    let client = &fixture.client;
+    let mut write_chunk = || [std::mem::replace(chunk_count, *chunk_count + 1)];
+    let result = match step {
+        Step::PutPart(number) => {
+            client
+                .put_part(upload, build_part(number, write_chunk()))
+                .await
+        }
+        Step::ListParts => client
+            .list_parts(upload, 0, 10)
+            .await
+            .map(|page| *listed_parts = page.parts),
+        Step::Complete { .. } if listed_parts.is_empty() => Ok(()),
+        Step::Complete { relocates } => {
+            let (part_ids, mut insert) = build_completion(upload, listed_parts);
+            if relocates {
+                insert.owned_chunks = build_chunks(write_chunk());
+                insert.manifest.chunks = [&insert.owned_chunks[..], &insert.manifest.chunks[1..]]
+                    .concat()
+                    .into();
+            }
+            client
+                .complete_upload(upload, part_ids, insert)
+                .await
+                .map(drop)
+        }
+        Step::Abort => client.abort_upload(upload).await,
+        Step::PutObject => client
+            .insert_manifest(build_insert(
+                BUCKET,
+                &upload.key,
+                build_chunks(write_chunk()),
+            ))
+            .await
+            .map(drop),
+        Step::Duplicate(index) => {
+            fixture
+                .groups
+                .apply_proposal(index.get(&fixture.groups.history.lock()))
+                .unwrap();
+            Ok(())
+        }
+    };
+    if result.is_err() {
+        assert!(matches!(
+            expect_rejection(result),
+            Rejection::NoSuchUpload | Rejection::PartChanged { .. }
+        ));
+    }
+}
+
+#[test]
+fn a_chunk_is_released_exactly_when_it_becomes_unreachable() {
+    check_property(generate_steps(), async |fixture, steps| {
+        let client = &fixture.client;
+        fixture.clear_release_queues().await;
+        fixture.groups.history.lock().clear();
+        let key = UniqueId::generate().to_string();
+        let mut uploads = Vec::new();
+        for _ in 0..2 {
+            uploads.push((create_upload(client, BUCKET, &key).await, Vec::new()));
+        }
+        let mut chunk_count = 0;
+        for (index, step) in steps {
+            execute_step(fixture, &mut uploads[index], step, &mut chunk_count).await;
+            let manifest = client.get_manifest(BUCKET, &key).await.unwrap();
+            let mut chunk_lists = Vec::from_iter(manifest.map(|manifest| manifest.chunks));
+            for (upload, _) in &uploads {
+                let parts = client
+                    .list_parts(upload, 0, 10)
+                    .await
+                    .into_iter()
+                    .flat_map(|page| page.parts);
+                chunk_lists.extend(parts.map(|part| part.chunks));
+            }
+            let reachable = BTreeSet::from_iter(
+                chunk_lists
+                    .concat()
+                    .iter()
+                    .map(|chunk| chunk.address.offset),
+            );
+            // The queue only grows here, so this also shows that no released chunk returns.
+            let expected =
+                Vec::from_iter((0..chunk_count).filter(|offset| !reachable.contains(offset)));
+            assert_eq!(fixture.list_released_offsets().await, expected);
+        }
+    });
+}

@@ -1,0 +1,128 @@
+//! Replication of the cluster state to gateways.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_planner::*;
+
+use crate::fixture::*;
+use crate::repair::{begin_repair, commit_repair};
+
+#[tokio::test]
+async fn incremental_view_equals_a_new_load() {
+    let fixture = Fixture::start().await;
+    let watcher = fixture.start_watcher().await;
+    let unchanged = fixture.create_volume(512).await;
+    let volume = fixture.create_volume(512).await;
+    let before = watcher.refresh().await.unwrap();
+    let staged = begin_repair(&fixture, &volume, &[(0, 4)]).await.unwrap();
+    assert_eq!(
+        watcher
+            .refresh()
+            .await
+            .unwrap()
+            .count_node_volumes(NodeId(4)),
+        1
+    );
+    let repaired = commit_repair(&fixture, &staged).await.unwrap();
+
+    let after = watcher.refresh().await.unwrap();
+    assert_eq!(after, fixture.load_view().await);
+    assert_eq!(**after.get_volume(volume.id).unwrap(), repaired);
+    assert_eq!(**before.get_volume(volume.id).unwrap(), volume);
+    assert_eq!(after.diff_volumes(&before), [volume.id]);
+    assert!(
+        after
+            .get_node_volumes(NodeId(1))
+            .map(|volume| volume.id)
+            .eq([unchanged.id])
+    );
+    assert!(Arc::ptr_eq(before.topology(), after.topology()));
+}
+
+#[tokio::test]
+async fn changes_arrive_without_a_refresh_until_the_watcher_is_dropped() {
+    let fixture = Fixture::start().await;
+    let watcher = fixture.start_watcher().await;
+    let mut views = watcher.subscribe();
+    fixture.client.create_bucket(BUCKET).await.unwrap();
+    let observe = async {
+        views
+            .wait_for(|view| view.get_bucket(BUCKET).is_some())
+            .await
+            .unwrap();
+        drop(watcher);
+        assert!(views.changed().await.is_err());
+    };
+    tokio::time::timeout(Duration::from_secs(60), observe)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn refresh_does_not_share_a_read_that_started_before_it() {
+    let fixture = Fixture::start().await;
+    let watcher = fixture.start_watcher().await;
+    let create_and_refresh = async |index: usize| {
+        for _ in 0..index {
+            tokio::task::yield_now().await;
+        }
+        let bucket = fixture
+            .client
+            .create_bucket(&format!("bucket-{index}"))
+            .await
+            .unwrap();
+        assert_eq!(
+            watcher.refresh().await.unwrap().get_bucket(&bucket.name),
+            Some(&bucket)
+        );
+    };
+    futures::future::join_all((0..20).map(&create_and_refresh)).await;
+}
+
+#[tokio::test]
+async fn paged_load_under_concurrent_appends_is_complete_and_shares_matrices() {
+    let fixture = Fixture::start().await;
+    let mut volumes = Vec::new();
+    for _ in 0..600 {
+        volumes.push(fixture.create_volume(512).await);
+    }
+    let append = async {
+        for volume in volumes.iter().step_by(59) {
+            assert!(fixture.advance_length(volume, 1024).await);
+            fixture.seal_volume(volume).await;
+            tokio::task::yield_now().await;
+        }
+    };
+    let (watcher, ()) = tokio::join!(fixture.start_watcher(), append);
+    let view = watcher.refresh().await.unwrap();
+    let first = view.get_volume(volumes[0].id).unwrap();
+    for volume in &volumes {
+        let replica = view.get_volume(volume.id).unwrap();
+        assert_eq!(**replica, fixture.reload_volume(volume).await);
+        assert!(Arc::ptr_eq(&replica.matrix, &first.matrix));
+    }
+    let slots = fixture.connect_node(1).get_own_slots().await.unwrap().slots;
+    assert!(
+        slots
+            .iter()
+            .map(|slot| slot.file.volume)
+            .eq(volumes.iter().map(|volume| volume.id))
+    );
+}
+
+/// Repair finds its work through the difference, so it must be exact across B-tree node splits.
+#[tokio::test]
+async fn difference_is_exact_while_the_table_grows() {
+    let fixture = Fixture::start().await;
+    let watcher = fixture.start_watcher().await;
+    let mut volumes = vec![fixture.create_volume(0).await];
+    for round in 1..400 {
+        let before = watcher.refresh().await.unwrap();
+        let changed = volumes[round * 7919 % 1009 % round].clone();
+        assert!(fixture.advance_length(&changed, 512 * round as u64).await);
+        volumes.push(fixture.create_volume(0).await);
+        let after = watcher.refresh().await.unwrap();
+        assert_eq!(after.diff_volumes(&before), [changed.id, volumes[round].id]);
+    }
+}
