@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::Profile;
 use crate::encode::extract_symbol;
@@ -60,13 +60,35 @@ impl Serialize for Hash {
 
 impl<'de> Deserialize<'de> for Hash {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        // The length selects the form: `is_human_readable` is wrong inside flattened structs and
-        // internally tagged enums.
-        let bytes = serde_bytes::ByteBuf::deserialize(deserializer)?;
-        <[u8; Self::LENGTH]>::try_from(bytes.as_slice())
-            .or_else(|_| hex::FromHex::from_hex(&bytes))
-            .map(Self)
-            .map_err(|error| serde::de::Error::custom(format_args!("invalid hash: {error}")))
+        // `is_human_readable` is unreliable inside flattened structs and internally tagged enums,
+        // so it is only a hint, and the visitor accepts both forms.
+        if deserializer.is_human_readable() {
+            deserializer.deserialize_str(HashVisitor)
+        } else {
+            deserializer.deserialize_bytes(HashVisitor)
+        }
+    }
+}
+
+struct HashVisitor;
+
+impl de::Visitor<'_> for HashVisitor {
+    type Value = Hash;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a hash of 32 bytes or 64 hexadecimal digits")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Hash, E> {
+        text.parse()
+            .map_err(|_| E::invalid_value(de::Unexpected::Str(text), &self))
+    }
+
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Hash, E> {
+        bytes
+            .try_into()
+            .map(Hash)
+            .map_err(|_| E::invalid_length(bytes.len(), &self))
     }
 }
 

@@ -6,9 +6,16 @@ use serde::{Deserialize, Serialize};
 
 /// Symbol lengths are multiples of this many bytes: one cache line, and one AVX-512 vector.
 const SYMBOL_ALIGNMENT: usize = 64;
-/// The certifier holds one byte per slot in a 64-byte vector.
+/// The certifier holds a set of slots in a `u64`.
 pub(crate) const MAX_SLOT_COUNT: usize = 64;
+const MAX_GROUP_SIZE: usize = 16;
 const MAX_CHUNK_SIZE: usize = 64 << 20;
+/// With this many fatal losses on average, about one random matrix in 150 has none.
+const MAX_EXPECTED_FATAL_LOSSES: f64 = 5.0;
+/// Limits the slot sets that the certifier covers. The default profile has 6 x 10^8.
+const MAX_LOSS_COUNT: f64 = 2e10;
+/// Limits the distinct counts per group of those sets, each of which the certifier plans for.
+const MAX_SHAPE_COUNT: f64 = 5e4;
 
 /// The validated parameters of a code.
 ///
@@ -71,6 +78,9 @@ impl Profile {
     });
 
     /// Validates the parameters.
+    ///
+    /// A code has at most 64 slots, in groups of 2 to 16. `tolerance` must be low enough that a
+    /// random matrix is likely to meet it, and that [`certify`](crate::certify) stays fast.
     pub fn new(
         symbol_count: usize,
         group_count: usize,
@@ -157,11 +167,15 @@ impl TryFrom<Parameters> for Profile {
             tolerance,
             chunk_size,
         } = parameters;
-        check_range("group_size", group_size, 2..=MAX_SLOT_COUNT)?;
+        check_range("group_size", group_size, 2..=MAX_GROUP_SIZE)?;
         check_range("group_count", group_count, 1..=MAX_SLOT_COUNT / group_size)?;
         let dimension_sum = group_count * (group_size - 1);
         check_range("symbol_count", symbol_count, group_size - 1..=dimension_sum)?;
-        check_range("tolerance", tolerance, 1..=dimension_sum - symbol_count + 1)?;
+        check_range(
+            "tolerance",
+            tolerance,
+            1..=parameters.compute_max_tolerance(),
+        )?;
         let multiple = symbol_count * SYMBOL_ALIGNMENT;
         check_range("chunk_size", chunk_size, multiple..=MAX_CHUNK_SIZE)?;
         if !chunk_size.is_multiple_of(multiple) {
@@ -172,6 +186,60 @@ impl TryFrom<Parameters> for Profile {
         }
         Ok(Self(parameters))
     }
+}
+
+impl Parameters {
+    /// Computes the highest tolerance for which a certified matrix can be drawn in practice.
+    ///
+    /// Only losses with no slot or at least two in each group matter. Such a loss of `w` slots in
+    /// `m` groups leaves `w - m` unknowns for the `h` checks that span several groups, so it is
+    /// fatal for a random matrix with probability about `256^(w - m - h - 1)`.
+    fn compute_max_tolerance(self) -> usize {
+        let slot_count = self.group_count * self.group_size;
+        let check_count = slot_count - self.group_count - self.symbol_count;
+        let losses = self.count_losses(|count| count_subsets(self.group_size, count) as f64);
+        let shapes = self.count_losses(|_| 1.0);
+        let (mut loss_count, mut shape_count, mut fatal_count) = (0.0, 0.0, 0.0);
+        let is_within_limits = |&weight: &usize| {
+            for groups in 1..=self.group_count {
+                let exponent = weight as i32 - (groups + check_count + 1) as i32;
+                fatal_count += losses[weight][groups] * 256f64.powi(exponent);
+                loss_count += losses[weight][groups];
+                shape_count += shapes[weight][groups];
+            }
+            fatal_count <= MAX_EXPECTED_FATAL_LOSSES
+                && loss_count <= MAX_LOSS_COUNT
+                && shape_count <= MAX_SHAPE_COUNT
+                && weight - weight.div_ceil(self.group_size) <= check_count
+        };
+        (1..slot_count).take_while(is_within_limits).count()
+    }
+
+    /// Returns `counts[w][m]`, the number of losses of `w` slots in `m` groups, given the number of
+    /// ways to lose each count of slots from one group.
+    fn count_losses(self, count_choices: impl Fn(usize) -> f64) -> Vec<Vec<f64>> {
+        let mut counts =
+            vec![vec![0.0; self.group_count + 1]; self.group_count * self.group_size + 1];
+        counts[0][0] = 1.0;
+        for group in 0..self.group_count {
+            for weight in (0..=group * self.group_size).rev() {
+                for lost in 2..=self.group_size {
+                    let choices = count_choices(lost);
+                    for groups in 0..=group {
+                        counts[weight + lost][groups + 1] += counts[weight][groups] * choices;
+                    }
+                }
+            }
+        }
+        counts
+    }
+}
+
+/// Returns the binomial coefficient for `subset_size <= set_size`.
+pub(crate) fn count_subsets(set_size: usize, subset_size: usize) -> u64 {
+    (0..subset_size as u64).fold(1, |count, index| {
+        count * (set_size as u64 - index) / (index + 1)
+    })
 }
 
 fn check_range(

@@ -31,15 +31,15 @@
 //! payloads. Kernels other than GFNI index tables by key bytes, so the argument excludes an
 //! adversary who can observe the key holder's CPU cache.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use subtle::ConstantTimeEq;
 
-use crate::kernel::Aligned;
-use crate::{Matrix, Profile, field, multiply, multiply_add};
+use crate::kernel::{Aligned, Product};
+use crate::{Kernel, Matrix, Profile, field, multiply};
 
 const FIRST_ROW_LENGTH: usize = 256;
-const FIRST_OUTPUT_LENGTH: usize = Tag::LENGTH * FIRST_ROW_LENGTH;
 const SECOND_ROW_LENGTH: usize = 64;
 const SECOND_OUTPUT_LENGTH: usize = Tag::LENGTH * SECOND_ROW_LENGTH;
 /// Stages 1 and 2 multiply blocks of this many rows.
@@ -189,22 +189,22 @@ impl TagKey {
 
     /// Computes `U(payload)`.
     fn hash_payload(&self, payload: &[u8]) -> Tag {
-        let mut first_output = Aligned([0; FIRST_OUTPUT_LENGTH]);
+        let mut first_output = Aligned([[0; FIRST_ROW_LENGTH]; Tag::LENGTH]);
         for (index, block) in payload.chunks(BLOCK_LENGTH).enumerate() {
-            compress_block::<FIRST_ROW_LENGTH>(&self.first_keys[index], block, &mut first_output.0);
+            compress_block(&self.first_keys[index], block, &mut first_output.0);
         }
-        let mut second_output = Aligned([0; SECOND_OUTPUT_LENGTH]);
-        compress_block::<SECOND_ROW_LENGTH>(
+        let mut second_output = Aligned([[0; SECOND_ROW_LENGTH]; Tag::LENGTH]);
+        compress_block(
             &self.second_key,
-            &first_output.0,
+            first_output.0.as_flattened(),
             &mut second_output.0,
         );
-        self.apply_third_key(&second_output.0)
+        self.apply_third_key(second_output.0.as_flattened())
     }
 
     /// Multiplies `vector` by the stage 3 matrix. Quarter `i` of `vector` weights the key columns in
     /// lane `i`; the products in the other lanes are discarded.
-    fn apply_third_key(&self, vector: &[u8; SECOND_OUTPUT_LENGTH]) -> Tag {
+    fn apply_third_key(&self, vector: &[u8]) -> Tag {
         let key_rows: Vec<&[u8]> = self.third_key.chunks(THIRD_ROW_LENGTH).collect();
         let mut products = [[[0; Tag::LENGTH]; LANE_COUNT]; LANE_COUNT];
         multiply(
@@ -224,17 +224,26 @@ impl fmt::Debug for TagKey {
 }
 
 /// Computes `output += key * block`, where `block` is zero-extended to rows of `ROW_LENGTH` bytes.
-fn compress_block<const ROW_LENGTH: usize>(key: &BlockKey, block: &[u8], output: &mut [u8]) {
+fn compress_block<const ROW_LENGTH: usize>(
+    key: &BlockKey,
+    block: &[u8],
+    output: &mut [[u8; ROW_LENGTH]; Tag::LENGTH],
+) {
     let (full_rows, remainder) = block.as_chunks::<ROW_LENGTH>();
     let mut partial_row = [0; ROW_LENGTH];
     partial_row[..remainder.len()].copy_from_slice(remainder);
-    let mut inputs: [&[u8]; BLOCK_ROW_COUNT] = [&[0; ROW_LENGTH]; BLOCK_ROW_COUNT];
-    for (input, row) in inputs
-        .iter_mut()
-        .zip(full_rows.iter().chain([&partial_row]))
-    {
-        *input = row;
-    }
-    let mut outputs: Vec<&mut [u8]> = output.chunks_mut(ROW_LENGTH).collect();
-    multiply_add(key.as_flattened(), &inputs, &mut outputs);
+    let rows: [&[u8]; BLOCK_ROW_COUNT] =
+        std::array::from_fn(|index| &full_rows.get(index).unwrap_or(&partial_row)[..]);
+    let row_count = block.len().div_ceil(ROW_LENGTH);
+    let coefficients = match row_count {
+        BLOCK_ROW_COUNT => Cow::Borrowed(key.as_flattened()),
+        _ => Cow::Owned(key.each_ref().map(|row| &row[..row_count]).concat()),
+    };
+    let mut outputs = output.each_mut().map(|row| &mut row[..]);
+    let product = Product::new(&coefficients, &rows[..row_count], &mut outputs);
+    Kernel::selected().execute(
+        product
+            .with_accumulation()
+            .with_prefetch_distance(block.len()),
+    );
 }

@@ -18,6 +18,8 @@
 mod plan;
 mod search;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use crate::span::Solver;
 use crate::{Kernel, Matrix, Profile, field};

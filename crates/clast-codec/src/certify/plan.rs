@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::profile::count_subsets;
+
 /// The fixed cost of visiting a prefix, in units of the cost of hashing one column.
 const PREFIX_COST: u64 = 60;
 
@@ -120,11 +122,4 @@ fn list_reductions(shape: &[usize]) -> impl Iterator<Item = (usize, Vec<usize>)>
             };
             (group, reduced)
         })
-}
-
-/// Returns the binomial coefficient for `subset_size <= set_size`.
-pub(super) fn count_subsets(set_size: usize, subset_size: usize) -> u64 {
-    (0..subset_size as u64).fold(1, |count, index| {
-        count * (set_size as u64 - index) / (index + 1)
-    })
 }

@@ -30,6 +30,9 @@ impl Simd for Gfni {
     type Factor = __m512i;
 
     const WIDTH: usize = 64;
+    const BLOCK_ROW_COUNT: usize = 5;
+    const BLOCK_VECTOR_COUNT: usize = 4;
+    const HAS_TERNARY_XOR: bool = true;
 
     #[inline(always)]
     fn execute(self, operation: impl Operation) {

@@ -1,13 +1,14 @@
 //! GF(2^8) matrix kernels, selected at run time.
 //!
 //! Each instruction set implements [`simd::Simd`], a handful of vector operations. The loops over
-//! them are written once, in `product` and `rows`, and are inlined into one entry point per
-//! instruction set. This module holds all of the crate's `unsafe` code.
+//! them are written once, in `product`, `block` and `rows`, and are inlined into one entry point
+//! per instruction set. This module holds all of the crate's `unsafe` code.
 
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+mod block;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
 #[cfg(target_arch = "aarch64")]
@@ -18,10 +19,12 @@ mod portable;
 mod product;
 mod rows;
 mod simd;
+#[cfg(test)]
+mod tests;
 
 use std::sync::LazyLock;
 
-use product::Product;
+pub(crate) use product::Product;
 pub(crate) use rows::{Elimination, LINE_LENGTH, Line, Ratios};
 use simd::{Operation, Simd};
 
@@ -138,10 +141,10 @@ pub struct KernelError {
 /// # Panics
 /// If the buffers' lengths differ, or if there is not one coefficient per output and input.
 pub fn multiply(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    Kernel::selected().execute(Product::new(coefficients, inputs, outputs, false));
+    Kernel::selected().execute(Product::new(coefficients, inputs, outputs));
 }
 
 /// Like [`multiply`], but adds (XORs) the result to `outputs`.
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    Kernel::selected().execute(Product::new(coefficients, inputs, outputs, true));
+    Kernel::selected().execute(Product::new(coefficients, inputs, outputs).with_accumulation());
 }

@@ -1,23 +1,41 @@
 //! The product of a small coefficient matrix and long rows of bytes.
+//!
+//! The loops are those of a blocked matrix multiplication. The outer loop takes a *tile*: 256 bytes
+//! of every row. Within a tile, a *block* of a few outputs stays in registers while all inputs are
+//! read, so each load and each coefficient serves several products.
+//!
+//! The symbols of a chunk are a power of two apart, so the same tile of all of them maps to the same
+//! cache sets, and the hardware prefetcher cannot follow that many streams. A tile that several
+//! blocks read is therefore first copied to a contiguous buffer, and each block prefetches its share
+//! of a later tile, which spreads the memory traffic evenly over the arithmetic.
 
+use std::ops::Range;
+
+use super::block::Block;
 use super::portable::Portable;
 use super::simd::{Operation, Simd};
+use super::{Aligned, LINE_LENGTH};
+
+const TILE_LENGTH: usize = 256;
+/// Inputs are packed if their count exceeds the associativity of an L1 cache and fits the buffer.
+const PACKED_INPUT_COUNTS: Range<usize> = 9..65;
 
 /// A matrix product whose shapes have been checked.
-pub(super) struct Product<'a, 'b> {
+pub(crate) struct Product<'a, 'b> {
     coefficients: &'a [u8],
     inputs: &'a [&'a [u8]],
     outputs: &'a mut [&'b mut [u8]],
+    /// The length of every input and output.
     length: usize,
     accumulate: bool,
+    prefetch_distance: usize,
 }
 
 impl<'a, 'b> Product<'a, 'b> {
-    pub(super) fn new(
+    pub(crate) fn new(
         coefficients: &'a [u8],
         inputs: &'a [&'a [u8]],
         outputs: &'a mut [&'b mut [u8]],
-        accumulate: bool,
     ) -> Self {
         assert_eq!(
             Some(coefficients.len()),
@@ -38,60 +56,138 @@ impl<'a, 'b> Product<'a, 'b> {
             inputs,
             outputs,
             length,
-            accumulate,
+            accumulate: false,
+            prefetch_distance: 2 * TILE_LENGTH,
         }
     }
 
-    #[inline(always)]
-    fn multiply_columns<S: Simd, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        mut offset: usize,
-    ) -> usize {
-        while offset + VECTORS * S::WIDTH <= self.length {
-            for first in (0..self.outputs.len()).step_by(4) {
-                match self.outputs.len() - first {
-                    1 => self.multiply_block::<S, 1, VECTORS>(simd, first, offset),
-                    2 => self.multiply_block::<S, 2, VECTORS>(simd, first, offset),
-                    3 => self.multiply_block::<S, 3, VECTORS>(simd, first, offset),
-                    _ => self.multiply_block::<S, 4, VECTORS>(simd, first, offset),
-                }
-            }
-            offset += VECTORS * S::WIDTH;
+    /// Adds the product to the outputs instead of overwriting them.
+    pub(crate) fn with_accumulation(self) -> Self {
+        Self {
+            accumulate: true,
+            ..self
         }
-        offset
     }
 
-    #[inline(always)]
-    fn multiply_block<S: Simd, const ROWS: usize, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        first: usize,
-        offset: usize,
-    ) {
-        let mut sums = [[simd.zero(); VECTORS]; ROWS];
-        for (index, input) in self.inputs.iter().enumerate() {
-            let input = &input[offset..][..VECTORS * S::WIDTH];
-            for (row, sums) in sums.iter_mut().enumerate() {
-                let factor = simd
-                    .prepare_factor(self.coefficients[(first + row) * self.inputs.len() + index]);
-                for (vector, sum) in sums.iter_mut().enumerate() {
-                    let operand = simd.prepare_operand(simd.load(&input[vector * S::WIDTH..]));
-                    *sum = simd.add(*sum, simd.multiply(factor, operand));
-                }
-            }
-            simd.prefetch(input.as_ptr().wrapping_add(512));
+    /// Sets the number of bytes from a tile of an input to the tile that is prefetched with it.
+    pub(crate) fn with_prefetch_distance(self, prefetch_distance: usize) -> Self {
+        Self {
+            prefetch_distance,
+            ..self
         }
-        for (row, sums) in sums.iter().enumerate() {
-            for (vector, &sum) in sums.iter().enumerate() {
-                let output = &mut self.outputs[first + row][offset + vector * S::WIDTH..];
-                let sum = if self.accumulate {
-                    simd.add(sum, simd.load(output))
-                } else {
-                    sum
+    }
+
+    /// Computes all whole tiles, and returns the offset at which they end.
+    #[inline(always)]
+    fn multiply_tiles<S: Simd, const VECTORS: usize>(&mut self, simd: S) -> usize {
+        let end = self.length - self.length % TILE_LENGTH;
+        let inputs = self.inputs;
+        let blocking = Blocking::new::<S>(self);
+        let offsets = (0..end).step_by(TILE_LENGTH);
+        if PACKED_INPUT_COUNTS.contains(&inputs.len())
+            && self.outputs.len() > S::BLOCK_ROW_COUNT
+            && end > TILE_LENGTH
+        {
+            let mut buffer = Aligned([[0; TILE_LENGTH]; PACKED_INPUT_COUNTS.end - 1]);
+            let packed = &mut buffer.0[..inputs.len()];
+            for offset in offsets {
+                for (tile, input) in packed.iter_mut().zip(inputs) {
+                    tile.copy_from_slice(&input[offset..][..TILE_LENGTH]);
+                }
+                // SAFETY: the tile is within the outputs, and each packed input is one tile long.
+                unsafe {
+                    self.multiply_range::<S, VECTORS>(
+                        simd,
+                        blocking,
+                        packed,
+                        0,
+                        offset..offset + TILE_LENGTH,
+                    )
                 };
-                simd.store(output, sum);
             }
+        } else {
+            for offset in offsets {
+                // SAFETY: the tile is within the inputs and outputs.
+                unsafe {
+                    self.multiply_range::<S, VECTORS>(
+                        simd,
+                        blocking,
+                        inputs,
+                        offset,
+                        offset..offset + TILE_LENGTH,
+                    )
+                };
+            }
+        }
+        end
+    }
+
+    /// Computes all whole vectors after `start`, and returns the offset at which they end.
+    #[inline(always)]
+    fn multiply_vectors<S: Simd>(&mut self, simd: S, start: usize) -> usize {
+        let end = self.length - (self.length - start) % S::WIDTH;
+        if start < end {
+            // SAFETY: the range is a whole number of vectors within the inputs and outputs.
+            unsafe {
+                self.multiply_range::<S, 1>(
+                    simd,
+                    Blocking::new::<S>(self),
+                    self.inputs,
+                    start,
+                    start..end,
+                )
+            };
+        }
+        end
+    }
+
+    /// Computes `range` of every output from the bytes of `sources` that start at `source_start`.
+    ///
+    /// # Safety
+    /// `range` must be within `self.length`, and its length a multiple of `VECTORS` vectors. Every
+    /// source must have that many bytes after `source_start`.
+    #[inline(always)]
+    unsafe fn multiply_range<S: Simd, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        blocking: Blocking,
+        sources: &[impl AsRef<[u8]>],
+        source_start: usize,
+        range: Range<usize>,
+    ) {
+        let mut prefetch_shares = self.inputs.chunks(blocking.prefetch_count);
+        let mut coefficients = self.coefficients;
+        for outputs in self.outputs.chunks_mut(blocking.row_count) {
+            if VECTORS > 1 {
+                for input in prefetch_shares.next().unwrap_or_default() {
+                    prefetch_tile(simd, input, range.start + self.prefetch_distance);
+                }
+                for output in outputs.iter() {
+                    prefetch_tile(simd, output, range.start + 2 * TILE_LENGTH);
+                }
+            }
+            for step in (0..range.len()).step_by(VECTORS * S::WIDTH) {
+                let block = Block {
+                    coefficients,
+                    sources,
+                    source_offset: source_start + step,
+                    outputs,
+                    output_offset: range.start + step,
+                    accumulate: self.accumulate,
+                };
+                // SAFETY: the caller guarantees `VECTORS` vectors after each step in the sources.
+                unsafe {
+                    match block.outputs.len() {
+                        1 => block.multiply::<S, 1, VECTORS>(simd),
+                        2 => block.multiply::<S, 2, VECTORS>(simd),
+                        3 => block.multiply::<S, 3, VECTORS>(simd),
+                        4 => block.multiply::<S, 4, VECTORS>(simd),
+                        5 => block.multiply::<S, 5, VECTORS>(simd),
+                        _ => unreachable!("BLOCK_ROW_COUNT is at most 5"),
+                    }
+                }
+            }
+            coefficients = &coefficients[outputs.len() * sources.len()..];
         }
     }
 }
@@ -99,8 +195,38 @@ impl<'a, 'b> Product<'a, 'b> {
 impl Operation for Product<'_, '_> {
     #[inline(always)]
     fn run<S: Simd>(mut self, simd: S) {
-        let offset = self.multiply_columns::<S, 4>(simd, 0);
-        let offset = self.multiply_columns::<S, 1>(simd, offset);
-        self.multiply_columns::<Portable, 1>(Portable, offset);
+        let offset = match S::BLOCK_VECTOR_COUNT {
+            4 => self.multiply_tiles::<S, 4>(simd),
+            _ => self.multiply_tiles::<S, 2>(simd),
+        };
+        let offset = self.multiply_vectors(simd, offset);
+        self.multiply_vectors(Portable, offset);
+    }
+}
+
+/// An even division of the work on a tile into blocks.
+#[derive(Clone, Copy)]
+struct Blocking {
+    /// Outputs per block.
+    row_count: usize,
+    /// Prefetched inputs per block.
+    prefetch_count: usize,
+}
+
+impl Blocking {
+    fn new<S: Simd>(product: &Product) -> Self {
+        let output_count = product.outputs.len().max(1);
+        let block_count = output_count.div_ceil(S::BLOCK_ROW_COUNT);
+        Self {
+            row_count: output_count.div_ceil(block_count),
+            prefetch_count: product.inputs.len().max(1).div_ceil(block_count),
+        }
+    }
+}
+
+#[inline(always)]
+fn prefetch_tile(simd: impl Simd, row: &[u8], offset: usize) {
+    for line in (0..TILE_LENGTH).step_by(LINE_LENGTH) {
+        simd.prefetch(row.as_ptr().wrapping_add(offset + line));
     }
 }

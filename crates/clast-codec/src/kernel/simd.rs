@@ -23,6 +23,12 @@ pub(crate) trait Simd: Copy {
 
     /// The number of bytes in a vector. It divides 64.
     const WIDTH: usize;
+    /// The number of outputs whose sums fit in registers together, at most 5.
+    const BLOCK_ROW_COUNT: usize;
+    /// The number of vectors of each such output: 2 or 4.
+    const BLOCK_VECTOR_COUNT: usize;
+    /// Whether the compiler can fuse two additions into one instruction.
+    const HAS_TERNARY_XOR: bool = false;
 
     /// Runs `operation` in a function that has this instruction set enabled.
     fn execute(self, operation: impl Operation);

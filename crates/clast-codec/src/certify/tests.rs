@@ -1,0 +1,344 @@
+//! The certifier against plain enumeration, and against codewords planted in larger codes.
+
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::{combine_rows, draw_certified_matrix, draw_combination, draw_matrix};
+
+/// (symbol count, group count, group size, tolerance) for which random draws often pass and fail.
+const MARGINAL_CODES: [[usize; 4]; 6] = [
+    [5, 3, 4, 6],
+    [8, 2, 8, 7],
+    [10, 3, 5, 3],
+    [5, 5, 3, 8],
+    [12, 2, 8, 3],
+    [8, 4, 4, 6],
+];
+
+fn create_profile([symbol_count, group_count, group_size, tolerance]: [usize; 4]) -> Profile {
+    Profile::new(
+        symbol_count,
+        group_count,
+        group_size,
+        tolerance,
+        64 * symbol_count,
+    )
+    .unwrap()
+}
+
+fn is_fatal(matrix: &Matrix, lost_slots: &[usize]) -> bool {
+    let survivors = (0..matrix.row_count()).filter(|slot| !lost_slots.contains(slot));
+    matrix.select_rows(survivors).compute_rank() < matrix.column_count()
+}
+
+fn list_subsets(slot_count: usize, size: usize) -> impl Iterator<Item = Vec<usize>> {
+    (0u32..1 << slot_count)
+        .filter(move |mask| mask.count_ones() as usize == size)
+        .map(move |mask| {
+            (0..slot_count)
+                .filter(|slot| mask >> slot & 1 == 1)
+                .collect()
+        })
+}
+
+fn certify_by_enumeration(profile: Profile, matrix: &Matrix) -> bool {
+    let groups_are_valid = (0..profile.slot_count()).all(|slot| {
+        let group = profile.group_slots(profile.group_of(slot));
+        let others = matrix.select_rows(group.clone().filter(|&other| other != slot));
+        [others, matrix.select_rows(group)]
+            .iter()
+            .all(|rows| rows.compute_rank() == profile.group_size() - 1)
+    });
+    groups_are_valid
+        && !list_subsets(profile.slot_count(), profile.tolerance())
+            .any(|loss| is_fatal(matrix, &loss))
+}
+
+/// Checks the verdict, and that a reported loss is really fatal and within the tolerance.
+fn check_verdict(
+    profile: Profile,
+    matrix: &Matrix,
+    verdict: &Result<(), CertifyError>,
+    expected_pass: bool,
+) {
+    assert_eq!(
+        verdict.is_ok(),
+        expected_pass,
+        "{profile:?}: {verdict:?} for {matrix:?}"
+    );
+    if let Err(CertifyError::FatalLoss { slots }) = verdict {
+        assert!(
+            slots.len() <= profile.tolerance() && is_fatal(matrix, slots),
+            "{profile:?}: {slots:?}"
+        );
+    }
+}
+
+fn certify_with_every_kernel(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
+    let verdicts = Vec::from_iter(
+        Kernel::detect_supported()
+            .into_iter()
+            .map(|kernel| certify_with_kernel(kernel, profile, matrix, None)),
+    );
+    assert!(
+        verdicts.iter().all(|verdict| *verdict == verdicts[0]),
+        "{verdicts:?}"
+    );
+    verdicts[0].clone()
+}
+
+fn replace_with_fresh_row(
+    profile: Profile,
+    matrix: &Matrix,
+    slot: usize,
+    rng: &mut impl Rng,
+) -> Matrix {
+    let helpers = profile
+        .group_slots(profile.group_of(slot))
+        .filter(|&helper| helper != slot);
+    let mut updated = matrix.clone();
+    updated.set_row(
+        slot,
+        &draw_combination(
+            &Vec::from_iter(helpers.map(|helper| matrix.row(helper))),
+            rng,
+        ),
+    );
+    updated
+}
+
+/// Draws a matrix with valid groups whose first column is nonzero exactly in `support`.
+fn plant_codeword(profile: Profile, support: &[usize], rng: &mut impl Rng) -> Matrix {
+    let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
+    for slot in 0..profile.slot_count() {
+        rng.fill(matrix.row_mut(slot));
+        matrix.row_mut(slot)[0] = u8::from(support.contains(&slot)) * rng.random_range(1..=u8::MAX);
+    }
+    for group in 0..profile.group_count() {
+        let slot = profile
+            .group_slots(group)
+            .max_by_key(|slot| support.contains(slot))
+            .unwrap();
+        let mut draws =
+            std::iter::repeat_with(|| replace_with_fresh_row(profile, &matrix, slot, rng));
+        matrix = draws
+            .find(|updated| (updated.row(slot)[0] != 0) == support.contains(&slot))
+            .unwrap();
+    }
+    matrix
+}
+
+/// Lists the ways to write `weight` as a descending sum of parts from 2 to `max_part`.
+fn list_partitions(weight: usize, max_part: usize) -> Vec<Vec<usize>> {
+    if weight == 0 {
+        return vec![Vec::new()];
+    }
+    let prepend_part = |part| {
+        list_partitions(weight - part, part)
+            .into_iter()
+            .map(move |rest| [vec![part], rest].concat())
+    };
+    (2..=max_part.min(weight)).flat_map(prepend_part).collect()
+}
+
+fn draw_support(profile: Profile, partition: &[usize], rng: &mut impl Rng) -> Vec<usize> {
+    let mut groups = Vec::from_iter(0..profile.group_count());
+    groups.shuffle(rng);
+    partition
+        .iter()
+        .zip(groups)
+        .flat_map(|(&count, group)| profile.group_slots(group).choose_multiple(rng, count))
+        .collect()
+}
+
+#[test]
+fn verdicts_match_enumeration() {
+    const DRAW_COUNT: usize = 100;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for profile in MARGINAL_CODES.map(create_profile) {
+        let mut pass_count = 0;
+        for _ in 0..DRAW_COUNT {
+            let matrix = draw_matrix(profile, &mut rng);
+            let expected = certify_by_enumeration(profile, &matrix);
+            check_verdict(
+                profile,
+                &matrix,
+                &certify_with_every_kernel(profile, &matrix),
+                expected,
+            );
+            pass_count += usize::from(expected);
+        }
+        assert!(
+            (5..=DRAW_COUNT - 5).contains(&pass_count),
+            "{profile:?}: {pass_count} draws passed"
+        );
+    }
+}
+
+#[test]
+fn verdicts_on_sparse_matrices_match_enumeration() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for profile in [
+        [4, 3, 3, 3],
+        [4, 2, 3, 1],
+        [4, 3, 3, 2],
+        [3, 6, 2, 5],
+        [4, 3, 4, 4],
+        [5, 1, 6, 1],
+    ]
+    .map(create_profile)
+    {
+        let mut verdict_counts = [0; 2];
+        for _ in 0..300 {
+            let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
+            for slot in 0..profile.slot_count() {
+                matrix.row_mut(slot).fill_with(|| rng.random_range(0..3));
+            }
+            for slot in (0..profile.slot_count()).step_by(profile.group_size()) {
+                matrix = replace_with_fresh_row(profile, &matrix, slot, &mut rng);
+            }
+            let expected = certify_by_enumeration(profile, &matrix);
+            check_verdict(
+                profile,
+                &matrix,
+                &certify_with_every_kernel(profile, &matrix),
+                expected,
+            );
+            verdict_counts[usize::from(expected)] += 1;
+        }
+        assert!(
+            !verdict_counts.contains(&0),
+            "{profile:?}: {verdict_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn update_verdicts_match_enumeration() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let mut rejection_count = 0;
+    for profile in MARGINAL_CODES.map(create_profile) {
+        let mut matrix = draw_certified_matrix(profile, &mut rng);
+        for changed_count in [0, 1, 1, 1, 1, 2].repeat(20) {
+            let slots = (0..profile.slot_count()).choose_multiple(&mut rng, changed_count);
+            let updated = slots.into_iter().fold(matrix.clone(), |matrix, slot| {
+                replace_with_fresh_row(profile, &matrix, slot, &mut rng)
+            });
+            let expected = certify_by_enumeration(profile, &updated);
+            check_verdict(
+                profile,
+                &updated,
+                &certify_update(profile, &matrix, &updated),
+                expected,
+            );
+            if expected {
+                matrix = updated
+            } else {
+                rejection_count += 1
+            }
+        }
+    }
+    assert!(
+        (30..570).contains(&rejection_count),
+        "{rejection_count} of 600 changes were rejected"
+    );
+}
+
+/// This code has enough checks that only the planted loss is fatal, so a skipped loss is detected.
+#[test]
+fn every_support_of_a_medium_code_is_searched() {
+    let profile = create_profile([4, 4, 4, 8]);
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for support in
+        (2..=profile.tolerance()).flat_map(|size| list_subsets(profile.slot_count(), size))
+    {
+        if support
+            .chunk_by(|&left, &right| profile.group_of(left) == profile.group_of(right))
+            .all(|group| group.len() > 1)
+        {
+            let matrix = plant_codeword(profile, &support, &mut rng);
+            check_verdict(profile, &matrix, &certify(profile, &matrix), false);
+        }
+    }
+}
+
+#[test]
+fn default_profile_rejects_codewords_of_weight_10_and_accepts_weight_11() {
+    let profile = Profile::DEFAULT;
+    let mut rng = ChaCha8Rng::seed_from_u64(5);
+    for weight in 0..=11 {
+        for partition in list_partitions(weight, profile.group_size()) {
+            let matrix = plant_codeword(
+                profile,
+                &draw_support(profile, &partition, &mut rng),
+                &mut rng,
+            );
+            let verdict = if weight == 10 {
+                certify_with_every_kernel(profile, &matrix)
+            } else {
+                certify(profile, &matrix)
+            };
+            assert!(
+                matches!(verdict, Ok(()) | Err(CertifyError::FatalLoss { .. })),
+                "{verdict:?}"
+            );
+            check_verdict(profile, &matrix, &verdict, weight == 11);
+        }
+    }
+}
+
+#[test]
+fn default_profile_rejects_an_update_that_reduces_weight_11_to_10() {
+    let profile = Profile::DEFAULT;
+    let mut rng = ChaCha8Rng::seed_from_u64(6);
+    for partition in list_partitions(11, profile.group_size()) {
+        // The first part is at least 3, so a fresh row in its group can cancel the first column.
+        let support = draw_support(profile, &partition, &mut rng);
+        let matrix = plant_codeword(profile, &support, &mut rng);
+        let mut draws = std::iter::repeat_with(|| {
+            replace_with_fresh_row(profile, &matrix, support[0], &mut rng)
+        });
+        let updated = draws
+            .find(|updated| updated.row(support[0])[0] == 0)
+            .unwrap();
+        let mut slots = support[1..].to_vec();
+        slots.sort();
+        assert_eq!(
+            certify_update(profile, &matrix, &updated),
+            Err(CertifyError::FatalLoss { slots })
+        );
+    }
+}
+
+#[test]
+fn invalid_groups_and_shapes_are_rejected() {
+    let profile = Profile::DEFAULT;
+    let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(7));
+    let six_helpers = Vec::from_iter((8..14).map(|slot| matrix.row(slot)));
+    for row in [
+        &combine_rows(&[7; 6], &six_helpers),
+        matrix.row(8),
+        matrix.row(40),
+        &[0; 32],
+    ] {
+        let mut updated = matrix.clone();
+        updated.set_row(15, row);
+        assert_eq!(
+            certify(profile, &updated),
+            Err(CertifyError::Group { group: 1 })
+        );
+        assert_eq!(
+            certify_update(profile, &matrix, &updated),
+            Err(CertifyError::Group { group: 1 })
+        );
+    }
+    assert_eq!(
+        certify(Profile::SMALL, &matrix),
+        Err(CertifyError::Shape {
+            row_count: 48,
+            column_count: 32
+        })
+    );
+}
