@@ -2,7 +2,7 @@
 //!
 //! Losing a set of slots reduces the rank exactly when some nonzero codeword is zero everywhere
 //! else, that is, when the same columns of the parity-check matrix are dependent. The default
-//! profile has 6.5 billion sets of 10 slots. Three exact reductions make the search small:
+//! profile has 6.5 billion sets of 10 slots. Four exact reductions make the search small:
 //!
 //! 1. Each group has a *local* check with no zero coefficient, so a codeword has either no nonzero
 //!    element in a group or at least two.
@@ -14,9 +14,13 @@
 //!    eliminated, a dependency is a zero column or two parallel columns, which one pass with a hash
 //!    table finds. `plan` chooses the prefixes so that this pass replaces the largest factors of the
 //!    count, and `search` enumerates them.
+//! 4. If a superset of a loss is independent, so is the loss. Prefixes are therefore replaced by a
+//!    few larger sets that `cover` them all. The rare dependent one is decided in `superset`.
 
+mod cover;
 mod plan;
 mod search;
+mod superset;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -98,18 +102,8 @@ fn certify_with_kernel(
     }
     mix_checks(&mut checks);
 
-    let groups: Vec<Vec<usize>> = (0..profile.group_count())
-        .map(|group| {
-            profile
-                .group_slots(group)
-                .filter(|&slot| Some(slot) != changed_slot)
-                .collect()
-        })
-        .collect();
-    let group_sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
-    let required_group = changed_slot.map(|slot| profile.group_of(slot));
-    let passes = plan::plan_passes(&group_sizes, profile.tolerance(), required_group);
-    match search::find_fatal_loss(kernel, &checks, &groups, profile.tolerance(), &passes) {
+    let plan = plan::Plan::get_or_build(profile, changed_slot);
+    match search::find_fatal_loss(kernel, profile, &checks, &plan) {
         Some(slots) => Err(CertifyError::FatalLoss { slots }),
         None => Ok(()),
     }

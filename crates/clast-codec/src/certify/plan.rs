@@ -4,54 +4,125 @@
 //! fatal loss is fatal, so only shapes that cannot grow within the tolerance are searched. Removing
 //! two differences from a shape gives the shape of a prefix. There are several ways to do that, and
 //! many shapes can share one prefix, so each shape takes the way that adds the least work.
+//!
+//! A prefix usually leaves more checks than the hash table needs. Each spare check allows one extra
+//! slot in the prefix, so a pass enumerates larger *blocks* that cover the prefixes of its shape.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, LazyLock};
 
+use parking_lot::Mutex;
+
+use super::cover::build_cover;
+use crate::Profile;
 use crate::profile::count_subsets;
 
 /// The fixed cost of visiting a prefix, in units of the cost of hashing one column.
-const PREFIX_COST: u64 = 60;
+const PREFIX_COST: u64 = 200;
+/// Blocks leave at least this many checks, so that few columns are parallel by chance.
+const MIN_REMAINING_CHECKS: usize = 3;
+/// Bounds the recursion that decides whether a dependent superset contains a fatal loss.
+const MAX_EXTRA_SLOTS: usize = 4;
 
-/// An enumeration of all prefixes of one shape.
+/// The work of certifying any matrix of one profile.
+pub(super) struct Plan {
+    /// The two slots of each column, sorted.
+    pub pairs: Vec<[usize; 2]>,
+    pub passes: Vec<Pass>,
+}
+
+/// An enumeration of prefixes that have one block from each level.
 pub(super) struct Pass {
-    /// The number of prefix slots in each group.
-    pub prefix_shape: Vec<usize>,
-    /// Bit `g` is set if one of the last two differences may be in group `g`.
-    pub candidate_groups: u64,
+    pub levels: Vec<Level>,
+    /// The columns of the other groups that the last two differences may be in.
+    pub candidates: Vec<usize>,
+    /// The number of slots that the last two differences may add.
+    pub max_added_slots: usize,
 }
 
-/// Plans passes that cover every loss of at most `tolerance` slots that involves `required_group`.
-pub(super) fn plan_passes(
-    group_sizes: &[usize],
-    tolerance: usize,
-    required_group: Option<usize>,
-) -> Vec<Pass> {
-    let mut planner = Planner {
-        group_sizes,
-        required_group,
-        passes: BTreeMap::new(),
-    };
-    planner.enumerate_shapes(&mut Vec::new(), tolerance);
-    planner
-        .passes
-        .into_iter()
-        .map(|(prefix_shape, candidate_groups)| Pass {
-            prefix_shape,
-            candidate_groups,
-        })
-        .collect()
+/// The blocks of one group.
+pub(super) struct Level {
+    pub blocks: Arc<[Block]>,
+    /// Whether the last two differences may be in this group.
+    pub has_candidates: bool,
 }
 
-struct Planner<'a> {
-    group_sizes: &'a [usize],
+/// Some slots of one group. The lowest is the anchor.
+pub(super) struct Block {
+    /// The pairs of the anchor and each other slot of the block.
+    pub columns: Vec<usize>,
+    /// The pairs of the anchor and each slot of the group outside the block.
+    pub candidates: Vec<usize>,
+}
+
+impl Plan {
+    /// Returns the plan that covers every tolerated loss or, given `changed_slot`, every tolerated
+    /// loss that involves its group but not the slot itself. Plans are cached for the process.
+    pub(super) fn get_or_build(profile: Profile, changed_slot: Option<usize>) -> Arc<Self> {
+        type Cache = HashMap<(Profile, Option<usize>), Arc<Plan>>;
+        static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
+        let build_plan = || Arc::new(Planner::new(profile, changed_slot).build_plan());
+        CACHE
+            .lock()
+            .entry((profile, changed_slot))
+            .or_insert_with(build_plan)
+            .clone()
+    }
+}
+
+struct Planner {
+    profile: Profile,
+    /// The slots of each group that a loss may contain.
+    groups: Vec<Vec<usize>>,
     required_group: Option<usize>,
-    /// Candidate groups by prefix shape.
+    pairs: Vec<[usize; 2]>,
+    /// For each prefix shape, the groups that the last two differences may be in, one bit each.
     passes: BTreeMap<Vec<usize>, u64>,
+    /// Blocks by group, covered slot count and block size.
+    covers: BTreeMap<[usize; 3], Arc<[Block]>>,
 }
 
-impl Planner<'_> {
+impl Planner {
+    fn new(profile: Profile, changed_slot: Option<usize>) -> Self {
+        let groups: Vec<Vec<usize>> = (0..profile.group_count())
+            .map(|group| {
+                profile
+                    .group_slots(group)
+                    .filter(|&slot| Some(slot) != changed_slot)
+                    .collect()
+            })
+            .collect();
+        let mut pairs = Vec::new();
+        for slots in &groups {
+            for (index, &first) in slots.iter().enumerate() {
+                pairs.extend(slots[index + 1..].iter().map(|&second| [first, second]));
+            }
+        }
+        let required_group = changed_slot.map(|slot| profile.group_of(slot));
+        Self {
+            profile,
+            groups,
+            required_group,
+            pairs,
+            passes: BTreeMap::new(),
+            covers: BTreeMap::new(),
+        }
+    }
+
+    fn build_plan(mut self) -> Plan {
+        self.enumerate_shapes(&mut Vec::new(), self.profile.tolerance());
+        let passes = std::mem::take(&mut self.passes)
+            .into_iter()
+            .map(|(shape, groups)| self.build_pass(&shape, groups))
+            .collect();
+        Plan {
+            pairs: self.pairs,
+            passes,
+        }
+    }
+
     fn enumerate_shapes(&mut self, shape: &mut Vec<usize>, remaining: usize) {
-        if let Some(&group_size) = self.group_sizes.get(shape.len()) {
+        if let Some(group_size) = self.groups.get(shape.len()).map(Vec::len) {
             let is_optional = self.required_group != Some(shape.len());
             for count in (2..=group_size.min(remaining)).chain(is_optional.then_some(0)) {
                 shape.push(count);
@@ -62,8 +133,8 @@ impl Planner<'_> {
         }
         let can_grow = shape
             .iter()
-            .zip(self.group_sizes)
-            .any(|(&count, &size)| (count + 1).max(2) <= size.min(count + remaining));
+            .zip(self.groups.iter().map(Vec::len))
+            .any(|(&count, size)| (count + 1).max(2) <= size.min(count + remaining));
         if !can_grow {
             self.cover_shape(shape);
         }
@@ -89,23 +160,98 @@ impl Planner<'_> {
         }
     }
 
-    fn estimate_added_cost(&self, prefix_shape: &[usize], candidate_groups: u64) -> u64 {
+    fn estimate_added_cost(&mut self, prefix_shape: &[usize], candidate_groups: u64) -> u64 {
         let (mut cost, added_groups) = match self.passes.get(prefix_shape) {
             Some(planned_groups) => (0, candidate_groups & !planned_groups),
             None => (PREFIX_COST, candidate_groups),
         };
-        let mut prefix_count = 1;
-        for (group, (&count, &size)) in prefix_shape.iter().zip(self.group_sizes).enumerate() {
-            prefix_count *= count_subsets(size, count);
+        for (group, (&count, slots)) in prefix_shape.iter().zip(&self.groups).enumerate() {
             if added_groups >> group & 1 == 1 {
-                cost += if count == 0 {
-                    count_subsets(size, 2)
-                } else {
-                    (size - count) as u64
-                };
+                cost += count_subsets(slots.len() - count, if count == 0 { 2 } else { 1 });
             }
         }
-        prefix_count * cost
+        self.choose_covers(prefix_shape)
+            .into_iter()
+            .fold(cost, |cost, key| cost * self.get_cover(key).len() as u64)
+    }
+
+    fn build_pass(&mut self, prefix_shape: &[usize], candidate_groups: u64) -> Pass {
+        let has_candidates = |group: usize| candidate_groups >> group & 1 == 1;
+        let levels = self
+            .choose_covers(prefix_shape)
+            .into_iter()
+            .map(|key @ [group, ..]| Level {
+                blocks: self.get_cover(key).clone(),
+                has_candidates: has_candidates(group),
+            })
+            .collect();
+        let find_first_column = |group| {
+            self.pairs
+                .partition_point(|pair| self.profile.group_of(pair[0]) < group)
+        };
+        let candidates = (0..self.groups.len())
+            .filter(|&group| prefix_shape[group] == 0 && has_candidates(group))
+            .flat_map(|group| find_first_column(group)..find_first_column(group + 1))
+            .collect();
+        Pass {
+            levels,
+            candidates,
+            max_added_slots: self.profile.tolerance() - prefix_shape.iter().sum::<usize>(),
+        }
+    }
+
+    /// Returns a key of `covers` for each group of the prefix. Each extra slot goes to the group
+    /// whose block count it reduces by the largest factor.
+    fn choose_covers(&mut self, prefix_shape: &[usize]) -> Vec<[usize; 3]> {
+        let groups = (0..prefix_shape.len()).filter(|&group| prefix_shape[group] > 0);
+        let mut keys =
+            Vec::from_iter(groups.map(|group| [group, prefix_shape[group], prefix_shape[group]]));
+        let difference_count = prefix_shape.iter().sum::<usize>() - keys.len();
+        let check_count =
+            self.profile.slot_count() - self.groups.len() - self.profile.symbol_count();
+        for _ in 0..check_count
+            .saturating_sub(difference_count + MIN_REMAINING_CHECKS)
+            .min(MAX_EXTRA_SLOTS)
+        {
+            let best_key = keys.iter_mut().min_by_key(|&&mut [group, count, size]| {
+                1000 * self.get_cover([group, count, size + 1]).len()
+                    / self.get_cover([group, count, size]).len()
+            });
+            if let Some([_, _, size]) = best_key {
+                *size += 1;
+            }
+        }
+        keys
+    }
+
+    fn get_cover(&mut self, key @ [group, count, size]: [usize; 3]) -> &Arc<[Block]> {
+        self.covers.entry(key).or_insert_with(|| {
+            let slots = &self.groups[group];
+            let masks = build_cover(slots.len(), count, size.min(slots.len()));
+            masks
+                .into_iter()
+                .map(|mask| build_block(&self.pairs, slots, mask))
+                .collect()
+        })
+    }
+}
+
+/// Builds the block of the elements of `slots` whose indices are set in `mask`.
+fn build_block(pairs: &[[usize; 2]], slots: &[usize], mask: usize) -> Block {
+    let anchor = mask.trailing_zeros() as usize;
+    let [columns, candidates] = [1, 0].map(|bit| {
+        (0..slots.len())
+            .filter(|&index| index != anchor && mask >> index & 1 == bit)
+            .map(|index| {
+                pairs.partition_point(|&pair| {
+                    pair < [slots[index.min(anchor)], slots[index.max(anchor)]]
+                })
+            })
+            .collect()
+    });
+    Block {
+        columns,
+        candidates,
     }
 }
 

@@ -1,39 +1,42 @@
 //! Depth-first enumeration of prefixes, with a hash table for the last two differences.
-//!
-//! Within a group, a prefix holds the lowest slots of the loss. The lowest is the *anchor*, and the
-//! group's differences are the pairs (anchor, other slot). Pairs are sorted, so the pairs that can
-//! extend a prefix are a contiguous range of columns.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
-use super::plan::Pass;
+use super::plan::{Level, Plan};
+use super::superset::{SlotMask, check_superset};
 use super::table::Table;
-use crate::Kernel;
 use crate::kernel::LINE_LENGTH;
-use crate::profile::MAX_SLOT_COUNT;
+use crate::{Kernel, Profile};
 
-/// A set of slots, one bit each.
-type SlotMask = u64;
-
-/// Returns the slots of a loss that `passes` cover and whose differences are dependent.
+/// Returns the slots of a fatal loss, if `plan` covers one.
 pub(super) fn find_fatal_loss(
     kernel: Kernel,
+    profile: Profile,
     checks: &[Vec<u8>],
-    groups: &[Vec<usize>],
-    tolerance: usize,
-    passes: &[Pass],
+    plan: &Plan,
 ) -> Option<Vec<usize>> {
-    let mut key_set = KeySet::new();
-    let loss = passes.iter().find_map(|pass| {
-        Search::new(kernel, checks, groups, tolerance, pass, &mut key_set)
-            .visit_group(0, 0, 0)
-            .break_value()
-    })?;
-    Some(
-        (0..MAX_SLOT_COUNT)
-            .filter(|slot| loss >> slot & 1 == 1)
+    let mut search = Search {
+        kernel,
+        profile,
+        checks,
+        pair_masks: plan
+            .pairs
+            .iter()
+            .map(|[first, second]| 1 << first | 1 << second)
             .collect(),
-    )
+        tables: vec![Table::new(checks, &plan.pairs); checks.len() + 1],
+        candidates: Vec::new(),
+        max_added_slots: 0,
+        keys: vec![[0; LINE_LENGTH]; plan.pairs.len().div_ceil(LINE_LENGTH)],
+        key_set: KeySet::new(),
+    };
+    plan.passes.iter().find_map(|pass| {
+        search.candidates.clone_from(&pass.candidates);
+        search.max_added_slots = pass.max_added_slots;
+        search
+            .visit_levels(&pass.levels, Prefix::default())
+            .break_value()
+    })
 }
 
 /// A set of 16-bit keys that is cleared in amortized constant time.
@@ -63,185 +66,117 @@ impl KeySet {
 
     /// Inserts `keys` up to the first that is already present, and returns its index.
     #[inline]
-    fn insert_until_duplicate(&mut self, keys: &[u16]) -> Option<usize> {
+    fn insert_until_duplicate(&mut self, mut keys: impl Iterator<Item = u16>) -> Option<usize> {
         let (generations, generation) = (&mut *self.generations, self.generation);
-        keys.iter().position(|&key| {
+        keys.position(|key| {
             std::mem::replace(&mut generations[usize::from(key)], generation) == generation
         })
     }
 }
 
-/// A group that has slots in the prefix.
-struct PrefixGroup {
-    difference_count: usize,
-    /// For each anchor, the columns of its pairs.
-    anchor_columns: Vec<Range<usize>>,
-    /// The group's entry in `Search::candidates`, if the last two differences may be in it.
-    candidate_index: Option<usize>,
+#[derive(Clone, Copy, Default)]
+struct Prefix {
+    slots: SlotMask,
+    /// The rank of the slots' differences.
+    rank: usize,
 }
 
-/// The state of one [`Pass`].
+/// Every method breaks with the slots of a fatal loss.
 struct Search<'a> {
     kernel: Kernel,
-    tolerance: usize,
-    prefix_groups: Vec<PrefixGroup>,
+    profile: Profile,
+    checks: &'a [Vec<u8>],
     /// The two slots of each column.
     pair_masks: Vec<SlotMask>,
-    /// `tables[depth]` is the quotient by the first `depth` differences of the prefix.
+    /// `tables[rank]` is the quotient by the current prefix of that rank.
     tables: Vec<Table>,
     /// The columns that can extend the current prefix.
-    candidates: Vec<Range<usize>>,
+    candidates: Vec<usize>,
+    max_added_slots: usize,
     keys: Vec<[u16; LINE_LENGTH]>,
-    key_set: &'a mut KeySet,
+    key_set: KeySet,
 }
 
-impl<'a> Search<'a> {
-    fn new(
-        kernel: Kernel,
-        checks: &[Vec<u8>],
-        groups: &[Vec<usize>],
-        tolerance: usize,
-        pass: &Pass,
-        key_set: &'a mut KeySet,
-    ) -> Self {
-        let (mut pairs, mut prefix_groups, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
-        for (group, (slots, &slot_count)) in groups.iter().zip(&pass.prefix_shape).enumerate() {
-            let is_candidate = pass.candidate_groups >> group & 1 == 1;
-            if slot_count == 0 && !is_candidate {
-                continue;
-            }
-            let first_column = pairs.len();
-            let anchor_columns = append_pairs(slots, &mut pairs);
-            if slot_count > 0 {
-                prefix_groups.push(PrefixGroup {
-                    difference_count: slot_count - 1,
-                    anchor_columns,
-                    candidate_index: is_candidate.then_some(candidates.len()),
-                });
-            }
-            if is_candidate {
-                candidates.push(first_column..pairs.len());
-            }
-        }
-        let max_depth: usize = prefix_groups
-            .iter()
-            .map(|group| group.difference_count)
-            .sum();
-        Self {
-            kernel,
-            tolerance,
-            prefix_groups,
-            pair_masks: pairs
-                .iter()
-                .map(|[first, second]| 1 << first | 1 << second)
-                .collect(),
-            tables: vec![Table::new(checks, &pairs); max_depth + 1],
-            candidates,
-            keys: vec![[0; LINE_LENGTH]; pairs.len().div_ceil(LINE_LENGTH)],
-            key_set,
-        }
-    }
-
-    /// Enumerates the slots of `prefix_groups[group_index..]`.
-    fn visit_group(
-        &mut self,
-        group_index: usize,
-        depth: usize,
-        prefix: SlotMask,
-    ) -> ControlFlow<SlotMask> {
-        let Some(group) = self.prefix_groups.get(group_index) else {
-            return self.check_candidates(depth, prefix);
+impl Search<'_> {
+    /// Extends `prefix` by every choice of one block per level.
+    fn visit_levels(&mut self, levels: &[Level], prefix: Prefix) -> ControlFlow<Vec<usize>> {
+        let Some((level, later_levels)) = levels.split_first() else {
+            return self.check_candidates(prefix);
         };
-        let difference_count = group.difference_count;
-        for anchor in 0..group.anchor_columns.len() {
-            let columns = self.prefix_groups[group_index].anchor_columns[anchor].clone();
-            self.visit_columns(group_index, columns, difference_count, depth, prefix)?;
+        let candidate_count = self.candidates.len();
+        for block in level.blocks.iter() {
+            let extended = block
+                .columns
+                .iter()
+                .try_fold(prefix, |prefix, &column| self.add_column(prefix, column))?;
+            if level.has_candidates {
+                self.candidates.extend(&block.candidates);
+            }
+            self.visit_levels(later_levels, extended)?;
+            self.candidates.truncate(candidate_count);
         }
         ControlFlow::Continue(())
     }
 
-    /// Extends the prefix by every choice of `count` of `columns`, which share an anchor.
-    fn visit_columns(
-        &mut self,
-        group_index: usize,
-        columns: Range<usize>,
-        count: usize,
-        depth: usize,
-        prefix: SlotMask,
-    ) -> ControlFlow<SlotMask> {
-        for column in columns.start..(columns.end + 1).saturating_sub(count) {
-            let prefix = prefix | self.pair_masks[column];
-            let (tables, outputs) = self.tables.split_at_mut(depth + 1);
-            let Some(pivot) = tables[depth].find_pivot(column) else {
-                return ControlFlow::Break(prefix);
-            };
-            tables[depth].eliminate_column(self.kernel, column, pivot, &mut outputs[0]);
-            let later_columns = column + 1..columns.end;
-            if count > 1 {
-                self.visit_columns(group_index, later_columns, count - 1, depth + 1, prefix)?;
-                continue;
+    #[inline]
+    fn add_column(&mut self, mut prefix: Prefix, column: usize) -> ControlFlow<Vec<usize>, Prefix> {
+        prefix.slots |= self.pair_masks[column];
+        let (tables, outputs) = self.tables.split_at_mut(prefix.rank + 1);
+        let table = &tables[prefix.rank];
+        match table.find_pivot(column) {
+            Some(pivot) => {
+                table.eliminate_column(self.kernel, column, pivot, &mut outputs[0]);
+                prefix.rank += 1;
             }
-            if let Some(index) = self.prefix_groups[group_index].candidate_index {
-                self.candidates[index] = later_columns;
-            }
-            self.visit_group(group_index + 1, depth + 1, prefix)?;
+            None => check_superset(self.profile, self.checks, prefix.slots)?,
         }
-        ControlFlow::Continue(())
+        ControlFlow::Continue(prefix)
     }
 
-    /// Looks for one or two candidates that complete `prefix` to a fatal loss.
-    fn check_candidates(&mut self, depth: usize, prefix: SlotMask) -> ControlFlow<SlotMask> {
-        self.tables[depth].compute_keys(self.kernel, &mut self.keys);
+    /// Looks for one or two candidates that are dependent modulo `prefix`.
+    fn check_candidates(&mut self, prefix: Prefix) -> ControlFlow<Vec<usize>> {
+        self.tables[prefix.rank].compute_keys(self.kernel, &mut self.keys);
         self.key_set.reset();
         let keys = self.keys.as_flattened();
-        for columns in &self.candidates {
-            let mut start = columns.start;
-            while let Some(index) = self
-                .key_set
-                .insert_until_duplicate(&keys[start..columns.end])
-            {
-                self.check_duplicate(&self.tables[depth], start + index, prefix)?;
-                start += index + 1;
-            }
+        let mut start = 0;
+        while let Some(offset) = self
+            .key_set
+            .insert_until_duplicate(self.candidates[start..].iter().map(|&column| keys[column]))
+        {
+            let index = start + offset;
+            self.check_duplicate(prefix, self.candidates[index], &self.candidates[..index])?;
+            start = index + 1;
         }
         ControlFlow::Continue(())
     }
 
-    /// Compares `column` in full with zero and with the earlier candidates that have its key.
+    /// Compares `column` in full with zero and with the `earlier` candidates that have its key.
+    ///
+    /// A zero column is also dependent together with any other, but a codeword that involves the
+    /// other one makes that zero too, and then their keys are equal.
     #[inline(never)]
     fn check_duplicate(
         &self,
-        table: &Table,
+        prefix: Prefix,
         column: usize,
-        prefix: SlotMask,
-    ) -> ControlFlow<SlotMask> {
-        let extended = prefix | self.pair_masks[column];
+        earlier: &[usize],
+    ) -> ControlFlow<Vec<usize>> {
+        let (table, keys) = (&self.tables[prefix.rank], self.keys.as_flattened());
         if table.find_pivot(column).is_none() {
-            return ControlFlow::Break(extended);
+            check_superset(
+                self.profile,
+                self.checks,
+                prefix.slots | self.pair_masks[column],
+            )?;
         }
-        let keys = self.keys.as_flattened();
-        for other in (0..column).filter(|&other| keys[other] == keys[column]) {
-            let loss = extended | self.pair_masks[other];
-            if self
-                .candidates
-                .iter()
-                .any(|columns| columns.contains(&other))
-                && loss.count_ones() as usize <= self.tolerance
+        for &other in earlier.iter().filter(|&&other| keys[other] == keys[column]) {
+            let added = (self.pair_masks[column] | self.pair_masks[other]) & !prefix.slots;
+            if added.count_ones() as usize <= self.max_added_slots
                 && table.are_dependent(column, other)
             {
-                return ControlFlow::Break(loss);
+                check_superset(self.profile, self.checks, prefix.slots | added)?;
             }
         }
         ControlFlow::Continue(())
     }
-}
-
-/// Appends every pair of `slots` to `pairs`, and returns the range of indices for each anchor.
-fn append_pairs(slots: &[usize], pairs: &mut Vec<[usize; 2]>) -> Vec<Range<usize>> {
-    let append_anchor = |(index, &anchor): (usize, &usize)| {
-        let start = pairs.len();
-        pairs.extend(slots[index + 1..].iter().map(|&slot| [anchor, slot]));
-        start..pairs.len()
-    };
-    slots.iter().enumerate().map(append_anchor).collect()
 }

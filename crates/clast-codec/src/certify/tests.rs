@@ -268,7 +268,7 @@ fn every_support_of_a_medium_code_is_searched() {
 fn default_profile_rejects_codewords_of_weight_10_and_accepts_weight_11() {
     let profile = Profile::DEFAULT;
     let mut rng = ChaCha8Rng::seed_from_u64(5);
-    for weight in 0..=11 {
+    for weight in (0..=11).chain([10; 4]) {
         for partition in list_partitions(weight, profile.group_size()) {
             let matrix = plant_codeword(
                 profile,
@@ -293,7 +293,7 @@ fn default_profile_rejects_codewords_of_weight_10_and_accepts_weight_11() {
 fn default_profile_rejects_an_update_that_reduces_weight_11_to_10() {
     let profile = Profile::DEFAULT;
     let mut rng = ChaCha8Rng::seed_from_u64(6);
-    for partition in list_partitions(11, profile.group_size()) {
+    for partition in vec![list_partitions(11, profile.group_size()); 10].concat() {
         // The first part is at least 3, so a fresh row in its group can cancel the first column.
         let support = draw_support(profile, &partition, &mut rng);
         let matrix = plant_codeword(profile, &support, &mut rng);
@@ -303,11 +303,11 @@ fn default_profile_rejects_an_update_that_reduces_weight_11_to_10() {
         let updated = draws
             .find(|updated| updated.row(support[0])[0] == 0)
             .unwrap();
-        let mut slots = support[1..].to_vec();
-        slots.sort();
-        assert_eq!(
-            certify_update(profile, &matrix, &updated),
-            Err(CertifyError::FatalLoss { slots })
+        check_verdict(
+            profile,
+            &updated,
+            &certify_update(profile, &matrix, &updated),
+            false,
         );
     }
 }
