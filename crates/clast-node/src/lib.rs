@@ -1,15 +1,18 @@
 //! A storage node: slot files, durable appends, range reads, recode chains and audit proofs.
 //!
-//! [`record`] and [`protocol`] are shared with gateways. [`StorageNode`] serves the protocol.
+//! [`record`] and [`protocol`] are shared with gateways. [`StorageNode`] serves the protocol,
+//! and [`run_node`] runs it beside the Raft host as a member of a cluster.
 
 mod audit;
 mod chain;
 pub mod protocol;
 pub mod record;
+mod run;
 mod service;
 mod store;
 mod validator;
 
+pub use run::{NodeConfig, NodeError, run_node};
 pub use service::StorageNode;
 pub use store::{DirectoryError, SlotRequirement};
 

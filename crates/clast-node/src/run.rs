@@ -1,0 +1,181 @@
+//! The life cycle of a node process.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{
+    ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
+    create_machines,
+};
+use clast_raft::{HostConfig, HostError, RaftHost, Timing};
+use clast_rpc::{Bundle, Client, Role, Router, TransportConfig};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{DirectoryError, SlotRequirement, StorageNode};
+
+const RAFT_DIRECTORY_NAME: &str = "raft";
+const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The settings of a node process.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub bundle: Bundle,
+    pub listen: SocketAddr,
+    /// The address at which other processes reach this one. Defaults to the bound address.
+    pub advertise: Option<SocketAddr>,
+    pub seeds: Vec<SocketAddr>,
+    /// Usually one per disk. The first also gets the Raft store.
+    pub data_directories: Vec<PathBuf>,
+    /// Whether Raft groups may choose this node as a voter.
+    pub may_vote: bool,
+    /// Whether this node may take part in creating a new cluster.
+    pub may_bootstrap: bool,
+    pub transport: TransportConfig,
+    /// How long a voter may be down before a leader on this node replaces it.
+    pub voter_replacement_delay: Duration,
+}
+
+/// Why a node could not start or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("bundle {name} was issued for a gateway, not for a node")]
+    WrongRole { name: String },
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+    #[error("cannot listen on {address}: {error}")]
+    Listen {
+        address: SocketAddr,
+        error: io::Error,
+    },
+    #[error("other processes cannot connect to {0}; set a specific advertised address")]
+    UnspecifiedAddress(SocketAddr),
+    #[error("metadata replica failed")]
+    Raft(#[from] HostError),
+    #[error("cluster refused to register this node")]
+    Registration(#[from] MetadataError),
+}
+
+/// Runs a node until `shutdown` is cancelled. Works on a current-thread runtime.
+pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result<(), NodeError> {
+    let bundle = config.bundle.clone();
+    if bundle.identity().role != Role::Node {
+        let name = bundle.identity().name.clone();
+        return Err(NodeError::WrongRole { name });
+    }
+    let client = Client::new(&bundle, config.transport);
+    // The directory locks also protect the Raft store, so they come first.
+    let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
+    let (listener, address) = bind_listener(&config).await?;
+
+    let mut router = Router::new();
+    node.register_methods(&mut router);
+    let host_config = HostConfig {
+        directory: node.find_subdirectory(RAFT_DIRECTORY_NAME),
+        advertised_address: address,
+        seeds: config.seeds,
+        may_vote: config.may_vote,
+        may_bootstrap: config.may_bootstrap,
+        timing: Timing {
+            voter_replacement_delay: config.voter_replacement_delay,
+            ..Timing::default()
+        },
+    };
+    let machines = create_machines(bundle.parameters().profile);
+    let host = RaftHost::start(host_config, &bundle, client, machines, &mut router).await?;
+    let server = clast_rpc::serve(listener, bundle, config.transport, router, shutdown.clone());
+    let _server = AbortOnDropHandle::new(tokio::spawn(server));
+    tracing::info!(%address, "node is listening and waiting for the cluster");
+
+    let metadata = MetadataClient::new(host.get_client());
+    let result = tokio::select! {
+        () = shutdown.cancelled() => Ok(()),
+        error = host.wait_for_failure() => Err(error.into()),
+        Err(error) = join_cluster(&node, &metadata, address) => Err(error.into()),
+    };
+    host.shut_down().await;
+    result
+}
+
+/// Returns the listener and the address to advertise.
+async fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeError> {
+    let address = config.listen;
+    let to_error = |error| NodeError::Listen { address, error };
+    let listener = TcpListener::bind(address).await.map_err(to_error)?;
+    let advertised = config
+        .advertise
+        .unwrap_or(listener.local_addr().map_err(to_error)?);
+    if advertised.ip().is_unspecified() {
+        return Err(NodeError::UnspecifiedAddress(advertised));
+    }
+    Ok((listener, advertised))
+}
+
+/// Registers the node and runs the restart check. Registration seals the node's volumes, so
+/// nothing that its previous process acknowledged can be committed after the check.
+async fn join_cluster(
+    node: &Arc<StorageNode>,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+) -> Result<(), MetadataError> {
+    let usage = node.store.get_space_usage();
+    let mut failure_count = 0_u64;
+    let assignment = loop {
+        let registration = NodeRegistration {
+            address,
+            capacity_bytes: usage.capacity,
+            free_bytes: usage.free,
+        };
+        match metadata.register_node(registration).await {
+            Err(error @ MetadataError::Unavailable(..)) => {
+                failure_count += 1;
+                if failure_count.is_power_of_two() {
+                    tracing::warn!(%error, failure_count, "cannot register yet; retrying");
+                }
+                tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
+            }
+            result => break result?,
+        }
+    };
+    let requirements = assignment.slots.iter().filter_map(get_requirement);
+    node.check_slots(requirements.collect()).await;
+    let lost_slots = node.store.list_lost_slots();
+    tracing::info!(
+        node = %assignment.node,
+        slot_count = assignment.slots.len(),
+        lost_slot_count = lost_slots.len(),
+        "node is ready"
+    );
+    if !lost_slots.is_empty()
+        && let Err(error) = metadata.mark_own_slots_lost(lost_slots).await
+    {
+        tracing::warn!(%error, "cannot report lost slots; the next probe will");
+    }
+    Ok(())
+}
+
+/// Returns `None` for a slot that need not hold any record.
+fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
+    if slot.state == ExpectedSlotState::Staged {
+        return None;
+    }
+    let length = slot
+        .released
+        .find_gaps(0..slot.committed_length)
+        .last()?
+        .end;
+    // A write epoch is committed before holders learn of it, so only one with records counts.
+    let &(write_epoch, _) = slot
+        .write_epochs
+        .iter()
+        .rfind(|&&(_, start)| start < length)?;
+    Some(SlotRequirement {
+        slot_file: slot.file,
+        length,
+        write_epoch,
+    })
+}
