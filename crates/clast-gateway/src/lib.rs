@@ -1,1 +1,20 @@
-//! Read path, write path, failure detection and repair.
+//! A Clast gateway: the stateless, trusted process that encodes, verifies and decodes file data,
+//! detects failures, and plans and audits repair.
+//!
+//! [`Gateway`] is the entry point. Every subsystem is built from one shared `Context`.
+
+mod access_keys;
+mod buckets;
+pub mod certifier;
+mod config;
+pub mod context;
+mod gateway;
+mod health;
+pub mod keys;
+pub mod read;
+pub mod status;
+
+pub use access_keys::{AccessKeyError, AccessKeyPair};
+pub use buckets::CreateBucketError;
+pub use config::GatewayConfig;
+pub use gateway::{Gateway, StartError};

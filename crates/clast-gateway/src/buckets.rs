@@ -1,0 +1,41 @@
+//! Buckets. They are never deleted, so a bucket in the local view certainly exists.
+
+use clast_metadata::{Bucket, MetadataError};
+
+use crate::gateway::Gateway;
+
+/// First path segments that the admin API and the FDSN services use on the S3 endpoint.
+const RESERVED_BUCKET_NAMES: [&str; 2] = ["clast-admin", "fdsnws"];
+
+/// The reason why a bucket was not created.
+#[derive(Debug, thiserror::Error)]
+pub enum CreateBucketError {
+    /// The name is the path of another service.
+    #[error("the bucket name {0:?} is reserved")]
+    ReservedName(String),
+    /// The `cluster` group did not accept the command.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+impl Gateway {
+    /// Creates the bucket `name` unless it exists.
+    pub async fn create_bucket(&self, name: &str) -> Result<Bucket, CreateBucketError> {
+        if RESERVED_BUCKET_NAMES.contains(&name) {
+            return Err(CreateBucketError::ReservedName(name.to_owned()));
+        }
+        Ok(self.context.metadata.create_bucket(name).await?)
+    }
+
+    /// Looks up the bucket `name`. `None` is linearizable.
+    pub async fn find_bucket(&self, name: &str) -> Result<Option<Bucket>, MetadataError> {
+        self.find_in_view(|view| view.get_bucket(name).cloned())
+            .await
+    }
+
+    /// Lists all buckets in name order. The result is linearizable.
+    pub async fn list_buckets(&self) -> Result<Vec<Bucket>, MetadataError> {
+        let view = self.context.cluster.refresh().await?;
+        Ok(view.buckets().cloned().collect())
+    }
+}

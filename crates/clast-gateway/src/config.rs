@@ -1,0 +1,56 @@
+//! The settings of a gateway.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clast_planner::repair::RepairMode;
+use clast_rpc::{Bundle, TransportConfig};
+
+use crate::access_keys::AccessKeyPair;
+
+/// The settings of a gateway. [`GatewayConfig::new`] gives the production defaults.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// The credentials, which must have been issued for the gateway role.
+    pub bundle: Bundle,
+    /// Addresses of nodes through which the cluster is discovered.
+    pub seeds: Vec<SocketAddr>,
+    /// A file that caches node addresses, so that a restart works after every seed is gone.
+    pub peer_cache: Option<PathBuf>,
+    /// The settings of connections to nodes.
+    pub transport: TransportConfig,
+    /// The capacity of the data cache in bytes. Zero disables the cache.
+    pub cache_size: u64,
+    /// The number of file bytes at which a volume is full.
+    pub volume_size: u64,
+    /// How long a node is down before its slots are repaired on other nodes.
+    pub repair_delay: Duration,
+    /// The delay of inter-site repair while much of one site is down.
+    pub site_outage_delay: Duration,
+    /// The duration of one audit pass over all stored data.
+    pub scrub_interval: Duration,
+    /// Whether a lost unit row is restored exactly or replaced by a fresh row.
+    pub repair_mode: RepairMode,
+    /// An administrator key, installed unless the cluster has ever had a key with its ID.
+    pub initial_access_key: Option<AccessKeyPair>,
+}
+
+impl GatewayConfig {
+    /// Returns the production defaults.
+    pub fn new(bundle: Bundle, seeds: Vec<SocketAddr>) -> Self {
+        Self {
+            bundle,
+            seeds,
+            peer_cache: None,
+            transport: TransportConfig::default(),
+            cache_size: 1 << 30,
+            volume_size: 1 << 40,
+            repair_delay: Duration::from_mins(15),
+            site_outage_delay: Duration::from_hours(6),
+            scrub_interval: Duration::from_hours(30 * 24),
+            repair_mode: RepairMode::default(),
+            initial_access_key: None,
+        }
+    }
+}

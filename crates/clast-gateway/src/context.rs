@@ -1,0 +1,74 @@
+//! The state that all subsystems of a gateway share.
+
+use std::ops::Range;
+
+use clast_codec::Profile;
+use clast_metadata::{ClusterWatcher, MetadataClient};
+use clast_planner::{GatewaySession, Node, SlotFileId};
+use clast_rpc::{Client, Peer};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::certifier::Certifier;
+use crate::config::GatewayConfig;
+use crate::keys::Keys;
+use crate::read::CircuitBreakers;
+
+/// The state that all subsystems of a gateway share.
+pub struct Context {
+    /// The settings of this gateway.
+    pub config: GatewayConfig,
+    /// The code parameters of the cluster.
+    pub profile: Profile,
+    /// Identifies this process as the owner of volumes. It outlives the expiry of the lease, but
+    /// the volumes that were open at the expiry are sealed.
+    pub session: GatewaySession,
+    /// Pooled connections to nodes.
+    pub rpc: Client,
+    /// The client of the Raft groups.
+    pub metadata: MetadataClient,
+    /// The local copy of the state of the `cluster` group.
+    pub cluster: ClusterWatcher,
+    /// The keys that only gateways hold.
+    pub keys: Keys,
+    /// Certifies coefficient matrices.
+    pub certifier: Certifier,
+    /// The nodes that recently failed a request of this gateway.
+    pub circuit_breakers: CircuitBreakers,
+    /// The metrics of this gateway. Names get the prefix `clast_`.
+    pub metrics: Mutex<Registry>,
+    /// Cancelled when the gateway stops.
+    pub shutdown: CancellationToken,
+    pub(crate) damage_sender: mpsc::Sender<DamageReport>,
+}
+
+/// A range of a slot file that failed verification.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DamageReport {
+    /// The slot file that was read.
+    pub file: SlotFileId,
+    /// The range, in record space and on record boundaries.
+    pub range: Range<u64>,
+}
+
+impl Context {
+    /// Queues `report` to be committed to the volume table. Never blocks.
+    pub fn report_damage(&self, report: DamageReport) {
+        // The next read or audit of the range repeats a report that is dropped here.
+        if let Err(error) = self.damage_sender.try_send(report) {
+            tracing::debug!(%error, "dropped a damage report");
+        }
+    }
+
+    /// Spawns a background task that is dropped at shutdown.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// Returns the RPC address and certified name of `node`.
+pub fn get_peer(node: &Node) -> Peer {
+    Peer::new(node.name.as_str(), node.address)
+}

@@ -1,0 +1,152 @@
+//! Start-up and shutdown of a gateway.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient, MetadataError};
+use clast_raft::RaftClient;
+use clast_rpc::Client;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::access_keys::install_initial_key;
+use crate::certifier::Certifier;
+use crate::config::GatewayConfig;
+use crate::context::{Context, DamageReport};
+use crate::health;
+use crate::keys::Keys;
+use crate::read::CircuitBreakers;
+
+const DAMAGE_QUEUE_CAPACITY: usize = 1024;
+const START_RETRY_DELAY: Duration = Duration::from_millis(200);
+const START_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const LEASE_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The reason why a gateway cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The bundle has no master secret.
+    #[error("the bundle of {name:?} was issued for a node, not for a gateway")]
+    WrongRole {
+        /// The name in the bundle's certificate.
+        name: String,
+    },
+    /// The `cluster` group rejected a command.
+    #[error("cannot register the gateway: {0}")]
+    Registration(MetadataError),
+}
+
+/// A running gateway.
+pub struct Gateway {
+    pub(crate) context: Arc<Context>,
+}
+
+impl Gateway {
+    /// Waits until the `cluster` group answers, registers, and starts the background tasks.
+    pub async fn start(config: GatewayConfig) -> Result<Arc<Self>, StartError> {
+        let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
+        let context = Arc::new(join_cluster(config, damage_sender).await?);
+        retry_while_unavailable(|| install_initial_key(&context)).await?;
+
+        health::spawn(&context, damage_receiver);
+        Ok(Arc::new(Self { context }))
+    }
+
+    /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
+    pub async fn shut_down(&self) {
+        self.context.shutdown.cancel();
+        let release = health::release_lease(&self.context);
+        let outcome = tokio::time::timeout(LEASE_RELEASE_TIMEOUT, release).await;
+        if !matches!(outcome, Ok(Ok(true))) {
+            tracing::info!("the lease was not released; another gateway will expire it");
+        }
+    }
+
+    /// Resolves after [`Gateway::shut_down`], or once another process has registered with this
+    /// gateway's certificate.
+    pub async fn wait_until_stopped(&self) {
+        self.context.shutdown.cancelled().await;
+    }
+
+    /// The metrics of this gateway.
+    pub fn metrics(&self) -> &Mutex<Registry> {
+        &self.context.metrics
+    }
+
+    /// Applies `find` to the local view, and on a miss to a refreshed view, so that `None` is
+    /// linearizable and a hit costs no metadata request.
+    pub(crate) async fn find_in_view<T>(
+        &self,
+        find: impl Fn(&ClusterView) -> Option<T>,
+    ) -> Result<Option<T>, MetadataError> {
+        if let Some(value) = find(&self.context.cluster.get_view()) {
+            return Ok(Some(value));
+        }
+        let view = self.context.cluster.refresh().await?;
+        Ok(find(&view))
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.context.shutdown.cancel();
+    }
+}
+
+async fn join_cluster(
+    config: GatewayConfig,
+    damage_sender: mpsc::Sender<DamageReport>,
+) -> Result<Context, StartError> {
+    let bundle = &config.bundle;
+    let profile = bundle.parameters().profile;
+    let gateway_keys = bundle.gateway_keys().ok_or_else(|| StartError::WrongRole {
+        name: bundle.identity().name.clone(),
+    })?;
+    let keys = Keys::new(profile, gateway_keys);
+    let rpc = Client::new(bundle, config.transport);
+    let raft = RaftClient::new(
+        rpc.clone(),
+        bundle,
+        config.seeds.clone(),
+        config.peer_cache.clone(),
+    );
+    let metadata = MetadataClient::new(raft);
+    let session = retry_while_unavailable(|| metadata.register_gateway()).await?;
+    let cluster = retry_while_unavailable(|| ClusterWatcher::start(metadata.clone())).await?;
+    Ok(Context {
+        config,
+        profile,
+        session,
+        rpc,
+        metadata,
+        cluster,
+        keys,
+        certifier: Certifier::new(profile),
+        circuit_breakers: CircuitBreakers::default(),
+        metrics: Mutex::new(Registry::with_prefix("clast")),
+        shutdown: CancellationToken::new(),
+        damage_sender,
+    })
+}
+
+async fn retry_while_unavailable<T, F>(request: impl Fn() -> F) -> Result<T, StartError>
+where
+    F: Future<Output = Result<T, MetadataError>>,
+{
+    let mut last_warning = Instant::now();
+    loop {
+        match request().await {
+            Err(error @ MetadataError::Unavailable { .. }) => {
+                if last_warning.elapsed() >= START_WARNING_INTERVAL {
+                    tracing::warn!(%error, "waiting for the cluster group");
+                    last_warning = Instant::now();
+                }
+                tokio::time::sleep(START_RETRY_DELAY).await;
+            }
+            result => return result.map_err(StartError::Registration),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Commits damaged ranges and lost slots that the volume table does not list yet.
+
+use std::sync::Arc;
+
+use clast_metadata::MetadataError;
+use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
+use tokio::sync::mpsc;
+
+use crate::context::{Context, DamageReport};
+
+/// Commits the reports of reads and audits.
+pub(super) async fn commit_reports(
+    context: Arc<Context>,
+    mut reports: mpsc::Receiver<DamageReport>,
+) {
+    while let Some(report) = reports.recv().await {
+        if let Err(error) = commit_report(&context, &report).await {
+            tracing::warn!(?report, %error, "cannot commit a damage report");
+        }
+    }
+}
+
+async fn commit_report(context: &Context, report: &DamageReport) -> Result<(), MetadataError> {
+    let view = context.cluster.get_view();
+    let is_new = view
+        .get_volume(report.file.volume)
+        .and_then(|volume| find_active_slot(volume, report.file))
+        .is_some_and(|slot| !slot.damaged.covers(&report.range));
+    if is_new {
+        tracing::warn!(file = ?report.file, range = ?report.range, "found a damaged range");
+        context
+            .metadata
+            .mark_range_damaged(report.file, report.range.clone())
+            .await?;
+        // The refreshed view filters out the queued duplicates of this report.
+        context.cluster.refresh().await?;
+    }
+    Ok(())
+}
+
+/// Commits the slot files that `node` reports as lost. The next probe repeats a failed commit.
+pub(super) async fn commit_lost_slots(context: &Context, node: &Node, mut files: Vec<SlotFileId>) {
+    let view = context.cluster.get_view();
+    files.retain(|&file| {
+        view.get_volume(file.volume)
+            .is_some_and(|volume| is_held_by(volume, file, node.id))
+    });
+    if files.is_empty() {
+        return;
+    }
+    let slot_count = files.len();
+    match context.metadata.mark_slots_lost(files).await {
+        Ok(()) => tracing::warn!(node = node.name, slot_count, "a node has lost slot files"),
+        Err(error) => tracing::debug!(node = node.name, %error, "cannot commit lost slots"),
+    }
+}
+
+fn find_active_slot(volume: &Volume, file: SlotFileId) -> Option<&Slot> {
+    let slot = volume.slots.get(file.slot.as_usize())?;
+    (slot.generation == file.generation && slot.state == SlotState::Active).then_some(slot)
+}
+
+/// Nodes are untrusted, so a node may only declare its own files lost.
+fn is_held_by(volume: &Volume, file: SlotFileId, node: NodeId) -> bool {
+    find_active_slot(volume, file).is_some_and(|slot| slot.node == node)
+        || volume.transfers.iter().any(|transfer| {
+            (transfer.slot, transfer.generation, transfer.node)
+                == (file.slot, file.generation, node)
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::Matrix;
+    use clast_planner::{Generation, SlotIndex, VolumeId};
+
+    use super::*;
+
+    #[test]
+    fn node_may_only_report_its_own_current_file() {
+        let slots = (0..2).map(|index| Slot::new(NodeId(index), Generation(7)));
+        let volume = Volume::new(VolumeId(1), Arc::new(Matrix::zero(2, 1)), slots.collect());
+        let file = volume.get_slot_file(SlotIndex(1));
+        assert!(is_held_by(&volume, file, NodeId(1)));
+        assert!(!is_held_by(&volume, file, NodeId(0)));
+
+        let stale_file = SlotFileId {
+            generation: Generation(6),
+            ..file
+        };
+        assert!(!is_held_by(&volume, stale_file, NodeId(1)));
+        let unknown_slot = SlotFileId {
+            slot: SlotIndex(2),
+            ..file
+        };
+        assert!(!is_held_by(&volume, unknown_slot, NodeId(1)));
+    }
+}

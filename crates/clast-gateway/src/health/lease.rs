@@ -1,0 +1,134 @@
+//! Gateway leases, measured in committed renewals instead of time.
+//!
+//! A gateway expires another's lease when the log shows several renewals of its own and none of the
+//! other's. A clock jump, a pause of the observer or a period without a quorum therefore expires
+//! nothing: the observer's own renewals do not advance either.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{GatewayRecord, MetadataError, Rejection};
+use clast_planner::{GatewayId, GatewaySession};
+
+use crate::context::Context;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The number of the observer's renewals after which an unchanged lease is expired.
+const EXPIRY_RENEWAL_COUNT: u64 = 5;
+
+/// Renews this gateway's lease and expires those of unresponsive gateways.
+pub(super) async fn maintain_leases(context: Arc<Context>) {
+    let mut tracker = LeaseTracker::default();
+    loop {
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+        match context.metadata.renew_lease(context.session).await {
+            Ok(()) => expire_overdue_leases(&context, &mut tracker).await,
+            Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
+                tracing::error!("stopping: another process has registered with this bundle");
+                context.shutdown.cancel();
+                return;
+            }
+            Err(error) => tracing::warn!(%error, "cannot renew the lease"),
+        }
+    }
+}
+
+/// Expires this gateway's own lease, and returns whether it is expired.
+pub(crate) async fn release_lease(context: &Context) -> Result<bool, MetadataError> {
+    let view = context.cluster.refresh().await?;
+    let record = view.get_gateway(context.session.gateway);
+    let renewal_count = record.map_or(0, |record| record.renewal_count);
+    context
+        .metadata
+        .expire_lease(context.session, renewal_count)
+        .await
+}
+
+async fn expire_overdue_leases(context: &Context, tracker: &mut LeaseTracker) {
+    let view = context.cluster.get_view();
+    let Some(observer) = view.get_gateway(context.session.gateway) else {
+        return;
+    };
+    let overdue: Vec<_> = view
+        .gateways()
+        .filter(|record| record.is_live && tracker.is_overdue(record, observer.renewal_count))
+        .collect();
+    for record in overdue {
+        match context
+            .metadata
+            .expire_lease(record.session, record.renewal_count)
+            .await
+        {
+            Ok(true) => tracing::warn!(gateway = record.name, "expired the lease of a gateway"),
+            Ok(false) => {}
+            Err(error) => tracing::warn!(gateway = record.name, %error, "cannot expire a lease"),
+        }
+    }
+}
+
+#[derive(Default)]
+struct LeaseTracker {
+    last_changes: HashMap<GatewayId, LeaseChange>,
+}
+
+#[derive(Clone, Copy)]
+struct LeaseChange {
+    lease: (GatewaySession, u64),
+    observer_renewal_count: u64,
+}
+
+impl LeaseTracker {
+    /// Records the state of a lease and returns whether it has been unchanged for too long.
+    fn is_overdue(&mut self, record: &GatewayRecord, observer_renewal_count: u64) -> bool {
+        let current = LeaseChange {
+            lease: (record.session, record.renewal_count),
+            observer_renewal_count,
+        };
+        let last_change = self
+            .last_changes
+            .entry(record.session.gateway)
+            .or_insert(current);
+        if last_change.lease != current.lease {
+            *last_change = current;
+        }
+        observer_renewal_count >= last_change.observer_renewal_count + EXPIRY_RENEWAL_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_planner::SiteId;
+
+    use super::*;
+
+    fn create_record(session_number: u64, renewal_count: u64) -> GatewayRecord {
+        GatewayRecord {
+            session: GatewaySession {
+                gateway: GatewayId(1),
+                number: session_number,
+            },
+            name: "gateway-1".to_owned(),
+            site: SiteId(0),
+            renewal_count,
+            is_live: true,
+        }
+    }
+
+    #[test]
+    fn unchanged_lease_is_overdue_after_the_observer_has_renewed() {
+        let mut tracker = LeaseTracker::default();
+        let record = create_record(1, 3);
+        assert!(!tracker.is_overdue(&record, 100));
+        assert!(!tracker.is_overdue(&record, 99 + EXPIRY_RENEWAL_COUNT));
+        assert!(tracker.is_overdue(&record, 100 + EXPIRY_RENEWAL_COUNT));
+    }
+
+    #[test]
+    fn renewal_or_new_session_restarts_the_count() {
+        let mut tracker = LeaseTracker::default();
+        assert!(!tracker.is_overdue(&create_record(1, 3), 0));
+        assert!(!tracker.is_overdue(&create_record(1, 4), EXPIRY_RENEWAL_COUNT));
+        assert!(!tracker.is_overdue(&create_record(2, 4), 2 * EXPIRY_RENEWAL_COUNT));
+    }
+}

@@ -1,0 +1,207 @@
+//! Decides, without I/O, what a probe changes in the node table.
+//!
+//! Each prober commits its own vote in `Node::suspected_by`, and a node is down when a majority of
+//! its probers suspect it. All probers evaluate that rule on the same committed votes, so gateways
+//! that disagree reach a stable state instead of overwriting each other.
+
+use clast_metadata::{NodeUpdate, NodeUsage};
+use clast_planner::{GatewayId, Liveness, Node, Timestamp};
+
+/// Consecutive failed probes that make a node suspect. One failure can be a pause of the gateway.
+const FAILURE_THRESHOLD: u32 = 2;
+/// Consecutive answers from a node that is still starting that make it suspect.
+const NOT_READY_THRESHOLD: u32 = 15;
+/// Free space is committed when it has changed by this fraction of the committed value.
+const USAGE_CHANGE_DIVISOR: u64 = 20;
+const MIN_USAGE_CHANGE_BYTES: u64 = 16 << 20;
+
+/// The result of one probe.
+pub(super) enum ProbeOutcome {
+    Ready(NodeUsage),
+    NotReady,
+    Failed,
+}
+
+/// What one gateway concludes from its recent probes of a node.
+pub(super) enum Verdict {
+    Healthy(NodeUsage),
+    Suspect,
+}
+
+/// The recent probes of one node by this gateway.
+#[derive(Default)]
+pub(super) struct ProbeHistory {
+    failure_count: u32,
+    not_ready_count: u32,
+}
+
+impl ProbeHistory {
+    /// Records `outcome` and returns the verdict, or `None` while the evidence is insufficient.
+    pub(super) fn record_outcome(&mut self, outcome: ProbeOutcome) -> Option<Verdict> {
+        match outcome {
+            ProbeOutcome::Ready(usage) => {
+                *self = Self::default();
+                return Some(Verdict::Healthy(usage));
+            }
+            ProbeOutcome::NotReady => {
+                self.failure_count = 0;
+                self.not_ready_count = self.not_ready_count.saturating_add(1);
+            }
+            ProbeOutcome::Failed => self.failure_count = self.failure_count.saturating_add(1),
+        }
+        (self.failure_count >= FAILURE_THRESHOLD || self.not_ready_count >= NOT_READY_THRESHOLD)
+            .then_some(Verdict::Suspect)
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.failure_count > 0
+    }
+}
+
+/// Returns the update that follows from `verdict` of the gateway `observer`, or `None` if `node`
+/// already reflects it.
+///
+/// A gateway only moves the liveness towards its own verdict. Otherwise a dead node would be
+/// declared up whenever a new prober has not voted yet.
+pub(super) fn plan_update(
+    node: &Node,
+    probers: &[GatewayId],
+    observer: GatewayId,
+    verdict: Verdict,
+    now: Timestamp,
+) -> Option<NodeUpdate> {
+    let mut update = NodeUpdate::new(node);
+    let mut votes = node.suspected_by.clone();
+    votes.retain(|gateway| probers.contains(gateway));
+    let majority = probers.len() / 2 + 1;
+    match verdict {
+        Verdict::Healthy(usage) => {
+            votes.remove(&observer);
+            update.liveness = (!node.is_up() && votes.len() < majority).then_some(Liveness::Up);
+            update.usage = has_usage_changed(node, &usage).then_some(usage);
+        }
+        Verdict::Suspect => {
+            votes.insert(observer);
+            update.liveness =
+                (node.is_up() && votes.len() >= majority).then_some(Liveness::Down { since: now });
+        }
+    }
+    update.suspected_by = (votes != node.suspected_by).then_some(votes);
+    (update != NodeUpdate::new(node)).then_some(update)
+}
+
+fn has_usage_changed(node: &Node, usage: &NodeUsage) -> bool {
+    let has_changed = |committed: u64, reported: u64| {
+        committed.abs_diff(reported)
+            >= (committed / USAGE_CHANGE_DIVISOR).max(MIN_USAGE_CHANGE_BYTES)
+    };
+    has_changed(node.capacity_bytes, usage.capacity_bytes)
+        || has_changed(node.free_bytes, usage.free_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_planner::{NodeId, SiteId};
+
+    use super::*;
+
+    const CAPACITY_BYTES: u64 = 1 << 40;
+
+    fn create_node() -> Node {
+        Node {
+            capacity_bytes: CAPACITY_BYTES,
+            free_bytes: CAPACITY_BYTES,
+            ..Node::new(NodeId(0), "node-0", SiteId(0))
+        }
+    }
+
+    fn create_usage(free_bytes: u64) -> NodeUsage {
+        NodeUsage {
+            capacity_bytes: CAPACITY_BYTES,
+            free_bytes,
+        }
+    }
+
+    /// Runs ten probe rounds in which gateway `i` reaches the node if `reachability[i]`, and
+    /// returns the number of commits.
+    fn run_rounds(node: &mut Node, reachability: &[bool]) -> usize {
+        let probers: Vec<_> = (0..).map(GatewayId).take(reachability.len()).collect();
+        let mut commit_count = 0;
+        for (&observer, &is_reachable) in (0..10).flat_map(|_| probers.iter().zip(reachability)) {
+            let verdict = if is_reachable {
+                Verdict::Healthy(create_usage(CAPACITY_BYTES))
+            } else {
+                Verdict::Suspect
+            };
+            if let Some(update) = plan_update(node, &probers, observer, verdict, Timestamp(1)) {
+                node.liveness = update.liveness.unwrap_or(node.liveness);
+                node.suspected_by = update.suspected_by.unwrap_or(node.suspected_by.clone());
+                commit_count += 1;
+            }
+        }
+        commit_count
+    }
+
+    #[test]
+    fn majority_decides_with_one_commit_per_changed_vote() {
+        let mut node = create_node();
+        for (reachability, expected_commit_count, is_up) in [
+            ([true, true, true], 0, true),
+            ([false, true, true], 1, true),
+            ([false, false, true], 1, false),
+            ([false, false, false], 1, false),
+            ([true, false, false], 1, false),
+            ([true, true, true], 2, true),
+        ] {
+            assert_eq!(run_rounds(&mut node, &reachability), expected_commit_count);
+            assert_eq!(node.is_up(), is_up, "{reachability:?}");
+        }
+    }
+
+    #[test]
+    fn remaining_gateway_decides_alone() {
+        let mut node = create_node();
+        run_rounds(&mut node, &[false, true]);
+        assert!(node.is_up());
+        run_rounds(&mut node, &[false]);
+        assert!(!node.is_up());
+    }
+
+    #[test]
+    fn new_probers_do_not_revive_a_dead_node() {
+        let mut node = create_node();
+        run_rounds(&mut node, &[false]);
+        let probers = [0, 1, 2].map(GatewayId);
+        assert!(plan_update(&node, &probers, probers[0], Verdict::Suspect, Timestamp(2)).is_none());
+    }
+
+    #[test]
+    fn only_a_large_change_in_usage_is_committed() {
+        let node = create_node();
+        assert!(!has_usage_changed(
+            &node,
+            &create_usage(CAPACITY_BYTES / 100 * 99)
+        ));
+        assert!(has_usage_changed(
+            &node,
+            &create_usage(CAPACITY_BYTES / 100 * 90)
+        ));
+    }
+
+    #[test]
+    fn single_failure_and_restart_give_no_verdict() {
+        let mut history = ProbeHistory::default();
+        assert!(history.record_outcome(ProbeOutcome::Failed).is_none());
+        assert!(matches!(
+            history.record_outcome(ProbeOutcome::Failed),
+            Some(Verdict::Suspect)
+        ));
+        for _ in 1..NOT_READY_THRESHOLD {
+            assert!(history.record_outcome(ProbeOutcome::NotReady).is_none());
+        }
+        assert!(matches!(
+            history.record_outcome(ProbeOutcome::NotReady),
+            Some(Verdict::Suspect)
+        ));
+    }
+}

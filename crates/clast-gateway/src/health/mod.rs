@@ -1,0 +1,23 @@
+//! Failure detection: of nodes by probes, of gateways by leases, and of damaged data by reports.
+//!
+//! These tasks only commit what they observe to the `cluster` group. Repair and placement react to
+//! the committed state.
+
+mod damage;
+mod lease;
+mod liveness;
+mod probe;
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+
+pub(crate) use self::lease::release_lease;
+use crate::context::{Context, DamageReport};
+
+/// Starts the failure detection tasks, which stop at shutdown.
+pub(crate) fn spawn(context: &Arc<Context>, damage_receiver: mpsc::Receiver<DamageReport>) {
+    context.spawn(lease::maintain_leases(context.clone()));
+    context.spawn(probe::probe_nodes(context.clone()));
+    context.spawn(damage::commit_reports(context.clone(), damage_receiver));
+}

@@ -1,0 +1,140 @@
+//! Probes the nodes that rendezvous hashing assigns to this gateway.
+//!
+//! An update carries the revision that the node had before its probe was sent, so an observation
+//! from before a restart of the node cannot overwrite its new registration.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{NodeUpdate, NodeUsage};
+use clast_node::protocol::Probe;
+use clast_planner::rendezvous::select_gateways;
+use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
+use clast_rpc::Payload;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::damage::commit_lost_slots;
+use super::liveness::{ProbeHistory, ProbeOutcome, plan_update};
+use crate::context::{Context, get_peer};
+
+const PROBERS_PER_NODE: usize = 3;
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval while probes of a node fail and the node table still lists it as up.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(300);
+/// Long enough for an overloaded machine. A dead process refuses the connection at once.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_UPDATES_PER_COMMIT: usize = 1024;
+/// The pause between two commits, in which the updates of a mass failure accumulate.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Starts one probe task for each node that ever registers.
+pub(super) async fn probe_nodes(context: Arc<Context>) {
+    let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
+    context.spawn(commit_updates(context.clone(), receiver));
+    let mut known_nodes = HashSet::new();
+    loop {
+        for node in context.cluster.get_view().topology().nodes() {
+            if known_nodes.insert(node.id) {
+                context.spawn(monitor_node(context.clone(), node.id, sender.clone()));
+            }
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
+async fn monitor_node(context: Arc<Context>, id: NodeId, updates: mpsc::Sender<NodeUpdate>) {
+    let mut history = ProbeHistory::default();
+    // A random phase spreads the probes of all nodes over the interval.
+    let mut delay = PROBE_INTERVAL.mul_f64(rand::random());
+    loop {
+        sleep(delay).await;
+        delay = PROBE_INTERVAL;
+        let Some((node, probers)) = find_assignment(&context, id) else {
+            history = ProbeHistory::default();
+            continue;
+        };
+        let verdict = history.record_outcome(probe_node(&context, &node).await);
+        if history.is_failing() && node.is_up() {
+            delay = CONFIRMATION_INTERVAL;
+        }
+        let observer = context.session.gateway;
+        let update = verdict
+            .and_then(|verdict| plan_update(&node, &probers, observer, verdict, Timestamp::now()));
+        if let Some(update) = update
+            && updates.send(update).await.is_err()
+        {
+            return;
+        }
+    }
+}
+
+/// Returns the node `id` and its probers if this gateway is one of them.
+fn find_assignment(context: &Context, id: NodeId) -> Option<(Node, Vec<GatewayId>)> {
+    let view = context.cluster.get_view();
+    let node = view.topology().get_node(id)?;
+    let probers = select_gateways(id.0.into(), view.live_gateways(), PROBERS_PER_NODE);
+    let is_assigned =
+        node.membership != Membership::Removed && probers.contains(&context.session.gateway);
+    is_assigned.then(|| (node.clone(), probers))
+}
+
+async fn probe_node(context: &Context, node: &Node) -> ProbeOutcome {
+    let peer = get_peer(node);
+    match context
+        .rpc
+        .call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT)
+        .await
+    {
+        Ok((report, _)) if report.ready => {
+            commit_lost_slots(context, node, report.lost_slots).await;
+            ProbeOutcome::Ready(NodeUsage {
+                capacity_bytes: report.capacity_bytes,
+                free_bytes: report.free_bytes,
+            })
+        }
+        Ok(_) => ProbeOutcome::NotReady,
+        Err(error) => {
+            tracing::debug!(node = node.name, %error, "a probe failed");
+            ProbeOutcome::Failed
+        }
+    }
+}
+
+/// Commits updates in batches. The next probe of a node repeats an update that was not applied.
+async fn commit_updates(context: Arc<Context>, mut receiver: mpsc::Receiver<NodeUpdate>) {
+    let mut updates = Vec::new();
+    while receiver
+        .recv_many(&mut updates, MAX_UPDATES_PER_COMMIT)
+        .await
+        > 0
+    {
+        match context.metadata.update_nodes(updates.clone()).await {
+            Ok(results) => {
+                for (update, _) in updates
+                    .iter()
+                    .zip(results)
+                    .filter(|(_, is_applied)| *is_applied)
+                {
+                    log_liveness_change(&context, update);
+                }
+            }
+            Err(error) => tracing::debug!(%error, "cannot commit node updates"),
+        }
+        updates.clear();
+        sleep(COMMIT_INTERVAL).await;
+    }
+}
+
+fn log_liveness_change(context: &Context, update: &NodeUpdate) {
+    if let Some(liveness) = update.liveness
+        && let Some(node) = context.cluster.get_view().topology().get_node(update.node)
+    {
+        tracing::info!(
+            node = node.name,
+            ?liveness,
+            "the liveness of a node has changed"
+        );
+    }
+}

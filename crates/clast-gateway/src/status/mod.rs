@@ -1,0 +1,201 @@
+//! Reports on the cluster, its volumes and its files.
+
+mod report;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use clast_codec::Profile;
+use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
+use clast_planner::{
+    Membership, Node, SiteId, Slot, SlotIndex, SlotState, Topology, Volume, VolumeId,
+};
+use clast_raft::GroupDescription;
+
+pub use self::report::{
+    ErrorReport, GatewayReport, NodeReport, RaftGroupReport, RepairReport, SlotReport, SlotStatus,
+    StatReport, StatusReport, VolumeReport,
+};
+use crate::gateway::Gateway;
+
+/// How long a status report waits for the `cluster` group before it uses the last known state.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Gateway {
+    /// Reports the state of the cluster. This works without a quorum, when operators need it most.
+    pub async fn get_status(&self) -> StatusReport {
+        let context = &self.context;
+        let (refreshed, groups) = tokio::join!(
+            tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()),
+            context.metadata.raft().describe_groups(),
+        );
+        let view = context.cluster.get_view();
+        let topology = view.topology();
+        let members = topology
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed);
+        let nodes: Vec<_> = members.map(|node| describe_node(&view, node)).collect();
+        let unavailable_counts: Vec<_> = view
+            .volumes()
+            .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
+            .filter(|&count| count > 0)
+            .collect();
+        let damaged_volumes = view
+            .volumes()
+            .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
+        StatusReport {
+            cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
+            profile: context.profile,
+            is_current: matches!(refreshed, Ok(Ok(_))),
+            nodes_up: nodes.iter().filter(|node| node.is_up).count(),
+            nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
+            nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
+            volume_count: view.volume_count(),
+            degraded_volume_count: unavailable_counts.len(),
+            damaged_volume_count: damaged_volumes.count(),
+            max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
+            repair: describe_repair(&view),
+            raft_groups: groups.into_iter().map(describe_group).collect(),
+            nodes,
+            gateways: view
+                .gateways()
+                .map(|record| describe_gateway(topology, record))
+                .collect(),
+        }
+    }
+
+    /// Reports every volume. The result is linearizable.
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeReport>, MetadataError> {
+        let view = self.context.cluster.refresh().await?;
+        let profile = self.context.profile;
+        Ok(view
+            .volumes()
+            .map(|volume| describe_volume(profile, &view, volume))
+            .collect())
+    }
+
+    /// Reports the volume `id`. The result is linearizable.
+    pub async fn find_volume(&self, id: VolumeId) -> Result<Option<VolumeReport>, MetadataError> {
+        let view = self.context.cluster.refresh().await?;
+        Ok(view
+            .get_volume(id)
+            .map(|volume| describe_volume(self.context.profile, &view, volume)))
+    }
+
+    /// Reports the file that `manifest` describes.
+    pub fn describe_object(&self, manifest: &Manifest) -> StatReport {
+        let volumes: BTreeSet<_> = manifest
+            .chunks
+            .iter()
+            .map(|chunk| chunk.address.volume.0)
+            .collect();
+        StatReport {
+            bucket: manifest.bucket.clone(),
+            key: manifest.key.clone(),
+            size: manifest.size,
+            content_hash: manifest.content_hash,
+            volumes: volumes.into_iter().collect(),
+            part_sizes: manifest.part_sizes.clone(),
+            crc64nvme: format!("{:016x}", manifest.crc64),
+            etag: manifest.etag.clone(),
+            created_at: humantime::format_rfc3339_millis(manifest.created_at.into()).to_string(),
+            profile: self.context.profile,
+        }
+    }
+}
+
+fn get_site_name(topology: &Topology, site: SiteId) -> String {
+    topology.get_site_name(site).unwrap_or_default().to_owned()
+}
+
+fn describe_node(view: &ClusterView, node: &Node) -> NodeReport {
+    NodeReport {
+        name: node.name.clone(),
+        site: get_site_name(view.topology(), node.site),
+        address: node.address.to_string(),
+        is_up: node.is_up(),
+        is_quarantined: node.quarantined,
+        slot_count: view.count_node_volumes(node.id),
+        capacity_bytes: node.capacity_bytes,
+        free_bytes: node.free_bytes,
+    }
+}
+
+fn describe_gateway(topology: &Topology, record: &GatewayRecord) -> GatewayReport {
+    GatewayReport {
+        name: record.name.clone(),
+        site: get_site_name(topology, record.site),
+        is_up: record.is_live,
+    }
+}
+
+fn describe_group(group: GroupDescription) -> RaftGroupReport {
+    RaftGroupReport {
+        name: group.group.to_string(),
+        leader: group.leader,
+        voters: group.voters,
+    }
+}
+
+fn describe_repair(view: &ClusterView) -> RepairReport {
+    let counters = view.repair_counters();
+    RepairReport {
+        restored_bytes: counters.restored_bytes,
+        transferred_bytes: counters.transferred_bytes,
+        cross_site_bytes: counters.cross_site_bytes,
+        audit_bytes: counters.audit_bytes,
+        fresh_slot_count: counters.fresh_slot_count,
+        exact_slot_count: counters.exact_slot_count,
+        helper_count: counters.helper_count,
+        chain_count: counters.chain_count,
+        active_transfer_count: view.volumes().map(|volume| volume.transfers.len()).sum(),
+    }
+}
+
+fn describe_volume(profile: Profile, view: &ClusterView, volume: &Volume) -> VolumeReport {
+    let topology = view.topology();
+    let describe_slot = |(index, slot): (SlotIndex, &Slot)| {
+        let holder = topology.get_node(slot.node);
+        SlotReport {
+            node: holder.map(|node| node.name.clone()).unwrap_or_default(),
+            site: holder
+                .map(|node| get_site_name(topology, node.site))
+                .unwrap_or_default(),
+            group: profile.group_of(index.as_usize()),
+            state: get_slot_status(topology, volume, index, slot),
+            generation: slot.generation.0,
+            coefficients: hex::encode(volume.matrix.row(index.as_usize())),
+            damaged_bytes: slot.damaged.total_length(),
+        }
+    };
+    let owner = volume
+        .owner
+        .and_then(|session| view.get_gateway(session.gateway));
+    VolumeReport {
+        id: volume.id.0,
+        epoch: volume.epoch.0,
+        committed_length: volume.committed_length,
+        owner: owner.map(|record| record.name.clone()),
+        slots: volume.iter_slots().map(describe_slot).collect(),
+    }
+}
+
+fn get_slot_status(
+    topology: &Topology,
+    volume: &Volume,
+    index: SlotIndex,
+    slot: &Slot,
+) -> SlotStatus {
+    match slot.state {
+        SlotState::Active if topology.is_readable(slot.node) => SlotStatus::Active,
+        _ if volume
+            .transfers
+            .iter()
+            .any(|transfer| transfer.slot == index) =>
+        {
+            SlotStatus::Repairing
+        }
+        SlotState::Active => SlotStatus::Down,
+        SlotState::Lost => SlotStatus::Lost,
+    }
+}

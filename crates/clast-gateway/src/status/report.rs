@@ -1,0 +1,193 @@
+//! The JSON documents of the admin API. Scripts depend on the field names: add, but do not rename.
+
+use std::fmt;
+
+use clast_codec::{Hash, Profile};
+use serde::{Deserialize, Serialize};
+
+/// The state of the whole cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusReport {
+    /// The cluster ID in hexadecimal.
+    pub cluster_id: String,
+    /// The code parameters.
+    pub profile: Profile,
+    /// False if the `cluster` group did not answer, so that this is the last known state.
+    pub is_current: bool,
+    /// The number of member nodes that are up.
+    pub nodes_up: usize,
+    /// The number of member nodes that are down.
+    pub nodes_down: usize,
+    /// The number of member nodes in quarantine, whether up or down.
+    pub nodes_quarantined: usize,
+    /// The number of volumes.
+    pub volume_count: usize,
+    /// The number of volumes with a slot that is not active on a live node.
+    pub degraded_volume_count: usize,
+    /// The number of volumes with a damaged range.
+    pub damaged_volume_count: usize,
+    /// The largest number of unavailable slots in one volume.
+    pub max_unavailable_slot_count: usize,
+    /// Repair work since the cluster was created.
+    pub repair: RepairReport,
+    /// The `cluster` group and the catalog shards.
+    pub raft_groups: Vec<RaftGroupReport>,
+    /// The member nodes.
+    pub nodes: Vec<NodeReport>,
+    /// Every gateway that has registered.
+    pub gateways: Vec<GatewayReport>,
+}
+
+/// Repair work since the cluster was created.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairReport {
+    /// Bytes of slot files that repair has committed.
+    pub restored_bytes: u64,
+    /// Bytes that nodes have sent in recode chains.
+    pub transferred_bytes: u64,
+    /// The part of `transferred_bytes` that was sent to another site.
+    pub cross_site_bytes: u64,
+    /// Bytes of audit proofs for repaired slots.
+    pub audit_bytes: u64,
+    /// The number of slots that were replaced by a fresh random row.
+    pub fresh_slot_count: u64,
+    /// The number of slots that were restored with their previous row.
+    pub exact_slot_count: u64,
+    /// The number of helpers, summed over all recode chains.
+    pub helper_count: u64,
+    /// The number of recode chains.
+    pub chain_count: u64,
+    /// The number of slots that are being repaired now.
+    pub active_transfer_count: usize,
+}
+
+/// The membership of one Raft group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftGroupReport {
+    /// `cluster` or `catalog-N`.
+    pub name: String,
+    /// The name of the leader, if one answered.
+    pub leader: Option<String>,
+    /// The names of the voters.
+    pub voters: Vec<String>,
+}
+
+/// The state of one storage node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The name in the node's certificate.
+    pub name: String,
+    /// The name of the node's site.
+    pub site: String,
+    /// The advertised address.
+    pub address: String,
+    /// Whether the failure detector considers the node up.
+    pub is_up: bool,
+    /// Whether the node is excluded for returning forged data.
+    pub is_quarantined: bool,
+    /// The number of slots that the node holds or is receiving.
+    pub slot_count: usize,
+    /// The size of the node's file systems.
+    pub capacity_bytes: u64,
+    /// The last committed free space.
+    pub free_bytes: u64,
+}
+
+/// The state of one gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// The name in the gateway's certificate.
+    pub name: String,
+    /// The name of the gateway's site.
+    pub site: String,
+    /// Whether the gateway holds a lease.
+    pub is_up: bool,
+}
+
+/// One entry of the volume table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolumeReport {
+    /// The volume ID.
+    pub id: u64,
+    /// The version of the entry.
+    pub epoch: u64,
+    /// The committed length of each slot file in bytes.
+    pub committed_length: u64,
+    /// The name of the gateway that appends to the volume, or `None` if it is sealed.
+    pub owner: Option<String>,
+    /// The slots in group order.
+    pub slots: Vec<SlotReport>,
+}
+
+/// One slot of a volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SlotReport {
+    /// The name of the holder.
+    pub node: String,
+    /// The name of the holder's site.
+    pub site: String,
+    /// The index of the slot's group.
+    pub group: usize,
+    /// Whether the slot can be read.
+    pub state: SlotStatus,
+    /// The generation in the name of the slot file.
+    pub generation: u64,
+    /// The slot's row of the coefficient matrix in hexadecimal.
+    pub coefficients: String,
+    /// The total length of the ranges that await repair.
+    pub damaged_bytes: u64,
+}
+
+/// Whether a slot can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SlotStatus {
+    /// A live node holds the slot.
+    Active,
+    /// The holder is down, removed or in quarantine.
+    Down,
+    /// The holder no longer has the slot file.
+    Lost,
+    /// The slot is unavailable and its replacement is being transferred.
+    Repairing,
+}
+
+impl fmt::Display for SlotStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The catalog entry of one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatReport {
+    /// The bucket name.
+    pub bucket: String,
+    /// The object key.
+    pub key: String,
+    /// The file size in bytes.
+    pub size: u64,
+    /// The root of the file's hash tree, which depends on `part_sizes` and `profile`.
+    pub content_hash: Hash,
+    /// The IDs of the volumes that hold the file's chunks, ascending.
+    pub volumes: Vec<u64>,
+    /// The sizes of the uploaded parts. A single PUT is one part.
+    pub part_sizes: Vec<u64>,
+    /// The CRC-64/NVME of the whole file as 16 hexadecimal digits.
+    pub crc64nvme: String,
+    /// The S3 entity tag without quotes.
+    pub etag: String,
+    /// The creation time in RFC 3339 format.
+    pub created_at: String,
+    /// The code parameters.
+    pub profile: Profile,
+}
+
+/// The body of an admin API error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorReport {
+    /// An error code in the style of S3, such as `NoSuchKey`.
+    pub code: String,
+    /// The cause.
+    pub message: String,
+}
