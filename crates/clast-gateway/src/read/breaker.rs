@@ -60,7 +60,7 @@ impl CircuitBreakers {
     }
 
     /// Returns true, to one caller per interval, if a trial request to `node` is due.
-    pub fn claim_trial(&self, node: NodeId) -> bool {
+    pub(super) fn claim_trial(&self, node: NodeId) -> bool {
         let now = Instant::now();
         let mut breakers = self.open_breakers.write();
         let due_breaker = breakers

@@ -1,5 +1,108 @@
-//! The read path.
+//! The read path: from a byte range of a file to a stream of verified bytes.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `segment` | Splits the range into segments of one or a few chunks, and reads one |
+//! | `stream` | Yields the segments in order, with bounded read-ahead |
+//! | `admission` | Bounds the memory of all reads and shares it between access keys |
+//! | `cache` | Keeps verified symbols and merges concurrent fetches |
+//! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
+//! | `request` | Reads records from one holder |
+//! | `fragments` | Verifies and decodes fragments (I6) |
+//! | `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
 
+mod admission;
+mod attempt;
 mod breaker;
+mod cache;
+mod fetch;
+mod fragments;
+mod hedge;
+mod metrics;
+mod request;
+mod segment;
+mod stream;
+
+use std::{ops::Range, pin::Pin, sync::Arc};
+
+use bytes::Bytes;
+use clast_metadata::ChunkRef;
+use futures::{Stream, TryStreamExt};
 
 pub use self::breaker::CircuitBreakers;
+use self::{admission::Admission, fetch::Fetcher, segment::SegmentCursor};
+use crate::context::Context;
+
+/// The memory of admitted reads grows with the cores, as the achievable read rate does.
+const MEMORY_PER_CORE: usize = 48 << 20;
+const MIN_MEMORY: usize = 256 << 20;
+/// The gateway's own reads are admitted under this name, which no access key can have.
+const INTERNAL_ACCESS_KEY: &str = "(internal)";
+
+/// The verified bytes of a range, in order. It ends after the first error.
+pub type ReadStream = Pin<Box<dyn Stream<Item = Result<Bytes, ReadError>> + Send + Sync>>;
+
+/// A read returned no bytes, or stopped early.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Admission control refused the read.
+    #[error("the gateway has too many reads in progress")]
+    SlowDown,
+    /// Too few holders supplied valid fragments.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The range is not within the chunks.
+    #[error("range {range:?} is outside the {size} bytes of the file")]
+    InvalidRange {
+        /// The requested range.
+        range: Range<u64>,
+        /// The total length of the chunks.
+        size: u64,
+    },
+}
+
+/// Reads file data from the storage nodes. Clones share the cache and the memory limit.
+#[derive(Clone)]
+pub struct Reader {
+    fetcher: Arc<Fetcher>,
+    admission: Arc<Admission>,
+}
+
+impl Reader {
+    /// Creates the reader of a gateway and registers its metrics.
+    pub fn new(context: Arc<Context>) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let memory_limit = (core_count * MEMORY_PER_CORE).max(MIN_MEMORY);
+        Self {
+            fetcher: Arc::new(Fetcher::new(context, memory_limit / 2)),
+            admission: Arc::new(Admission::new(memory_limit)),
+        }
+    }
+
+    /// Streams `range` of the concatenation of `chunks`, on the memory share of `access_key`.
+    ///
+    /// The start of the range is read and verified before this returns, so most failures come before
+    /// any response header.
+    pub async fn read_range(
+        &self,
+        chunks: Arc<[ChunkRef]>,
+        range: Range<u64>,
+        access_key: &str,
+    ) -> Result<ReadStream, ReadError> {
+        let segments = SegmentCursor::new(self.fetcher.clone(), chunks, range)?;
+        let result = stream::open_stream(segments, self.admission.clone(), access_key.into()).await;
+        if let Err(ReadError::SlowDown) = result {
+            self.fetcher.metrics.refusals.inc();
+        }
+        result
+    }
+
+    /// Returns the verified bytes of one chunk.
+    pub async fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, ReadError> {
+        let range = 0..u64::from(chunk.address.length);
+        let stream = self
+            .read_range(Arc::new([*chunk]), range, INTERNAL_ACCESS_KEY)
+            .await?;
+        Ok(stream.try_collect::<Vec<_>>().await?.concat().into())
+    }
+}

@@ -1,0 +1,249 @@
+//! Admission control: a limit on the bytes that reads hold, shared fairly between access keys.
+//!
+//! Freed memory goes to the waiting access key that holds the least. No key may hold all of it, so
+//! the stalled downloads of one key leave room for the others.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::ReadError;
+
+const MAX_WAITERS_PER_KEY: usize = 1024;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Admission {
+    capacity: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    used_bytes: usize,
+    used_bytes_by_key: HashMap<Arc<str>, usize>,
+    /// No queue is empty.
+    queues: HashMap<Arc<str>, VecDeque<Waiter>>,
+}
+
+struct Waiter {
+    byte_count: usize,
+    sender: oneshot::Sender<Permit>,
+}
+
+impl State {
+    fn get_usage(&self, access_key: &str) -> usize {
+        self.used_bytes_by_key.get(access_key).copied().unwrap_or(0)
+    }
+}
+
+impl Admission {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            state: Mutex::default(),
+        }
+    }
+
+    /// Admits the start of a read, or refuses it if the queue is full or too slow.
+    pub async fn admit_read(
+        self: &Arc<Self>,
+        access_key: &Arc<str>,
+        byte_count: usize,
+    ) -> Result<Permit, ReadError> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            let queue = state.queues.entry(access_key.clone()).or_default();
+            if queue.len() >= MAX_WAITERS_PER_KEY {
+                queue.retain(|waiter| !waiter.sender.is_closed());
+            }
+            if queue.len() >= MAX_WAITERS_PER_KEY {
+                return Err(ReadError::SlowDown);
+            }
+            queue.push_back(Waiter { byte_count, sender });
+        }
+        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.wait_for_permit(receiver)).await;
+        permit.map_err(|_| ReadError::SlowDown)
+    }
+
+    /// Admits the next segment of a read whose response has begun and so cannot be refused.
+    pub async fn admit_continuation(
+        self: &Arc<Self>,
+        access_key: &Arc<str>,
+        byte_count: usize,
+    ) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { byte_count, sender };
+        self.state
+            .lock()
+            .queues
+            .entry(access_key.clone())
+            .or_default()
+            .push_back(waiter);
+        self.wait_for_permit(receiver).await
+    }
+
+    /// Admits read-ahead, which may use only the first half of the capacity.
+    pub fn try_admit_read_ahead(
+        self: &Arc<Self>,
+        access_key: &Arc<str>,
+        byte_count: usize,
+    ) -> Option<Permit> {
+        let mut state = self.state.lock();
+        (state.used_bytes + byte_count <= self.capacity / 2)
+            .then(|| self.create_permit(&mut state, access_key.clone(), byte_count))
+    }
+
+    async fn wait_for_permit(self: &Arc<Self>, receiver: oneshot::Receiver<Permit>) -> Permit {
+        self.grant_permits();
+        receiver
+            .await
+            .expect("a waiter is discarded only after its receiver")
+    }
+
+    fn create_permit(
+        self: &Arc<Self>,
+        state: &mut State,
+        access_key: Arc<str>,
+        byte_count: usize,
+    ) -> Permit {
+        state.used_bytes += byte_count;
+        *state
+            .used_bytes_by_key
+            .entry(access_key.clone())
+            .or_default() += byte_count;
+        Permit {
+            admission: self.clone(),
+            access_key,
+            byte_count,
+        }
+    }
+
+    fn grant_permits(self: &Arc<Self>) {
+        while let Some((sender, permit)) = self.dequeue_waiter() {
+            if let Err(mut permit) = sender.send(permit) {
+                // Dropping a full permit would recurse once for each cancelled waiter.
+                permit.return_bytes(permit.byte_count);
+            }
+        }
+    }
+
+    fn dequeue_waiter(self: &Arc<Self>) -> Option<(oneshot::Sender<Permit>, Permit)> {
+        let state = &mut *self.state.lock();
+        let access_key = state
+            .queues
+            .keys()
+            .min_by_key(|key| state.get_usage(key))?
+            .clone();
+        let usage = state.get_usage(&access_key);
+        let queue = state.queues.get_mut(&access_key)?;
+        let waiter = queue.pop_front_if(|waiter| {
+            let has_room = state.used_bytes + waiter.byte_count <= self.capacity
+                && usage + waiter.byte_count <= self.capacity / 4 * 3;
+            has_room || state.used_bytes == 0 || waiter.sender.is_closed()
+        })?;
+        if queue.is_empty() {
+            state.queues.remove(&access_key);
+        }
+        Some((
+            waiter.sender,
+            self.create_permit(state, access_key, waiter.byte_count),
+        ))
+    }
+}
+
+/// Admitted bytes. Dropping the permit releases the remainder.
+pub(super) struct Permit {
+    admission: Arc<Admission>,
+    access_key: Arc<str>,
+    byte_count: usize,
+}
+
+impl Permit {
+    /// Releases up to `byte_count` bytes to the waiting reads.
+    pub fn release_bytes(&mut self, byte_count: usize) {
+        if self.byte_count > 0 {
+            self.return_bytes(byte_count.min(self.byte_count));
+            self.admission.grant_permits();
+        }
+    }
+
+    fn return_bytes(&mut self, byte_count: usize) {
+        self.byte_count -= byte_count;
+        let mut state = self.admission.state.lock();
+        state.used_bytes -= byte_count;
+        if let Some(usage) = state.used_bytes_by_key.get_mut(&self.access_key) {
+            *usage -= byte_count;
+            if *usage == 0 {
+                state.used_bytes_by_key.remove(&self.access_key);
+            }
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.release_bytes(self.byte_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, poll};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn saturating_key_is_refused_while_another_is_admitted() {
+        let admission = Arc::new(Admission::new(100));
+        let [busy_key, other_key] = ["busy", "other"].map(Arc::from);
+        let permit = admission.admit_read(&busy_key, 75).await.unwrap();
+        assert!(admission.try_admit_read_ahead(&other_key, 1).is_none());
+        assert_eq!(
+            admission.admit_read(&busy_key, 10).await.err(),
+            Some(ReadError::SlowDown)
+        );
+
+        let mut waiters = Vec::new();
+        for _ in 0..MAX_WAITERS_PER_KEY {
+            let mut waiter = Box::pin(admission.admit_read(&busy_key, 10));
+            assert!(poll!(&mut waiter).is_pending());
+            waiters.push(waiter);
+        }
+        assert!(
+            admission
+                .admit_read(&busy_key, 10)
+                .now_or_never()
+                .unwrap()
+                .is_err()
+        );
+        assert!(admission.admit_read(&other_key, 25).await.is_ok());
+
+        drop((waiters, permit));
+        let state = admission.state.lock();
+        assert!(
+            state.used_bytes == 0 && state.used_bytes_by_key.is_empty() && state.queues.is_empty()
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn freed_bytes_go_to_the_key_that_holds_the_least() {
+        let admission = Arc::new(Admission::new(100));
+        let [large_key, small_key] = ["large", "small"].map(Arc::from);
+        let mut large_permit = admission.admit_read(&large_key, 70).await.unwrap();
+        let _small_permit = admission.admit_read(&small_key, 30).await.unwrap();
+        let mut large_waiter = Box::pin(admission.admit_continuation(&large_key, 10));
+        let mut small_waiter = Box::pin(admission.admit_read(&small_key, 10));
+        assert!(poll!(&mut large_waiter).is_pending() && poll!(&mut small_waiter).is_pending());
+        large_permit.release_bytes(10);
+        let granted = small_waiter.await.unwrap();
+        assert!(poll!(&mut large_waiter).is_pending());
+        drop(granted);
+        assert!(poll!(&mut large_waiter).is_ready());
+    }
+}

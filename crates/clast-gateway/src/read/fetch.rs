@@ -1,0 +1,169 @@
+//! Gets verified symbols of one chunk from the cache or the nodes, and retries with a fresh volume
+//! entry when the known holders do not suffice.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use clast_codec::{BufferPool, Matrix};
+use clast_metadata::ChunkRef;
+use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
+use quick_cache::sync::Cache;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use super::{
+    ReadError,
+    attempt::{Attempt, AttemptError},
+    cache::SymbolCache,
+    hedge::HedgePolicy,
+    metrics::ReadMetrics,
+    request::{RecordBatch, RecordSource},
+};
+use crate::context::Context;
+
+/// How long a chunk waits for holders that neither answer nor refuse, if it cannot do without them.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// Short, because when many holders are down the `cluster` group may have no quorum either.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+const PLAN_CACHE_CAPACITY: usize = 8192;
+const MAX_IDLE_BUFFER_BYTES: usize = 64 << 20;
+
+/// A matrix, the status of each slot, and symbol indices. Volumes with equal matrices share plans.
+type PlanKey = (Arc<Matrix>, Vec<SlotStatus>, Arc<[usize]>);
+
+/// The state that all chunk fetches of a gateway share.
+pub(super) struct Fetcher {
+    pub context: Arc<Context>,
+    pub metrics: ReadMetrics,
+    pub hedge_policy: HedgePolicy,
+    pub buffer_pool: BufferPool,
+    /// Bytes for fragments beyond the one per symbol that admission accounts for.
+    pub extra_memory: Semaphore,
+    plans: Cache<PlanKey, Arc<ReadPlan>>,
+    cache: Option<Arc<SymbolCache>>,
+}
+
+impl Fetcher {
+    pub fn new(context: Arc<Context>, extra_memory_limit: usize) -> Self {
+        let metrics = ReadMetrics::register_in(&mut context.metrics.lock());
+        let cache_size = context.config.cache_size;
+        Self {
+            metrics,
+            hedge_policy: HedgePolicy::new(),
+            buffer_pool: BufferPool::new(MAX_IDLE_BUFFER_BYTES),
+            extra_memory: Semaphore::new(extra_memory_limit),
+            plans: Cache::new(PLAN_CACHE_CAPACITY),
+            cache: (cache_size > 0)
+                .then(|| Arc::new(SymbolCache::new(context.profile, cache_size))),
+            context,
+        }
+    }
+
+    pub fn is_cached(&self, chunk: &ChunkRef) -> bool {
+        self.cache
+            .as_ref()
+            .is_some_and(|cache| cache.has_chunk(chunk.hash))
+    }
+
+    pub fn get_plan(
+        &self,
+        matrix: &Arc<Matrix>,
+        statuses: &[SlotStatus],
+        indices: &Arc<[usize]>,
+    ) -> Option<Arc<ReadPlan>> {
+        let key = (matrix.clone(), statuses.to_vec(), indices.clone());
+        self.plans.get(&key).or_else(|| {
+            let plan = Arc::new(plan_read(self.context.profile, matrix, statuses, indices)?);
+            self.plans.insert(key, plan.clone());
+            Some(plan)
+        })
+    }
+
+    /// Returns the verified symbols of `chunk` at the ascending `indices`.
+    pub async fn get_symbols(
+        self: &Arc<Self>,
+        chunk: ChunkRef,
+        indices: Arc<[usize]>,
+        batch: Option<Arc<RecordBatch>>,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        self.metrics.symbols.inc_by(indices.len() as u64);
+        let Some(cache) = &self.cache else {
+            return self.fetch_symbols(&chunk, &indices, batch.as_deref()).await;
+        };
+        let fetcher = self.clone();
+        let fetch = move |indices| async move {
+            let mut symbols = fetcher
+                .fetch_symbols(&chunk, &indices, batch.as_deref())
+                .await?;
+            if batch.is_some() {
+                // A cached slice would keep the other records of its response allocated.
+                symbols
+                    .iter_mut()
+                    .for_each(|symbol| *symbol = fetcher.copy_symbol(symbol));
+            }
+            Ok(symbols)
+        };
+        cache.get_or_fetch(chunk.hash, &indices, fetch).await
+    }
+
+    fn copy_symbol(&self, symbol: &[u8]) -> Bytes {
+        let mut buffer = self.buffer_pool.acquire(symbol.len());
+        buffer.copy_from_slice(symbol);
+        buffer.into_bytes()
+    }
+
+    async fn fetch_symbols(
+        &self,
+        chunk: &ChunkRef,
+        indices: &Arc<[usize]>,
+        batch: Option<&RecordBatch>,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        self.metrics.fetched_symbols.inc_by(indices.len() as u64);
+        self.hedge_policy.add_tokens(indices.len());
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let mut result = self.run_attempt(chunk, indices, batch, deadline).await;
+        if let Err(error) = &result
+            && Instant::now() < deadline
+        {
+            let refresh_timeout = match error {
+                AttemptError::UnknownVolume => FETCH_TIMEOUT,
+                _ => REFRESH_TIMEOUT,
+            };
+            // The retry is useful without a refresh too: it replaces connections that were stale.
+            let _ = timeout(refresh_timeout, Box::pin(self.context.cluster.refresh())).await;
+            result = self
+                .run_attempt(chunk, indices, None, deadline + REFRESH_TIMEOUT)
+                .await;
+        }
+        result.map_err(|error| {
+            self.metrics.unavailable_chunks.inc();
+            let (offset, volume) = (chunk.address.offset, chunk.address.volume);
+            ReadError::Unavailable(format!(
+                "cannot read the chunk at offset {offset} of volume {volume}: {error}"
+            ))
+        })
+    }
+
+    async fn run_attempt(
+        &self,
+        chunk: &ChunkRef,
+        indices: &Arc<[usize]>,
+        batch: Option<&RecordBatch>,
+        deadline: Instant,
+    ) -> Result<Vec<Bytes>, AttemptError> {
+        let view = self.context.cluster.get_view();
+        let volume = view
+            .get_volume(chunk.address.volume)
+            .ok_or(AttemptError::UnknownVolume)?;
+        let source = RecordSource {
+            fetcher: self,
+            topology: view.topology(),
+            volume,
+            chunk,
+            deadline,
+        };
+        Attempt::new(&source, indices).fetch_symbols(batch).await
+    }
+}

@@ -1,0 +1,132 @@
+//! Yields the segments of a read in order, and reads ahead of the client.
+//!
+//! The read-ahead window grows while the client waits for the nodes and shrinks while fetched
+//! segments wait for the client, so a slow download holds little memory. Each segment that is read
+//! ahead has its own task, which spreads the hashing of one download over several cores.
+
+use std::{collections::VecDeque, iter::Peekable, sync::Arc};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    ReadError, ReadStream,
+    admission::{Admission, Permit},
+    segment::{Segment, SegmentCursor},
+};
+
+const MIN_WINDOW: usize = 4 << 20;
+const INITIAL_WINDOW: usize = 8 << 20;
+const MAX_WINDOW: usize = 64 << 20;
+
+pub(super) async fn open_stream(
+    mut segments: SegmentCursor,
+    admission: Arc<Admission>,
+    access_key: Arc<str>,
+) -> Result<ReadStream, ReadError> {
+    let Some(first_segment) = segments.next() else {
+        return Ok(Box::pin(stream::empty()));
+    };
+    let permit = admission
+        .admit_read(&access_key, first_segment.get_memory_cost())
+        .await?;
+    let mut read_ahead = ReadAhead {
+        segments: segments.peekable(),
+        admission,
+        access_key,
+        pending: VecDeque::new(),
+        window: INITIAL_WINDOW,
+    };
+    read_ahead.fill_window();
+    let first_buffers = stream_buffers(first_segment.read_buffers().await?, permit);
+    let later_buffers = stream::try_unfold(read_ahead, |mut read_ahead| async {
+        let segment = read_ahead.receive_segment().await?;
+        Ok::<_, ReadError>(
+            segment.map(|(buffers, permit)| (stream_buffers(buffers, permit), read_ahead)),
+        )
+    });
+    Ok(Box::pin(first_buffers.chain(later_buffers.try_flatten())))
+}
+
+/// Releases `permit` in step with the buffers that the client takes.
+fn stream_buffers(
+    buffers: Vec<Bytes>,
+    mut permit: Permit,
+) -> impl Stream<Item = Result<Bytes, ReadError>> {
+    stream::iter(buffers)
+        .inspect(move |buffer| permit.release_bytes(buffer.len()))
+        .map(Ok)
+}
+
+struct ReadAhead {
+    segments: Peekable<SegmentCursor>,
+    admission: Arc<Admission>,
+    access_key: Arc<str>,
+    pending: VecDeque<PendingSegment>,
+    /// No segment starts while this many bytes are pending.
+    window: usize,
+}
+
+struct PendingSegment {
+    task: AbortOnDropHandle<Result<Vec<Bytes>, ReadError>>,
+    memory_cost: usize,
+    permit: Permit,
+}
+
+impl PendingSegment {
+    fn spawn_read(segment: Segment, permit: Permit) -> Self {
+        let memory_cost = segment.get_memory_cost();
+        Self {
+            task: AbortOnDropHandle::new(tokio::spawn(segment.read_buffers())),
+            memory_cost,
+            permit,
+        }
+    }
+}
+
+impl ReadAhead {
+    fn fill_window(&mut self) {
+        while self
+            .pending
+            .iter()
+            .map(|segment| segment.memory_cost)
+            .sum::<usize>()
+            < self.window
+            && let Some(cost) = self.segments.peek().map(Segment::get_memory_cost)
+            && let Some(permit) = self.admission.try_admit_read_ahead(&self.access_key, cost)
+            && let Some(segment) = self.segments.next()
+        {
+            self.pending
+                .push_back(PendingSegment::spawn_read(segment, permit));
+        }
+    }
+
+    async fn receive_segment(&mut self) -> Result<Option<(Vec<Bytes>, Permit)>, ReadError> {
+        let current = match self.pending.pop_front() {
+            Some(current) => current,
+            None => {
+                let Some(segment) = self.segments.next() else {
+                    return Ok(None);
+                };
+                let cost = segment.get_memory_cost();
+                let permit = self
+                    .admission
+                    .admit_continuation(&self.access_key, cost)
+                    .await;
+                PendingSegment::spawn_read(segment, permit)
+            }
+        };
+        self.window = if current.task.is_finished() {
+            self.window
+                .saturating_sub(current.memory_cost / 2)
+                .max(MIN_WINDOW)
+        } else {
+            (self.window * 2).min(MAX_WINDOW)
+        };
+        self.fill_window();
+        let result = current.task.await;
+        let buffers = result.map_err(|error| ReadError::Unavailable(error.to_string()))??;
+        Ok(Some((buffers, current.permit)))
+    }
+}
