@@ -11,8 +11,10 @@ pub mod context;
 mod gateway;
 mod health;
 pub mod keys;
+pub mod object;
 pub mod read;
 pub mod status;
+pub mod write;
 
 pub use access_keys::{AccessKeyError, AccessKeyPair};
 pub use buckets::CreateBucketError;

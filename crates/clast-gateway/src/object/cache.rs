@@ -1,0 +1,71 @@
+//! A cache of authenticated manifests, bounded by their memory.
+
+use std::sync::Arc;
+
+use clast_metadata::Manifest;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, Equivalent, OptionsBuilder, Weighter};
+
+const CAPACITY_BYTES: u64 = 32 << 20;
+
+/// The capacity is divided among the shards, and the largest manifest must fit in one.
+const SHARD_COUNT: usize = 4;
+
+/// An estimate of the fixed memory of an entry: structs, map nodes and short strings.
+const ENTRY_OVERHEAD_BYTES: u64 = 1024;
+
+#[derive(Clone)]
+struct ManifestWeighter;
+
+impl Weighter<(String, String), Arc<Manifest>> for ManifestWeighter {
+    fn weight(&self, (_, key): &(String, String), manifest: &Arc<Manifest>) -> u64 {
+        let attributes = &manifest.attributes;
+        let text_bytes: usize = (attributes.headers.iter().chain(&attributes.user_metadata))
+            .map(|(name, value)| name.len() + value.len() + 2 * size_of::<String>())
+            .sum();
+        let attachment_bytes: usize = (manifest.attachments.iter())
+            .map(|attachment| size_of_val(&*attachment.chunks))
+            .sum();
+        let list_bytes = size_of_val(&*manifest.chunks) + size_of_val(&*manifest.part_sizes);
+        ENTRY_OVERHEAD_BYTES + (2 * key.len() + text_bytes + attachment_bytes + list_bytes) as u64
+    }
+}
+
+/// A bucket and key that hash like the owned pair, for lookups without allocation.
+#[derive(Hash)]
+struct BorrowedName<'name>(&'name str, &'name str);
+
+impl Equivalent<(String, String)> for BorrowedName<'_> {
+    fn equivalent(&self, (bucket, key): &(String, String)) -> bool {
+        self.0 == bucket && self.1 == key
+    }
+}
+
+/// Manifests by bucket and key.
+pub(super) struct ManifestCache(Cache<(String, String), Arc<Manifest>, ManifestWeighter>);
+
+impl ManifestCache {
+    pub(super) fn new() -> Self {
+        let options = OptionsBuilder::new()
+            .shards(SHARD_COUNT)
+            .weight_capacity(CAPACITY_BYTES)
+            .estimated_items_capacity((CAPACITY_BYTES / (2 * ENTRY_OVERHEAD_BYTES)) as usize)
+            .build()
+            .expect("both capacities are set");
+        Self(Cache::with_options(
+            options,
+            ManifestWeighter,
+            DefaultHashBuilder::default(),
+            DefaultLifecycle::default(),
+        ))
+    }
+
+    pub(super) fn get(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {
+        self.0.get(&BorrowedName(bucket, key))
+    }
+
+    pub(super) fn insert(&self, manifest: Arc<Manifest>) {
+        let name = (manifest.bucket.clone(), manifest.key.clone());
+        self.0.insert(name, manifest);
+    }
+}

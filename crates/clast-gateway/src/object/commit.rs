@@ -1,0 +1,154 @@
+//! The steps of I8 that follow the commit of an object's chunks: check their volumes, insert the
+//! manifest if the key is absent, and commit a copy of the winning manifest.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use clast_codec::hash_file;
+use clast_metadata::{
+    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectAttributes, UniqueId, UploadRef,
+};
+use clast_planner::Timestamp;
+
+use super::comparison::Fingerprint;
+use super::{ObjectError, Objects, mac, validate_key};
+use crate::write::Content;
+
+/// An object that may be acknowledged.
+#[derive(Debug)]
+pub struct Committed {
+    /// The key's manifest. After a repeated write it has the first write's ETag and attributes.
+    pub manifest: Arc<Manifest>,
+    /// `false` if an earlier write had stored the same bytes under the key.
+    pub created: bool,
+}
+
+/// An object whose chunks are committed.
+pub(super) struct Draft<'name> {
+    pub(super) bucket: &'name str,
+    pub(super) key: &'name str,
+    pub(super) chunks: Vec<ChunkRef>,
+    pub(super) part_sizes: Vec<u64>,
+    pub(super) crc64: u64,
+    pub(super) etag: String,
+    pub(super) attributes: ObjectAttributes,
+}
+
+/// How the chunks of a draft were written.
+pub(super) enum Origin<'upload> {
+    /// By the current request.
+    Request { started_at: Instant },
+    /// As the `parts`, given by number and ID, of a multipart upload.
+    Upload {
+        upload: &'upload UploadRef,
+        parts: Vec<(u32, UniqueId)>,
+    },
+}
+
+impl Objects {
+    /// Stores `content` under `key`. It succeeds if the key is absent or has the same bytes.
+    pub async fn commit_object(
+        &self,
+        bucket: &str,
+        key: &str,
+        content: Content,
+        etag: String,
+        attributes: ObjectAttributes,
+    ) -> Result<Committed, ObjectError> {
+        validate_key(key)?;
+        let draft = Draft {
+            bucket,
+            key,
+            chunks: content.chunks,
+            part_sizes: vec![content.size],
+            crc64: content.crc64,
+            etag,
+            attributes,
+        };
+        let started_at = content.started_at;
+        self.commit_draft(draft, Origin::Request { started_at })
+            .await
+    }
+
+    pub(super) async fn commit_draft(
+        &self,
+        mut draft: Draft<'_>,
+        origin: Origin<'_>,
+    ) -> Result<Committed, ObjectError> {
+        if draft.chunks.len() > MAX_CHUNK_COUNT {
+            let size = draft.part_sizes.iter().sum();
+            return Err(ObjectError::ObjectTooLarge { size });
+        }
+        let (mut owned_chunks, acknowledged_since) = match origin {
+            Origin::Request { started_at } => (draft.chunks.clone(), Some(started_at)),
+            Origin::Upload { .. } => (Vec::new(), None),
+        };
+        let relocation = self.relocate_degraded_chunks(&mut draft.chunks, acknowledged_since);
+        owned_chunks.extend(relocation.await?);
+
+        let (bucket, key) = (draft.bucket, draft.key);
+        let manifest = self.build_manifest(draft);
+        let proposed = manifest.clone();
+        let insert = ManifestInsert {
+            manifest,
+            owned_chunks: owned_chunks.into(),
+            secondary_rows: Vec::new(),
+        };
+        let metadata = &self.context.metadata;
+        let winner = match origin {
+            Origin::Request { .. } => metadata.insert_manifest(insert).await?,
+            Origin::Upload { upload, parts } => {
+                metadata.complete_upload(upload, parts, insert).await?
+            }
+        };
+        let fingerprint = Fingerprint {
+            content_hash: proposed.content_hash,
+            part_sizes: proposed.part_sizes,
+            crc64: proposed.crc64,
+        };
+        Ok(Committed {
+            created: winner.mac == proposed.mac,
+            manifest: self
+                .confirm_winner(bucket, key, winner, &fingerprint)
+                .await?,
+        })
+    }
+
+    /// Prepares the acknowledgement of the write `proposed`, for which the catalog holds `winner`.
+    ///
+    /// The copy is stored even if `winner` is an earlier write's, because that write may have
+    /// failed between its insert and its copy.
+    pub(super) async fn confirm_winner(
+        &self,
+        bucket: &str,
+        key: &str,
+        winner: Manifest,
+        proposed: &Fingerprint,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        let winner = self.accept_manifest(bucket, key, winner)?;
+        if !self.has_same_content(&winner, proposed).await? {
+            return Err(ObjectError::Conflict);
+        }
+        self.store_manifest_copy(&winner).await?;
+        Ok(winner)
+    }
+
+    fn build_manifest(&self, draft: Draft<'_>) -> Manifest {
+        let mut manifest = Manifest {
+            bucket: draft.bucket.to_owned(),
+            key: draft.key.to_owned(),
+            size: draft.part_sizes.iter().sum(),
+            content_hash: hash_file(draft.chunks.iter().map(|chunk| chunk.hash)),
+            crc64: draft.crc64,
+            etag: draft.etag,
+            part_sizes: draft.part_sizes,
+            chunks: draft.chunks.into(),
+            created_at: Timestamp::now(),
+            attributes: draft.attributes,
+            attachments: Vec::new(),
+            mac: [0; 32],
+        };
+        mac::sign_manifest(&self.context.keys.manifest_mac, &mut manifest);
+        manifest
+    }
+}

@@ -1,0 +1,67 @@
+//! Decides whether a write to an existing key repeats its bytes.
+//!
+//! The content hash depends on part boundaries, and a CRC can be forged. When the hashes differ
+//! but size and CRC agree, the stored object is read and hashed with the new write's boundaries.
+//! The new write's chunks are not read, because the catalog may already have released them.
+
+use bytes::Bytes;
+use clast_codec::{Hash, hash_chunk_bytes, hash_file};
+use clast_metadata::Manifest;
+
+use super::{ObjectError, Objects};
+use crate::write::{run_job, split_into_chunks};
+
+/// What identifies the bytes of a write.
+pub(super) struct Fingerprint {
+    pub(super) content_hash: Hash,
+    pub(super) part_sizes: Vec<u64>,
+    pub(super) crc64: u64,
+}
+
+impl Objects {
+    /// Returns whether the object `stored` has the bytes that `proposed` describes.
+    pub(super) async fn has_same_content(
+        &self,
+        stored: &Manifest,
+        proposed: &Fingerprint,
+    ) -> Result<bool, ObjectError> {
+        if stored.content_hash == proposed.content_hash {
+            return Ok(true);
+        }
+        if stored.size != proposed.part_sizes.iter().sum::<u64>()
+            || stored.crc64 != proposed.crc64
+            || stored.part_sizes == proposed.part_sizes
+        {
+            return Ok(false);
+        }
+        Ok(self.hash_as_parts(stored, &proposed.part_sizes).await? == proposed.content_hash)
+    }
+
+    /// Returns the content hash that `stored` would have if it had been uploaded as `part_sizes`.
+    async fn hash_as_parts(
+        &self,
+        stored: &Manifest,
+        part_sizes: &[u64],
+    ) -> Result<Hash, ObjectError> {
+        let profile = self.context.profile;
+        let mut stored_chunks = stored.chunks.iter();
+        let mut unconsumed = Bytes::new();
+        let mut chunk_hashes = Vec::new();
+        for &part_size in part_sizes {
+            for length in split_into_chunks(part_size, profile.chunk_size()) {
+                let _reservation = self.writer.reserve_memory(length).await?;
+                let mut chunk = Vec::with_capacity(length);
+                while chunk.len() < length {
+                    if unconsumed.is_empty() {
+                        let next = stored_chunks.next().ok_or(ObjectError::Conflict)?;
+                        unconsumed = self.reader.read_chunk(next).await?;
+                    }
+                    let copied_length = unconsumed.len().min(length - chunk.len());
+                    chunk.extend_from_slice(&unconsumed.split_to(copied_length));
+                }
+                chunk_hashes.push(run_job(move || hash_chunk_bytes(profile, &chunk)).await);
+            }
+        }
+        Ok(hash_file(chunk_hashes))
+    }
+}

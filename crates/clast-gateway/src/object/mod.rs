@@ -1,0 +1,134 @@
+//! Objects: gives stored content a name in the catalog, and finds it again.
+//!
+//! Keys are write-once, so a manifest is cached without invalidation. The absence of a key and
+//! listings can change, so they are always linearizable reads (P3).
+
+mod cache;
+mod commit;
+mod comparison;
+mod error;
+mod mac;
+mod manifest_copy;
+mod multipart;
+mod relocation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_metadata::{ListRequest, Listing, Manifest, ObjectSummary};
+use futures::Stream;
+
+use self::cache::ManifestCache;
+pub use self::commit::Committed;
+pub use self::error::ObjectError;
+pub use self::multipart::{
+    Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
+};
+use crate::context::Context;
+use crate::read::Reader;
+use crate::write::{Content, ContentObserver, ReceiveError, Writer};
+
+/// The longest key in bytes of UTF-8, as in S3.
+pub const MAX_KEY_LENGTH: usize = 1024;
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Checks that `key` has 1 to [`MAX_KEY_LENGTH`] bytes.
+pub fn validate_key(key: &str) -> Result<(), ObjectError> {
+    match key.len() {
+        1..=MAX_KEY_LENGTH => Ok(()),
+        length => Err(ObjectError::InvalidKey { length }),
+    }
+}
+
+/// Stores, finds and lists objects. Callers check that the bucket exists and may be accessed.
+pub struct Objects {
+    context: Arc<Context>,
+    writer: Arc<Writer>,
+    reader: Reader,
+    manifests: ManifestCache,
+}
+
+impl Objects {
+    /// Creates the object layer on top of the write and read paths.
+    pub fn new(context: Arc<Context>, writer: Arc<Writer>, reader: Reader) -> Self {
+        Self {
+            context,
+            writer,
+            reader,
+            manifests: ManifestCache::new(),
+        }
+    }
+
+    /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
+    pub async fn check_ready(&self) -> Result<(), ObjectError> {
+        self.writer.check_ready()?;
+        // A listing reads every catalog shard.
+        let request = ListRequest {
+            bucket: String::new(),
+            prefix: String::new(),
+            delimiter: None,
+            start_after: None,
+            limit: 1,
+        };
+        let reads = futures::future::try_join(
+            self.context.cluster.refresh(),
+            self.context.metadata.list_objects(&request),
+        );
+        let describe_timeout = |_| {
+            ObjectError::Unavailable(format!("no metadata quorum within {READINESS_TIMEOUT:?}"))
+        };
+        let result = tokio::time::timeout(READINESS_TIMEOUT, reads).await;
+        result.map_err(describe_timeout)??;
+        Ok(())
+    }
+
+    /// Stores `body`, which must have `size` bytes, and shows them to `observer`.
+    ///
+    /// The content has no name until it is passed to [`Self::commit_object`] or
+    /// [`Self::commit_part`], so the caller can check its checksums first.
+    pub async fn write_content<E, O: ContentObserver>(
+        &self,
+        body: impl Stream<Item = Result<Bytes, E>>,
+        size: u64,
+        observer: O,
+    ) -> Result<(Content, O), ReceiveError<E>> {
+        self.writer.write_content(body, size, observer).await
+    }
+
+    /// Returns the authenticated manifest of `key`, or `None` if no write of it has committed.
+    pub async fn get_manifest(
+        &self,
+        bucket: &str,
+        key: &str,
+    ) -> Result<Option<Arc<Manifest>>, ObjectError> {
+        if let Some(manifest) = self.manifests.get(bucket, key) {
+            return Ok(Some(manifest));
+        }
+        let manifest = self.context.metadata.get_manifest(bucket, key).await?;
+        let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
+        manifest.map(accept_manifest).transpose()
+    }
+
+    /// Returns one page of keys, which reflects every acknowledged write.
+    pub async fn list_objects(
+        &self,
+        request: &ListRequest,
+    ) -> Result<Listing<ObjectSummary>, ObjectError> {
+        Ok(self.context.metadata.list_objects(request).await?)
+    }
+
+    /// Authenticates and caches the `manifest` that the catalog returned for `bucket` and `key`.
+    fn accept_manifest(
+        &self,
+        bucket: &str,
+        key: &str,
+        manifest: Manifest,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        mac::verify_manifest(&self.context.keys.manifest_mac, bucket, key, &manifest)?;
+        let manifest = Arc::new(manifest);
+        self.manifests.insert(Arc::clone(&manifest));
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,300 @@
+//! Multipart uploads. All their state is in the catalog, so any gateway can serve any step.
+//!
+//! Each part is cut into chunks by itself, so parts can arrive in any order and have any size, and
+//! a completion only concatenates their chunk lists.
+
+use std::sync::Arc;
+
+use clast_metadata::{
+    Checksum, ListRequest, Listing, Manifest, ObjectAttributes, Part, PartListing, UniqueId,
+    Upload, UploadRef, UploadState,
+};
+use clast_planner::Timestamp;
+use crc_fast::{CrcAlgorithm, checksum_combine};
+
+use super::commit::{Draft, Origin};
+use super::comparison::Fingerprint;
+use super::{Committed, ObjectError, Objects, mac, validate_key};
+use crate::write::{Content, run_job};
+
+/// The highest part number, as in S3.
+pub const MAX_PART_NUMBER: u32 = 10_000;
+
+/// The smallest size of any part but the last, as in S3.
+pub const MIN_PART_SIZE: u64 = 5 << 20;
+
+/// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
+pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {
+    match part_number {
+        1..=MAX_PART_NUMBER => Ok(()),
+        _ => Err(ObjectError::InvalidPartNumber { part_number }),
+    }
+}
+
+/// The validated parts of a completion.
+#[derive(Debug)]
+pub struct Assembly {
+    /// The upload.
+    pub upload: Upload,
+    /// The listed parts, in order.
+    pub parts: Vec<Part>,
+    /// The total size of `parts`.
+    pub size: u64,
+    /// The CRC-64/NVME of the concatenated parts.
+    pub crc64: u64,
+}
+
+/// The state of an upload that a client asks to complete.
+#[derive(Debug)]
+pub enum Completion {
+    /// The upload is open; pass the assembly to [`Objects::complete_upload`].
+    Pending(Box<Assembly>),
+    /// An earlier request completed the upload, and it may be acknowledged again.
+    Done {
+        /// The key's manifest.
+        manifest: Arc<Manifest>,
+        /// The ETag of the parts that the earlier request listed.
+        proposed_etag: String,
+    },
+}
+
+impl Objects {
+    /// Starts `upload`.
+    pub async fn create_upload(&self, upload: Upload) -> Result<(), ObjectError> {
+        validate_key(&upload.key)?;
+        Ok(self.context.metadata.create_upload(upload).await?)
+    }
+
+    /// Returns `upload` if it is open.
+    pub async fn get_upload(&self, upload: &UploadRef) -> Result<Upload, ObjectError> {
+        match self.context.metadata.get_upload(upload).await? {
+            UploadState::Open(upload) => Ok(upload),
+            UploadState::Completed { .. } => Err(ObjectError::NoSuchUpload),
+        }
+    }
+
+    /// Makes `content` part `part_number` of `upload`, replacing an earlier part of that number.
+    pub async fn commit_part(
+        &self,
+        upload: &UploadRef,
+        part_number: u32,
+        content: Content,
+        etag: String,
+        checksum: Option<Checksum>,
+    ) -> Result<(), ObjectError> {
+        validate_part_number(part_number)?;
+        let mut part = Part {
+            number: part_number,
+            id: UniqueId::generate(),
+            size: content.size,
+            crc64: content.crc64,
+            etag,
+            checksum,
+            chunks: content.chunks.into(),
+            attachments: Vec::new(),
+            created_at: Timestamp::now(),
+            mac: [0; 32],
+        };
+        mac::sign_part(&self.context.keys.manifest_mac, upload, &mut part);
+        Ok(self.context.metadata.put_part(upload, part).await?)
+    }
+
+    /// Returns up to `limit` authenticated parts with numbers above `after_part_number`.
+    pub async fn list_parts(
+        &self,
+        upload: &UploadRef,
+        after_part_number: u32,
+        limit: usize,
+    ) -> Result<PartListing, ObjectError> {
+        let metadata = &self.context.metadata;
+        let listing = metadata
+            .list_parts(upload, after_part_number, limit)
+            .await?;
+        if listing.upload.to_ref() != *upload {
+            return Err(ObjectError::Unauthentic);
+        }
+        for part in &listing.parts {
+            mac::verify_part(&self.context.keys.manifest_mac, upload, part)?;
+        }
+        Ok(listing)
+    }
+
+    /// Resolves the part numbers and ETags in `listed_parts` for the completion of `upload`.
+    pub async fn assemble_upload(
+        &self,
+        upload: &UploadRef,
+        listed_parts: &[(u32, String)],
+    ) -> Result<Completion, ObjectError> {
+        let listing = match self.list_parts(upload, 0, MAX_PART_NUMBER as usize).await {
+            Err(ObjectError::NoSuchUpload) => return self.repeat_completion(upload).await,
+            result => result?,
+        };
+        let parts = select_parts(listing.parts, listed_parts)?;
+        // Combining the CRCs of thousands of parts is too slow for an I/O thread.
+        let assembly = run_job(move || Assembly {
+            upload: listing.upload,
+            size: parts.iter().map(|part| part.size).sum(),
+            crc64: combine_crcs(&parts),
+            parts,
+        });
+        Ok(Completion::Pending(Box::new(assembly.await)))
+    }
+
+    /// Stores the parts of `assembly` as one object, under the rules of [`Self::commit_object`].
+    pub async fn complete_upload(
+        &self,
+        assembly: &Assembly,
+        etag: String,
+        attributes: ObjectAttributes,
+    ) -> Result<Committed, ObjectError> {
+        let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
+        let draft = Draft {
+            bucket: &upload.bucket,
+            key: &upload.key,
+            chunks: parts
+                .iter()
+                .flat_map(|part| part.chunks.iter().copied())
+                .collect(),
+            part_sizes: parts.iter().map(|part| part.size).collect(),
+            crc64: assembly.crc64,
+            etag,
+            attributes,
+        };
+        let parts = parts.iter().map(|part| (part.number, part.id)).collect();
+        self.commit_draft(draft, Origin::Upload { upload, parts })
+            .await
+    }
+
+    /// Discards `upload` and its parts.
+    pub async fn abort_upload(&self, upload: &UploadRef) -> Result<(), ObjectError> {
+        Ok(self.context.metadata.abort_upload(upload).await?)
+    }
+
+    /// Returns one page of open uploads, after `request.start_after` and `upload_id_marker`.
+    pub async fn list_uploads(
+        &self,
+        request: &ListRequest,
+        upload_id_marker: Option<UniqueId>,
+    ) -> Result<Listing<Upload>, ObjectError> {
+        let metadata = &self.context.metadata;
+        Ok(metadata.list_uploads(request, upload_id_marker).await?)
+    }
+
+    /// Finishes the steps after the insert, which the first completion may not have reached.
+    async fn repeat_completion(&self, upload: &UploadRef) -> Result<Completion, ObjectError> {
+        let UploadState::Completed {
+            etag,
+            crc64,
+            content_hash,
+            part_sizes,
+            winner,
+            ..
+        } = self.context.metadata.get_upload(upload).await?
+        else {
+            return Err(ObjectError::NoSuchUpload);
+        };
+        let proposed = Fingerprint {
+            content_hash,
+            part_sizes,
+            crc64,
+        };
+        let (bucket, key) = (&upload.bucket, &upload.key);
+        Ok(Completion::Done {
+            manifest: self.confirm_winner(bucket, key, winner, &proposed).await?,
+            proposed_etag: etag,
+        })
+    }
+}
+
+/// Returns those of `uploaded_parts`, which are in ascending order, that `listed_parts` names.
+fn select_parts(
+    uploaded_parts: Vec<Part>,
+    listed_parts: &[(u32, String)],
+) -> Result<Vec<Part>, ObjectError> {
+    if listed_parts.is_empty() || !listed_parts.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(ObjectError::InvalidPartOrder);
+    }
+    let mut uploaded_parts = uploaded_parts.into_iter();
+    let find_part = |&(part_number, ref etag): &(u32, String)| {
+        let part = uploaded_parts.find(|part| part.number == part_number);
+        part.filter(|part| part.etag == *etag)
+            .ok_or(ObjectError::InvalidPart { part_number })
+    };
+    let parts: Vec<_> = listed_parts
+        .iter()
+        .map(find_part)
+        .collect::<Result<_, _>>()?;
+    let leading_parts = &parts[..parts.len() - 1];
+    match leading_parts.iter().find(|part| part.size < MIN_PART_SIZE) {
+        Some(part) => Err(ObjectError::PartTooSmall {
+            part_number: part.number,
+            size: part.size,
+        }),
+        None => Ok(parts),
+    }
+}
+
+fn combine_crcs(parts: &[Part]) -> u64 {
+    parts.iter().fold(0, |crc64, part| {
+        checksum_combine(CrcAlgorithm::Crc64Nvme, crc64, part.crc64, part.size)
+    })
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub(in crate::object) fn build_part(number: u32, size: u64) -> Part {
+        Part {
+            number,
+            id: UniqueId::generate(),
+            size,
+            crc64: 0,
+            etag: format!("etag-{number}"),
+            checksum: None,
+            chunks: Arc::default(),
+            attachments: Vec::new(),
+            created_at: Timestamp(0),
+            mac: [0; 32],
+        }
+    }
+
+    fn select_numbers(numbers: &[u32]) -> Result<Vec<u32>, ObjectError> {
+        let sizes = [(1, MIN_PART_SIZE), (3, 7), (4, MIN_PART_SIZE + 1), (9, 0)];
+        let uploaded = sizes.map(|(number, size)| build_part(number, size));
+        let list_part = |&number: &u32| (number, format!("etag-{number}"));
+        let listed: Vec<_> = numbers.iter().map(list_part).collect();
+        let parts = select_parts(uploaded.into(), &listed)?;
+        Ok(parts.iter().map(|part| part.number).collect())
+    }
+
+    #[test]
+    fn completion_may_omit_parts_and_end_with_a_small_one() {
+        for numbers in [&[1, 4, 9][..], &[1, 3], &[3]] {
+            assert_eq!(select_numbers(numbers).unwrap(), numbers);
+        }
+    }
+
+    #[test]
+    fn invalid_part_lists_are_rejected() {
+        for numbers in [&[][..], &[4, 1], &[1, 1]] {
+            assert_eq!(select_numbers(numbers), Err(ObjectError::InvalidPartOrder));
+        }
+        let error = select_numbers(&[1, 2, 4]).unwrap_err();
+        assert_eq!(error, ObjectError::InvalidPart { part_number: 2 });
+        let error = select_numbers(&[1, 3, 4]).unwrap_err();
+        assert!(matches!(error, ObjectError::PartTooSmall { size: 7, .. }));
+        let error = select_parts(vec![build_part(1, 1)], &[(1, "other".into())]).unwrap_err();
+        assert_eq!(error, ObjectError::InvalidPart { part_number: 1 });
+    }
+
+    #[test]
+    fn combined_crc_is_the_crc_of_the_concatenation() {
+        let parts = ["1234", "56789", ""].map(|text| Part {
+            crc64: crc_fast::checksum(CrcAlgorithm::Crc64Nvme, text.as_bytes()),
+            ..build_part(1, text.len() as u64)
+        });
+        // The check value of CRC-64/NVME.
+        assert_eq!(combine_crcs(&parts), 0xae8b_1486_0a79_9888);
+    }
+}

@@ -1,0 +1,188 @@
+//! Encodes chunks into records and sends them to all holders of one open volume.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_codec::{BufferPool, Encoder, hash_chunk, hash_symbol, split_chunk};
+use clast_metadata::ChunkRef;
+use clast_node::protocol::{Append, OpenSlot, SlotError};
+use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
+use clast_planner::{ChunkAddress, NodeId, SlotFileId, Topology, Volume};
+use clast_rpc::{Method, Payload, Peer};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+
+use super::compute::run_job;
+use super::memory::ChunkData;
+use crate::context::{Context, get_peer};
+use crate::keys::TAG_KEY_ID;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A holder has stalled when it takes this much longer than twice the time that most holders took.
+/// A relative limit detects a paused node quickly, but tolerates a cluster that is slow as a whole.
+const STALL_MARGIN: Duration = Duration::from_secs(3);
+
+/// A chunk with its position in the volume's record space.
+pub(super) struct PositionedChunk {
+    pub(super) kind: ChunkKind,
+    pub(super) offset: u64,
+    pub(super) data: ChunkData,
+}
+
+/// Some holders failed or stalled, so the volume cannot continue.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+pub(super) struct HolderError {
+    pub(super) nodes: Vec<NodeId>,
+    cause: String,
+}
+
+/// The connection to the holders of a volume in one write epoch.
+pub(super) struct Appender {
+    context: Arc<Context>,
+    /// The table entry at the time of opening.
+    pub(super) volume: Volume,
+    peers: Vec<Peer>,
+    encoder: Encoder,
+    buffers: BufferPool,
+}
+
+impl Appender {
+    /// Makes the current write epoch of `volume` durable on all its holders (I9).
+    pub(super) async fn open(
+        context: Arc<Context>,
+        topology: &Topology,
+        volume: Volume,
+        buffers: BufferPool,
+    ) -> Result<Self, HolderError> {
+        let peers = volume.slots.iter().map(|slot| {
+            let peer = topology.get_node(slot.node).map(get_peer);
+            peer.ok_or_else(|| HolderError {
+                nodes: vec![slot.node],
+                cause: format!("holder {} is not in the node table", slot.node),
+            })
+        });
+        let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
+        let appender = Self {
+            peers: peers.collect::<Result<_, _>>()?,
+            encoder: Encoder::new(context.profile, &volume.matrix),
+            context,
+            volume,
+            buffers,
+        };
+        let build_request = |slot_file| OpenSlot {
+            slot_file,
+            write_epoch,
+            length,
+        };
+        let payloads = vec![Payload::empty(); appender.peers.len()];
+        appender.call_holders(build_request, payloads).await?;
+        Ok(appender)
+    }
+
+    /// Returns once the consecutive chunks of the nonempty `batch` are durable on all holders.
+    pub(super) async fn append_batch(
+        self: Arc<Self>,
+        batch: Vec<PositionedChunk>,
+    ) -> Result<Vec<ChunkRef>, HolderError> {
+        let appender = Arc::clone(&self);
+        // The job returns `batch`, whose reservations must last as long as the payloads.
+        let (batch, chunks, payloads) = run_job(move || {
+            let mut payloads = vec![Payload::empty(); appender.peers.len()];
+            let encode_chunk = |chunk| appender.encode_chunk(chunk, &mut payloads);
+            let chunks = batch.iter().map(encode_chunk).collect();
+            (batch, chunks, payloads)
+        })
+        .await;
+        let build_request = |slot_file| Append {
+            slot_file,
+            write_epoch: self.volume.current_write_epoch(),
+            offset: batch[0].offset,
+        };
+        self.call_holders(build_request, payloads).await?;
+        Ok(chunks)
+    }
+
+    /// Adds the record of `chunk` for each slot to that slot's entry in `payloads`.
+    fn encode_chunk(&self, chunk: &PositionedChunk, payloads: &mut [Payload]) -> ChunkRef {
+        let (profile, matrix) = (self.context.profile, &self.volume.matrix);
+        let length = chunk.data.bytes.len();
+        let symbols = split_chunk(profile, &chunk.data.bytes);
+        let symbol_hashes: Vec<_> = symbols.iter().map(|symbol| hash_symbol(symbol)).collect();
+        let identity = ChunkIdentity {
+            kind: chunk.kind,
+            key_id: TAG_KEY_ID,
+            address: ChunkAddress {
+                volume: self.volume.id,
+                write_epoch: self.volume.current_write_epoch(),
+                offset: chunk.offset,
+                length: length as u32,
+            },
+            chunk_hash: hash_chunk(length, &symbol_hashes),
+        };
+        let tag_context = identity.get_tag_context();
+        let tags = (self.context.keys.tag).tag_fragments(&tag_context, matrix, &symbols);
+        let fragments = self.encoder.encode(&symbols, &self.buffers);
+        let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
+        for (slot, fragment) in fragments.into_iter().enumerate() {
+            for bytes in builder.build_record(matrix.row(slot), &tags[slot], fragment) {
+                payloads[slot].push_bytes(bytes);
+            }
+        }
+        ChunkRef {
+            address: identity.address,
+            hash: identity.chunk_hash,
+        }
+    }
+
+    /// Calls all holders concurrently, and fails as soon as one of them fails or stalls.
+    async fn call_holders<M: Method<Response = (), Error = SlotError>>(
+        &self,
+        build_request: impl Fn(SlotFileId) -> M,
+        payloads: Vec<Payload>,
+    ) -> Result<(), HolderError> {
+        let mut calls = FuturesUnordered::new();
+        for ((slot, _), payload) in self.volume.iter_slots().zip(payloads) {
+            let request = build_request(self.volume.get_slot_file(slot));
+            let (rpc, peer) = (&self.context.rpc, &self.peers[slot.as_usize()]);
+            calls.push(async move {
+                let result = rpc.call(peer, &request, payload, CALL_TIMEOUT).await;
+                (slot.as_usize(), result)
+            });
+        }
+        let started_at = Instant::now();
+        let mut deadline = started_at + CALL_TIMEOUT;
+        let mut pending_slots: BTreeSet<_> = (0..calls.len()).collect();
+        loop {
+            match timeout_at(deadline, calls.next()).await {
+                Ok(None) => return Ok(()),
+                Ok(Some((slot, Ok(_)))) => pending_slots.remove(&slot),
+                Ok(Some((slot, Err(error)))) => return Err(self.describe_failure([slot], error)),
+                Err(_) => {
+                    let cause = format!("no response in {:.1?}", started_at.elapsed());
+                    return Err(self.describe_failure(pending_slots, cause));
+                }
+            };
+            if pending_slots.len() == self.context.profile.tolerance() {
+                deadline = Instant::now() + started_at.elapsed() + STALL_MARGIN;
+            }
+        }
+    }
+
+    fn describe_failure(
+        &self,
+        slots: impl IntoIterator<Item = usize>,
+        cause: impl std::fmt::Display,
+    ) -> HolderError {
+        let (nodes, names): (_, Vec<_>) = (slots.into_iter())
+            .map(|slot| (self.volume.slots[slot].node, self.peers[slot].to_string()))
+            .unzip();
+        HolderError {
+            nodes,
+            cause: format!("{}: {cause}", names.join(", ")),
+        }
+    }
+}

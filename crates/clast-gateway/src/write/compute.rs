@@ -1,0 +1,39 @@
+//! Runs the stages of the write pipeline concurrently with their callers.
+
+use std::num::NonZero;
+use std::sync::LazyLock;
+
+use tokio::sync::Semaphore;
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
+
+/// One permit per core: more jobs at once would only evict each other's chunks from the CPU cache.
+static CORE_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
+
+/// Runs the CPU-bound `job` off the I/O threads. Jobs start in the order of their arrival.
+pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = CORE_PERMITS.acquire().await;
+    let handle = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        job()
+    });
+    join_task(handle).await
+}
+
+/// Starts `task` at once. Dropping the returned future cancels it.
+pub(super) fn start_task<F>(task: F) -> impl Future<Output = F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    join_task(AbortOnDropHandle::new(tokio::spawn(task)))
+}
+
+async fn join_task<T>(handle: impl Future<Output = Result<T, JoinError>>) -> T {
+    match handle.await.map_err(JoinError::try_into_panic) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller too.
+        Err(Err(_cancelled)) => std::future::pending().await,
+    }
+}

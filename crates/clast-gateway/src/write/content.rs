@@ -1,0 +1,149 @@
+//! Stores a request body: receiving, checksumming and appending overlap, chunk by chunk.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use clast_metadata::ChunkRef;
+use clast_node::record::ChunkKind;
+use crc_fast::{CrcAlgorithm, Digest};
+use futures::Stream;
+use tokio::sync::mpsc;
+
+use super::body::{Body, IDLE_TIMEOUT};
+use super::compute::{run_job, start_task};
+use super::memory::ChunkData;
+use super::{WriteError, Writer};
+
+/// The largest body of one request, as in S3.
+pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
+
+/// The bytes of one body that may await their commit, so that it leaves memory for the others.
+const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+
+/// Sees every byte of a body once, in order, off the I/O threads.
+pub trait ContentObserver: Send + 'static {
+    /// Processes the next `bytes` of the body.
+    fn observe(&mut self, bytes: &[u8]);
+}
+
+/// Bytes that are durable and committed, but not yet named by a manifest or part.
+#[derive(Debug)]
+pub struct Content {
+    /// The chunks, in order.
+    pub chunks: Vec<ChunkRef>,
+    /// The total length of the chunks.
+    pub size: u64,
+    /// The CRC-64/NVME of the bytes.
+    pub crc64: u64,
+    /// Every holder of `chunks` has acknowledged an append since this time.
+    pub(crate) started_at: Instant,
+}
+
+/// Why a body was not stored.
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiveError<E> {
+    /// The body stream failed.
+    #[error("cannot read the request body: {0}")]
+    Body(E),
+    /// The body is shorter or longer than declared.
+    #[error("received {received} bytes of a body whose declared length is {expected}")]
+    LengthMismatch {
+        /// The declared length.
+        expected: u64,
+        /// The length received so far.
+        received: u64,
+    },
+    /// The client stopped sending.
+    #[error("no byte of the request body arrived for {IDLE_TIMEOUT:?}")]
+    IdleTimeout,
+    /// The declared length exceeds [`MAX_CONTENT_SIZE`].
+    #[error("the body has {size} bytes, but the limit for one request is {MAX_CONTENT_SIZE}")]
+    TooLarge {
+        /// The declared length.
+        size: u64,
+    },
+    /// The cluster did not accept a chunk.
+    #[error(transparent)]
+    Write(#[from] WriteError),
+}
+
+impl Writer {
+    /// Stores `stream`, which must yield exactly `size` bytes, and shows them to `observer`.
+    pub async fn write_content<E, O: ContentObserver>(
+        self: &Arc<Self>,
+        stream: impl Stream<Item = Result<Bytes, E>>,
+        size: u64,
+        observer: O,
+    ) -> Result<(Content, O), ReceiveError<E>> {
+        if size > MAX_CONTENT_SIZE {
+            return Err(ReceiveError::TooLarge { size });
+        }
+        let started_at = Instant::now();
+        let chunk_size = self.context.profile.chunk_size();
+        let (store_sender, stores) = mpsc::channel(MAX_UNCOMMITTED_BYTES.div_ceil(chunk_size));
+        let (data_sender, data_receiver) = mpsc::channel(1);
+        let receive_chunks = async move {
+            let stream = pin!(stream);
+            let mut body = Body::new(stream, size);
+            for length in split_into_chunks(size, chunk_size) {
+                let data = body.receive_chunk(length, &self.memory).await?;
+                let (writer, stored_data) = (Arc::clone(self), data.clone());
+                let store = start_task(async move {
+                    writer.store_chunk(ChunkKind::FileData, stored_data).await
+                });
+                // A receiver is dropped early only by an error that also cancels this future.
+                let _ = data_sender.send(data).await;
+                let _ = store_sender.send(store).await;
+            }
+            body.finish().await
+        };
+        let ((), chunks, (crc64, observer)) = tokio::try_join!(
+            receive_chunks,
+            async { Ok(collect_chunks(stores).await?) },
+            async { Ok(observe_chunks(data_receiver, observer).await) },
+        )?;
+        let content = Content {
+            chunks,
+            size,
+            crc64,
+            started_at,
+        };
+        Ok((content, observer))
+    }
+}
+
+/// Returns the lengths of the chunks of a body of `size` bytes.
+pub(crate) fn split_into_chunks(size: u64, chunk_size: usize) -> impl Iterator<Item = usize> {
+    let offsets = (0..size).step_by(chunk_size);
+    offsets.map(move |offset| (size - offset).min(chunk_size as u64) as usize)
+}
+
+async fn collect_chunks(
+    mut stores: mpsc::Receiver<impl Future<Output = Result<ChunkRef, WriteError>>>,
+) -> Result<Vec<ChunkRef>, WriteError> {
+    let mut chunks = Vec::new();
+    while let Some(store) = stores.recv().await {
+        chunks.push(store.await?);
+    }
+    Ok(chunks)
+}
+
+/// Returns the CRC-64/NVME of `chunks`, and `observer` after it has seen them.
+async fn observe_chunks<O: ContentObserver>(
+    mut chunks: mpsc::Receiver<ChunkData>,
+    mut observer: O,
+) -> (u64, O) {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    while let Some(data) = chunks.recv().await {
+        (digest, observer) = run_job(move || {
+            digest.update(&data.bytes);
+            observer.observe(&data.bytes);
+            drop(data);
+            (digest, observer)
+        })
+        .await;
+    }
+    (digest.finalize(), observer)
+}

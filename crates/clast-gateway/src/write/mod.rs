@@ -1,0 +1,122 @@
+//! The write path: turns bytes into chunks that are durable on all holders and committed.
+//!
+//! A request receives its body chunk by chunk (`content`, `body`) within a memory budget
+//! (`memory`) and submits each chunk to one of a few open volumes (`pool`). A task per volume
+//! (`volume_task`) encodes and appends the chunks (`appender`) and advances the committed length
+//! (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
+//!
+//! Every failure has the same remedy: the volume is sealed at its committed length, the chunks
+//! beyond it are submitted to another volume, and a replacement is opened (`opener`).
+
+mod appender;
+mod body;
+mod committer;
+mod compute;
+mod content;
+mod memory;
+mod opener;
+mod pool;
+mod probe;
+mod volume_task;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::ChunkRef;
+use clast_node::record::ChunkKind;
+use prometheus_client::metrics::counter::Counter;
+
+pub(crate) use self::compute::run_job;
+pub(crate) use self::content::split_into_chunks;
+pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
+use self::memory::{ChunkData, MemoryBudget, Reservation};
+use self::pool::VolumePool;
+pub(crate) use self::probe::probe_nodes;
+use crate::context::Context;
+
+/// The time within which a chunk must be committed, over all attempts. It is below the 60 s read
+/// timeout of the AWS SDKs, so that clients see the cause.
+const STORE_TIMEOUT: Duration = Duration::from_secs(50);
+
+/// Why bytes could not be stored. A retry may succeed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum WriteError {
+    /// Too few storage nodes or metadata voters are reachable.
+    #[error("writes are unavailable: {0}")]
+    Unavailable(String),
+    /// The gateway has no memory for another chunk.
+    #[error("the gateway has too many uploads in progress")]
+    Overloaded,
+}
+
+/// Stores chunks in this gateway's open volumes.
+pub struct Writer {
+    context: Arc<Context>,
+    memory: MemoryBudget,
+    pool: Arc<VolumePool>,
+    written_bytes: Counter,
+    retry_count: Counter,
+}
+
+impl Writer {
+    /// Creates a writer and starts opening volumes in the background.
+    pub fn new(context: Arc<Context>) -> Arc<Self> {
+        let memory = MemoryBudget::new(context.profile, memory::BUDGET_BYTES);
+        let writer = Self {
+            pool: VolumePool::start(&context, memory.buffers().clone()),
+            memory,
+            written_bytes: Counter::default(),
+            retry_count: Counter::default(),
+            context,
+        };
+        writer.register_metrics();
+        Arc::new(writer)
+    }
+
+    fn register_metrics(&self) {
+        let mut registry = self.context.metrics.lock();
+        registry.register(
+            "written_bytes",
+            "Chunk bytes committed to volumes, before coding",
+            self.written_bytes.clone(),
+        );
+        registry.register(
+            "write_retries",
+            "Chunks submitted again because their volume failed before the commit",
+            self.retry_count.clone(),
+        );
+    }
+
+    /// Succeeds if a volume is open on nodes that are up.
+    pub fn check_ready(&self) -> Result<(), WriteError> {
+        self.pool.check_ready()
+    }
+
+    /// Waits for the memory that storing a chunk of `length` bytes takes.
+    pub(crate) async fn reserve_memory(&self, length: usize) -> Result<Reservation, WriteError> {
+        self.memory.reserve(length).await
+    }
+
+    /// Returns once `data` is durable on all holders of a volume, below its committed length.
+    pub(crate) async fn store_chunk(
+        &self,
+        kind: ChunkKind,
+        data: ChunkData,
+    ) -> Result<ChunkRef, WriteError> {
+        let attempts = async {
+            loop {
+                match self.pool.submit_chunk(kind, &data).await?.await {
+                    Ok(result) => return result,
+                    Err(_volume_failed) => self.retry_count.inc(),
+                };
+            }
+        };
+        let chunk = tokio::time::timeout(STORE_TIMEOUT, attempts)
+            .await
+            .map_err(|_| {
+                WriteError::Unavailable(format!("no volume committed a chunk in {STORE_TIMEOUT:?}"))
+            })??;
+        self.written_bytes.inc_by(chunk.address.length.into());
+        Ok(chunk)
+    }
+}

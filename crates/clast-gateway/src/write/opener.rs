@@ -1,0 +1,231 @@
+//! Opens volumes on responsive nodes, and seals them afterwards.
+//!
+//! A sealed volume with room is preferred to a new one, so restarts and failures do not multiply
+//! volumes. The holders are probed first: a volume created on a node whose death the failure
+//! detector has not committed yet would be degraded from the start.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clast_codec::{BufferPool, Matrix};
+use clast_metadata::{ClusterView, MetadataError, Rejection};
+use clast_planner::placement::{
+    PlacementError, accepts_data, has_one_site_per_group, place_volume,
+};
+use clast_planner::{Node, NodeId, Volume, VolumeEpoch, VolumeId, WriteEpoch};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+
+use super::appender::{Appender, HolderError};
+use super::probe::probe_nodes;
+use super::volume_task::has_room;
+use crate::context::Context;
+
+/// How long a node that failed a probe or an append is kept out of volumes.
+const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
+
+/// A starting cluster is taken as complete when no node has come up for this long.
+const STARTUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
+
+const SEAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why no volume was opened.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum OpenError {
+    #[error("storage nodes are still starting")]
+    Starting,
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+    #[error(transparent)]
+    Holder(#[from] HolderError),
+}
+
+/// A volume to reopen or create.
+struct Candidate {
+    existing: Option<(VolumeId, VolumeEpoch)>,
+    holders: Vec<NodeId>,
+}
+
+/// The growth of the cluster before this gateway's first volume.
+struct Startup {
+    node_count: usize,
+    grown_at: Instant,
+}
+
+/// Opens one volume at a time.
+pub(super) struct Opener {
+    context: Arc<Context>,
+    buffers: BufferPool,
+    /// The time of each node's latest failure.
+    suspects: Mutex<HashMap<NodeId, Instant>>,
+    /// Volumes between their opening and their confirmed seal.
+    owned_volumes: Arc<Mutex<HashSet<VolumeId>>>,
+    startup: Mutex<Option<Startup>>,
+}
+
+impl Opener {
+    pub(super) fn new(context: Arc<Context>, buffers: BufferPool) -> Self {
+        Self {
+            context,
+            buffers,
+            suspects: Mutex::default(),
+            owned_volumes: Arc::default(),
+            startup: Mutex::new(Some(Startup {
+                node_count: 0,
+                grown_at: Instant::now(),
+            })),
+        }
+    }
+
+    /// Keeps `nodes` out of the next volumes, as long as there are enough other nodes.
+    pub(super) fn suspect_nodes(&self, nodes: &[NodeId]) {
+        let failures = nodes.iter().map(|&node| (node, Instant::now()));
+        self.suspects.lock().extend(failures);
+    }
+
+    /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
+    pub(super) async fn open_volume(&self) -> Result<Appender, OpenError> {
+        self.seal_orphaned_volumes();
+        let (view, volume) = self.acquire_volume().await.inspect_err(|_| {
+            // The next attempt probes the suspects again, so writes resume as soon as they can.
+            self.suspects.lock().clear();
+        })?;
+        let (id, write_epoch) = (volume.id, volume.current_write_epoch());
+        self.owned_volumes.lock().insert(id);
+        *self.startup.lock() = None;
+        let context = Arc::clone(&self.context);
+        let result = Appender::open(context, view.topology(), volume, self.buffers.clone()).await;
+        Ok(result.inspect_err(|error| {
+            self.suspect_nodes(&error.nodes);
+            self.seal_volume(id, write_epoch);
+        })?)
+    }
+
+    /// Seals `volume` in the background, however long the cluster group is unavailable.
+    pub(super) fn seal_volume(&self, volume: VolumeId, write_epoch: WriteEpoch) {
+        let metadata = self.context.metadata.clone();
+        let owned_volumes = Arc::clone(&self.owned_volumes);
+        self.context.spawn(async move {
+            while let Err(MetadataError::Unavailable(_)) =
+                metadata.seal_volume(volume, write_epoch).await
+            {
+                tokio::time::sleep(SEAL_RETRY_INTERVAL).await;
+            }
+            owned_volumes.lock().remove(&volume);
+        });
+    }
+
+    /// Seals volumes that were opened by a command whose response never arrived.
+    fn seal_orphaned_volumes(&self) {
+        let owner = Some(self.context.session);
+        for volume in self.context.cluster.get_view().volumes() {
+            if volume.owner == owner && self.owned_volumes.lock().insert(volume.id) {
+                self.seal_volume(volume.id, volume.current_write_epoch());
+            }
+        }
+    }
+
+    /// Becomes the owner of a volume whose holders all answer, and returns it with the view from
+    /// which it was chosen.
+    async fn acquire_volume(&self) -> Result<(Arc<ClusterView>, Volume), OpenError> {
+        let metadata = &self.context.metadata;
+        let matrix = self.get_template_matrix().await?;
+        (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
+        loop {
+            let view = self.context.cluster.get_view();
+            let Candidate {
+                existing,
+                mut holders,
+            } = self.choose_candidate(&view)?;
+            let reports = probe_nodes(&self.context, view.topology(), &holders).await;
+            if reports.len() < holders.len() {
+                holders.retain(|holder| !reports.contains_key(holder));
+                self.suspect_nodes(&holders);
+                continue;
+            }
+            let session = self.context.session;
+            let Some((id, epoch)) = existing else {
+                let volume = metadata.create_volume(session, matrix, holders).await?;
+                return Ok((view, volume));
+            };
+            match metadata.reopen_volume(session, id, epoch).await {
+                // Another gateway or a repair took the volume first.
+                Err(MetadataError::Rejected(Rejection::Conflict)) => {
+                    self.context.cluster.refresh().await?;
+                }
+                result => return Ok((view, result?)),
+            }
+        }
+    }
+
+    /// Returns the certified matrix that new volumes share, and draws it in a new cluster.
+    async fn get_template_matrix(&self) -> Result<Arc<Matrix>, MetadataError> {
+        if let Some(matrix) = self.context.cluster.get_view().template_matrix() {
+            return Ok(Arc::clone(matrix));
+        }
+        let matrix = self.context.certifier.draw_certified_matrix().await;
+        self.context.metadata.set_template_matrix(matrix).await
+    }
+
+    fn choose_candidate(&self, view: &ClusterView) -> Result<Candidate, OpenError> {
+        let suspects = self.suspects.lock().clone();
+        let is_usable = |node: &Node| accepts_data(node) && !suspects.contains_key(&node.id);
+        if let Some(volume) = self.choose_sealed_volume(view, is_usable) {
+            return Ok(Candidate {
+                existing: Some((volume.id, volume.epoch)),
+                holders: volume.iter_nodes().collect(),
+            });
+        }
+        // A node that fails reads is the last choice in its site, but no reason to split a group.
+        let get_slot_count = |node| match self.context.circuit_breakers.is_suspect(node) {
+            true => usize::MAX,
+            false => view.count_node_volumes(node),
+        };
+        let (profile, topology) = (self.context.profile, view.topology());
+        let rng = &mut rand::rng();
+        let placement = place_volume(profile, topology, is_usable, get_slot_count, rng);
+        let is_aligned = |holders: &Vec<_>| has_one_site_per_group(profile, topology, holders);
+        // The first nodes to come up would otherwise get volumes with groups split across sites.
+        if self.is_cluster_starting(view) && !placement.as_ref().is_ok_and(is_aligned) {
+            return Err(OpenError::Starting);
+        }
+        Ok(Candidate {
+            existing: None,
+            holders: placement?,
+        })
+    }
+
+    /// Chooses at random, so that gateways seldom compete for one volume.
+    fn choose_sealed_volume<'view>(
+        &self,
+        view: &'view ClusterView,
+        is_usable: impl Fn(&Node) -> bool,
+    ) -> Option<&'view Arc<Volume>> {
+        let is_reopenable = |volume: &&Arc<Volume>| {
+            has_room(&self.context, volume.committed_length)
+                && volume.owner.is_none()
+                && volume.transfers.is_empty()
+                && !self.owned_volumes.lock().contains(&volume.id)
+                && volume.slots.iter().all(|slot| {
+                    slot.is_intact() && view.topology().get_node(slot.node).is_some_and(&is_usable)
+                })
+        };
+        view.volumes()
+            .filter(is_reopenable)
+            .choose(&mut rand::rng())
+    }
+
+    fn is_cluster_starting(&self, view: &ClusterView) -> bool {
+        self.startup.lock().as_mut().is_some_and(|startup| {
+            let node_count = view.topology().nodes().filter(|node| node.is_up()).count();
+            if node_count > startup.node_count {
+                startup.node_count = node_count;
+                startup.grown_at = Instant::now();
+            }
+            startup.grown_at.elapsed() < STARTUP_QUIET_PERIOD
+        })
+    }
+}

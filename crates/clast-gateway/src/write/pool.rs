@@ -1,0 +1,196 @@
+//! Keeps a few volumes open and distributes chunks over them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_codec::BufferPool;
+use clast_node::record::ChunkKind;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::WriteError;
+use super::appender::Appender;
+use super::committer::Committer;
+use super::memory::ChunkData;
+use super::opener::{OpenError, Opener};
+use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
+use crate::context::Context;
+
+/// Volumes that receive chunks. Few of them let each fsync cover several records.
+const ACTIVE_VOLUME_COUNT: usize = 2;
+
+/// Volumes that are kept open. The active ones fill at the same time, so each has a successor.
+const OPEN_VOLUME_COUNT: usize = 2 * ACTIVE_VOLUME_COUNT;
+
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Chunks wait for a volume until opening one has been failing for this long.
+const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// The open volumes of this gateway.
+pub(super) struct VolumePool {
+    context: Arc<Context>,
+    opener: Opener,
+    committer: Committer,
+    state: Mutex<PoolState>,
+    volume_removed: Notify,
+    open_attempted: Notify,
+}
+
+#[derive(Default)]
+struct PoolState {
+    /// Oldest first; the first `ACTIVE_VOLUME_COUNT` are active.
+    volumes: Vec<VolumeHandle>,
+    submission_count: usize,
+    /// Why the latest attempt to open a volume failed.
+    open_error: Option<String>,
+    /// The end of the first of the consecutive failed attempts.
+    failing_since: Option<Instant>,
+    /// Whether attempts kept failing beyond the grace period.
+    is_unavailable: bool,
+}
+
+impl PoolState {
+    fn describe_outage(&self) -> WriteError {
+        let cause = self.open_error.as_deref();
+        WriteError::Unavailable(cause.unwrap_or("no volume is open yet").to_owned())
+    }
+
+    fn add_volume(&mut self, volume: VolumeHandle) {
+        self.volumes.push(volume);
+        self.open_error = None;
+        self.failing_since = None;
+        self.is_unavailable = false;
+    }
+
+    fn record_failure(&mut self, error: &OpenError) {
+        self.open_error = Some(error.to_string());
+        self.failing_since = match error {
+            OpenError::Starting => None,
+            _ => self.failing_since.or(Some(Instant::now())),
+        };
+        let was_unavailable = self.is_unavailable;
+        self.is_unavailable =
+            (self.failing_since).is_some_and(|since| since.elapsed() >= OUTAGE_GRACE_PERIOD);
+        if self.is_unavailable && !was_unavailable {
+            tracing::warn!(%error, "cannot open a volume");
+        }
+    }
+}
+
+impl VolumePool {
+    /// Creates the pool and the task that fills it. Coded fragments are stored in `buffers`.
+    pub(super) fn start(context: &Arc<Context>, buffers: BufferPool) -> Arc<Self> {
+        let pool = Arc::new(Self {
+            context: Arc::clone(context),
+            opener: Opener::new(Arc::clone(context), buffers),
+            committer: Committer::start(context),
+            state: Mutex::default(),
+            volume_removed: Notify::new(),
+            open_attempted: Notify::new(),
+        });
+        context.spawn(Arc::clone(&pool).open_volumes());
+        pool
+    }
+
+    pub(super) fn check_ready(&self) -> Result<(), WriteError> {
+        let state = self.lock_state();
+        if state.volumes.is_empty() {
+            return Err(state.describe_outage());
+        }
+        Ok(())
+    }
+
+    /// Queues `data` on an active volume, and waits for one if none is open.
+    pub(super) async fn submit_chunk(
+        &self,
+        kind: ChunkKind,
+        data: &ChunkData,
+    ) -> Result<Receipt, WriteError> {
+        loop {
+            let open_attempted = self.open_attempted.notified();
+            if let Some(receipt) = self.try_submit_chunk(kind, data)? {
+                return Ok(receipt);
+            }
+            open_attempted.await;
+        }
+    }
+
+    fn try_submit_chunk(
+        &self,
+        kind: ChunkKind,
+        data: &ChunkData,
+    ) -> Result<Option<Receipt>, WriteError> {
+        let mut state = self.lock_state();
+        match state.volumes.len().min(ACTIVE_VOLUME_COUNT) {
+            0 if state.is_unavailable => Err(state.describe_outage()),
+            0 => Ok(None),
+            active_count => {
+                state.submission_count = state.submission_count.wrapping_add(1);
+                let index = state.submission_count % active_count;
+                let receipt = state.volumes[index].submit_chunk(kind, data.clone());
+                self.remove_closed_volumes(&mut state);
+                Ok(Some(receipt))
+            }
+        }
+    }
+
+    /// Locks the state, in which every volume then accepts chunks.
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        let mut state = self.state.lock();
+        self.remove_closed_volumes(&mut state);
+        state
+    }
+
+    fn remove_closed_volumes(&self, state: &mut PoolState) {
+        let previous_count = state.volumes.len();
+        state.volumes.retain(VolumeHandle::accepts_chunks);
+        if state.volumes.len() < previous_count {
+            self.volume_removed.notify_one();
+        }
+    }
+
+    async fn open_volumes(self: Arc<Self>) {
+        loop {
+            while self.lock_state().volumes.len() >= OPEN_VOLUME_COUNT {
+                self.volume_removed.notified().await;
+            }
+            let result = self.opener.open_volume().await;
+            let has_failed = result.is_err();
+            match result {
+                Ok(appender) => self.start_volume(appender),
+                Err(error) => self.state.lock().record_failure(&error),
+            }
+            self.open_attempted.notify_waiters();
+            if has_failed {
+                tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    fn start_volume(self: &Arc<Self>, appender: Appender) {
+        let (volume, write_epoch) = (appender.volume.id, appender.volume.current_write_epoch());
+        tracing::debug!(%volume, %write_epoch, "opened a volume");
+        let (handle, mut task) = VolumeTask::new(&self.context, appender);
+        self.state.lock().add_volume(handle);
+        let pool = Arc::clone(self);
+        self.context.spawn(async move {
+            if let Err(error) = task.run(&pool.committer).await {
+                tracing::info!(%volume, %error, "closing a volume before it is full");
+                pool.handle_volume_error(&error);
+            }
+            pool.opener.seal_volume(volume, write_epoch);
+        });
+    }
+
+    fn handle_volume_error(&self, error: &VolumeError) {
+        if let VolumeError::Holder(error) = error {
+            self.opener.suspect_nodes(&error.nodes);
+            // Otherwise a chunk could wait for the same stalled holder in one volume after another.
+            let mut state = self.state.lock();
+            (state.volumes).retain(|volume| !volume.has_any_holder(&error.nodes));
+        }
+        self.volume_removed.notify_one();
+    }
+}
