@@ -25,6 +25,7 @@
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::{Aligned, LINE_LENGTH, Line, flatten_lines};
 use crate::{Tag, TagKey, multiply_add};
 
 const FOLD_COUNT: usize = 8;
@@ -73,7 +74,8 @@ impl WeightStream {
 pub struct AuditProver {
     weights: WeightStream,
     tags: [Tag; FOLD_COUNT],
-    payloads: [Vec<u8>; FOLD_COUNT],
+    payloads: [Vec<Line>; FOLD_COUNT],
+    max_length: usize,
 }
 
 impl AuditProver {
@@ -83,6 +85,7 @@ impl AuditProver {
             weights: WeightStream::new(seed),
             tags: Default::default(),
             payloads: Default::default(),
+            max_length: 0,
         }
     }
 
@@ -105,9 +108,11 @@ impl AuditProver {
                 .collect();
             let inputs: Vec<&[u8]> = batch.iter().map(|&(payload, _)| payload).collect();
             let length = inputs[0].len();
+            self.max_length = self.max_length.max(length);
+            let line_count = self.max_length.div_ceil(LINE_LENGTH);
             let mut outputs = self.payloads.each_mut().map(|payload| {
-                payload.resize(payload.len().max(length), 0);
-                &mut payload[..length]
+                payload.resize(line_count, Aligned([0; LINE_LENGTH]));
+                &mut flatten_lines(payload)[..length]
             });
             multiply_add(&coefficients, &inputs, &mut outputs);
         }
@@ -115,13 +120,12 @@ impl AuditProver {
 
     /// Returns the proof: for each of 8 folds, a tag and a payload as long as the longest record.
     pub fn finish(self) -> Vec<u8> {
-        let parts: Vec<&[u8]> = self
-            .tags
-            .iter()
-            .zip(&self.payloads)
-            .flat_map(|(tag, payload)| [&tag.0[..], payload])
-            .collect();
-        parts.concat()
+        let mut proof = Vec::with_capacity(FOLD_COUNT * (Tag::LENGTH + self.max_length));
+        for (tag, mut payload) in self.tags.iter().zip(self.payloads) {
+            proof.extend_from_slice(&tag.0);
+            proof.extend_from_slice(&flatten_lines(&mut payload)[..self.max_length]);
+        }
+        proof
     }
 }
 

@@ -83,6 +83,20 @@ impl BufferPool {
         }
     }
 
+    /// Returns `count` buffers of `length` bytes, after `fill` has overwritten them.
+    pub(crate) fn fill_buffers(
+        &self,
+        count: usize,
+        length: usize,
+        fill: impl FnOnce(&mut [&mut [u8]]),
+    ) -> Vec<Bytes> {
+        let mut buffers: Vec<Buffer> = (0..count).map(|_| self.acquire(length)).collect();
+        fill(&mut Vec::from_iter(
+            buffers.iter_mut().map(Buffer::deref_mut),
+        ));
+        buffers.into_iter().map(Buffer::into_bytes).collect()
+    }
+
     /// The total size of the unused buffers that the pool retains.
     pub fn idle_bytes(&self) -> usize {
         self.0.lock().idle_bytes

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::span::Solver;
-use crate::{Buffer, BufferPool, Matrix, multiply};
+use crate::{BufferPool, Matrix, multiply};
 
 /// The available fragments do not determine a requested symbol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,9 +85,8 @@ impl DecodePlan {
     /// Like [`decode_into`](Self::decode_into), with output buffers from `pool`.
     pub fn decode(&self, inputs: &[&[u8]], pool: &BufferPool) -> Vec<Bytes> {
         let length = inputs.first().map_or(0, |input| input.len());
-        let mut buffers: Vec<Buffer> = self.symbols.iter().map(|_| pool.acquire(length)).collect();
-        let mut outputs: Vec<&mut [u8]> = buffers.iter_mut().map(|buffer| &mut **buffer).collect();
-        self.decode_into(inputs, &mut outputs);
-        buffers.into_iter().map(Buffer::into_bytes).collect()
+        pool.fill_buffers(self.symbols.len(), length, |outputs| {
+            self.decode_into(inputs, outputs)
+        })
     }
 }

@@ -5,15 +5,11 @@
 //! 362 products per byte position, where a dense encoder needs 16 x 32 = 512.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Buffer, BufferPool, Matrix, Profile, multiply, solve_weights};
-
-/// Both passes run over this many bytes of every fragment at a time, so that the second finds its
-/// inputs in the L2 cache.
-const STRIPE_LENGTH: usize = 8192;
+use crate::kernel::{Product, SparseRow};
+use crate::{BufferPool, Kernel, Matrix, Profile, solve_weights};
 
 /// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
 pub fn split_chunk(profile: Profile, chunk: &Bytes) -> Vec<Bytes> {
@@ -47,20 +43,13 @@ enum Source {
     LocalRow(usize),
 }
 
-/// A row that is computed from unit and dense rows of its group.
-#[derive(Clone, Debug)]
-struct LocalRow {
-    /// Indices into the symbols followed by the dense rows.
-    input_indices: Vec<usize>,
-    weights: Vec<u8>,
-}
-
 /// Computes all fragments of a chunk. One encoder serves every chunk of a matrix.
 #[derive(Clone, Debug)]
 pub struct Encoder {
     sources: Vec<Source>,
     dense_rows: Matrix,
-    local_rows: Vec<LocalRow>,
+    /// The rows that are computed from unit and dense rows of their group.
+    local_rows: Vec<SparseRow>,
 }
 
 impl Encoder {
@@ -85,10 +74,8 @@ impl Encoder {
                     input_indices.push(symbol);
                 } else if let Some(weights) = solve_weights(&input_rows, row) {
                     sources.push(Source::LocalRow(local_rows.len()));
-                    local_rows.push(LocalRow {
-                        input_indices: input_indices.clone(),
-                        weights,
-                    });
+                    let terms = weights.into_iter().zip(input_indices.clone()).collect();
+                    local_rows.push(SparseRow { terms });
                     continue;
                 } else {
                     sources.push(Source::DenseRow(dense_slots.len()));
@@ -116,61 +103,21 @@ impl Encoder {
             self.dense_rows.column_count(),
             "expected one symbol per matrix column"
         );
-        let length = symbols[0].len();
-        assert!(
-            symbols.iter().all(|symbol| symbol.len() == length),
-            "every symbol must have length {length}"
-        );
-        let acquire_buffers =
-            |count| -> Vec<Buffer> { (0..count).map(|_| pool.acquire(length)).collect() };
-        let mut dense = acquire_buffers(self.dense_rows.row_count());
-        let mut local = acquire_buffers(self.local_rows.len());
-        for start in (0..length).step_by(STRIPE_LENGTH) {
-            self.encode_stripe(
-                start..length.min(start + STRIPE_LENGTH),
-                symbols,
-                &mut dense,
-                &mut local,
-            );
-        }
-        let [dense, local] = [dense, local]
-            .map(|buffers| Vec::from_iter(buffers.into_iter().map(Buffer::into_bytes)));
+        let inputs: Vec<&[u8]> = symbols.iter().map(AsRef::as_ref).collect();
+        let dense_count = self.dense_rows.row_count();
+        let coded_count = dense_count + self.local_rows.len();
+        let coded = pool.fill_buffers(coded_count, symbols[0].len(), |outputs| {
+            let (dense, local) = outputs.split_at_mut(dense_count);
+            let product = Product::new(self.dense_rows.as_bytes(), &inputs, dense);
+            Kernel::selected().execute(product.with_sparse_rows(&self.local_rows, local));
+        });
         self.sources
             .iter()
             .map(|source| match *source {
                 Source::Symbol(index) => symbols[index].clone(),
-                Source::DenseRow(index) => dense[index].clone(),
-                Source::LocalRow(index) => local[index].clone(),
+                Source::DenseRow(index) => coded[index].clone(),
+                Source::LocalRow(index) => coded[dense_count + index].clone(),
             })
             .collect()
-    }
-
-    fn encode_stripe(
-        &self,
-        range: Range<usize>,
-        symbols: &[Bytes],
-        dense: &mut [Buffer],
-        local: &mut [Buffer],
-    ) {
-        let mut inputs = Vec::with_capacity(symbols.len() + dense.len());
-        inputs.extend(symbols.iter().map(|symbol| &symbol[range.clone()]));
-        let mut outputs: Vec<&mut [u8]> = dense
-            .iter_mut()
-            .map(|buffer| &mut buffer[range.clone()])
-            .collect();
-        multiply(self.dense_rows.as_bytes(), &inputs, &mut outputs);
-        inputs.extend(outputs.into_iter().map(|output| &*output));
-        for (row, buffer) in self.local_rows.iter().zip(local) {
-            let group_inputs: Vec<&[u8]> = row
-                .input_indices
-                .iter()
-                .map(|&index| inputs[index])
-                .collect();
-            multiply(
-                &row.weights,
-                &group_inputs,
-                &mut [&mut buffer[range.clone()]],
-            );
-        }
     }
 }

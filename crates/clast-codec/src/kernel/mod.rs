@@ -1,8 +1,8 @@
 //! GF(2^8) matrix kernels, selected at run time.
 //!
 //! Each instruction set implements [`simd::Simd`], a handful of vector operations. The loops over
-//! them are written once, in `product`, `block` and `rows`, and are inlined into one entry point
-//! per instruction set. This module holds all of the crate's `unsafe` code.
+//! them are written once, and are inlined into one entry point per instruction set. This module
+//! holds all of the crate's `unsafe` code.
 
 #![allow(unsafe_code)]
 
@@ -19,19 +19,21 @@ mod portable;
 mod product;
 mod rows;
 mod simd;
+mod sparse;
 #[cfg(test)]
 mod tests;
 
 use std::sync::LazyLock;
 
 pub(crate) use product::Product;
-pub(crate) use rows::{Elimination, LINE_LENGTH, Line, Ratios};
+pub(crate) use rows::{Elimination, LINE_LENGTH, Line, Ratios, flatten_lines};
 use simd::{Operation, Simd};
+pub(crate) use sparse::SparseRow;
 
 const OVERRIDE_VARIABLE: &str = "CLAST_KERNEL";
 
 /// A value that starts on a cache line.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Aligned<T>(pub T);
 

@@ -14,9 +14,10 @@ use std::ops::Range;
 use super::block::Block;
 use super::portable::Portable;
 use super::simd::{Operation, Simd};
-use super::{Aligned, LINE_LENGTH};
+use super::{Aligned, LINE_LENGTH, SparseRow};
 
 const TILE_LENGTH: usize = 256;
+const PREFETCH_DISTANCE: usize = 2 * TILE_LENGTH;
 /// Inputs are packed if their count exceeds the associativity of an L1 cache and fits the buffer.
 const PACKED_INPUT_COUNTS: Range<usize> = 9..65;
 
@@ -25,6 +26,8 @@ pub(crate) struct Product<'a, 'b> {
     coefficients: &'a [u8],
     inputs: &'a [&'a [u8]],
     outputs: &'a mut [&'b mut [u8]],
+    sparse_rows: &'a [SparseRow],
+    sparse_outputs: &'a mut [&'b mut [u8]],
     /// The length of every input and output.
     length: usize,
     accumulate: bool,
@@ -56,8 +59,10 @@ impl<'a, 'b> Product<'a, 'b> {
             inputs,
             outputs,
             length,
+            sparse_rows: &[],
+            sparse_outputs: &mut [],
             accumulate: false,
-            prefetch_distance: 2 * TILE_LENGTH,
+            prefetch_distance: PREFETCH_DISTANCE,
         }
     }
 
@@ -65,6 +70,19 @@ impl<'a, 'b> Product<'a, 'b> {
     pub(crate) fn with_accumulation(self) -> Self {
         Self {
             accumulate: true,
+            ..self
+        }
+    }
+
+    /// Also overwrites each of `sparse_outputs` with the combination that its row gives.
+    pub(crate) fn with_sparse_rows(
+        self,
+        sparse_rows: &'a [SparseRow],
+        sparse_outputs: &'a mut [&'b mut [u8]],
+    ) -> Self {
+        Self {
+            sparse_rows,
+            sparse_outputs,
             ..self
         }
     }
@@ -163,7 +181,7 @@ impl<'a, 'b> Product<'a, 'b> {
                     prefetch_tile(simd, input, range.start + self.prefetch_distance);
                 }
                 for output in outputs.iter() {
-                    prefetch_tile(simd, output, range.start + 2 * TILE_LENGTH);
+                    prefetch_tile(simd, output, range.start + PREFETCH_DISTANCE);
                 }
             }
             for step in (0..range.len()).step_by(VECTORS * S::WIDTH) {
@@ -188,6 +206,28 @@ impl<'a, 'b> Product<'a, 'b> {
                 }
             }
             coefficients = &coefficients[outputs.len() * sources.len()..];
+        }
+        self.multiply_sparse_rows::<S, VECTORS>(simd, sources, source_start, range);
+    }
+
+    #[inline(always)]
+    fn multiply_sparse_rows<S: Simd, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        sources: &[impl AsRef<[u8]>],
+        source_start: usize,
+        range: Range<usize>,
+    ) {
+        let dense_outputs = &*self.outputs;
+        for (row, output) in self.sparse_rows.iter().zip(&mut *self.sparse_outputs) {
+            prefetch_tile(simd, output, range.start + PREFETCH_DISTANCE);
+            for step in (0..range.len()).step_by(VECTORS * S::WIDTH) {
+                let get_source = |index: usize| match sources.get(index) {
+                    Some(source) => &source.as_ref()[source_start + step..],
+                    None => &dense_outputs[index - sources.len()][range.start + step..],
+                };
+                row.multiply::<S, VECTORS>(simd, get_source, &mut output[range.start + step..]);
+            }
         }
     }
 }

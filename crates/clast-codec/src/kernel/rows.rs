@@ -8,6 +8,13 @@ pub(crate) const LINE_LENGTH: usize = 64;
 /// One cache line of field elements.
 pub(crate) type Line = Aligned<[u8; LINE_LENGTH]>;
 
+/// Views `lines` as contiguous bytes.
+pub(crate) fn flatten_lines(lines: &mut [Line]) -> &mut [u8] {
+    const { assert!(size_of::<Line>() == LINE_LENGTH) };
+    // SAFETY: a line consists of initialized bytes with no padding, and the borrow is exclusive.
+    unsafe { std::slice::from_raw_parts_mut(lines.as_mut_ptr().cast(), size_of_val(lines)) }
+}
+
 /// One step of Gaussian elimination: `outputs[i] = rows[i] + factors[i] * pivot_row`.
 ///
 /// `rows` and `outputs` are row-major, with rows as long as `pivot_row`.
