@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clast_rpc::encoding::{decode, encode};
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
@@ -149,7 +150,12 @@ impl Store {
 
 pub(super) fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace, StoreError> {
     Ok(database.keyspace(name, || {
-        KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE)
+        // An unpartitioned filter or index can be too large for the cache, and every lookup would
+        // then read all of it again.
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(MEMTABLE_SIZE)
+            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
     })?)
 }
 
