@@ -86,8 +86,18 @@ pub(crate) struct NodeReport {
     pub member: Member,
     pub has_seen_cluster: bool,
     pub replica: Option<ReplicaReport>,
+    pub tombstone: Option<Tombstone>,
     /// The nodes that `Inspect::names` listed or, if it was empty, the nodes to ask next.
     pub referrals: Vec<Member>,
+}
+
+/// What a node keeps of a deleted replica, so that its answer cannot support the cold start of an
+/// obsolete membership.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub bootstrap_id: BootstrapId,
+    /// A committed membership entry that does not list the node.
+    pub log_id: Option<LogId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

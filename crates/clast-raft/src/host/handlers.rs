@@ -126,6 +126,7 @@ async fn handle_inspect(
         member: host.member.clone(),
         has_seen_cluster: host.peers.has_seen_cluster(),
         replica,
+        tombstone: host.tombstones.read().get(&request.group).copied(),
         referrals,
     })
 }

@@ -20,11 +20,13 @@ use tokio::sync::{Mutex, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::Peers;
-use crate::protocol::{Enlist, LogSummary, Refusal};
+use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};
 use crate::replica::Replica;
 use crate::storage::{create_directory, read_file, write_file};
-use crate::types::{Member, ReplicaId};
+use crate::types::{LogId, Member, ReplicaId};
 use crate::{GroupId, HostConfig, Machines, RaftClient, StoreError};
+
+const TOMBSTONES_FILE: &str = "tombstones";
 
 /// Why a node's Raft layer cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +84,9 @@ impl RaftHost {
                 Some(config.directory.join("peers")),
             ),
             replicas_directory: config.directory.join("replicas"),
+            tombstones: RwLock::new(
+                read_file(&config.directory.join(TOMBSTONES_FILE))?.unwrap_or_default(),
+            ),
             config,
             peers,
             machines,
@@ -150,6 +155,7 @@ struct Host {
     machines: Machines,
     replicas_directory: PathBuf,
     replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,
+    tombstones: RwLock<BTreeMap<GroupId, Tombstone>>,
     /// Serializes the creation and deletion of replicas.
     replica_set_lock: Mutex<()>,
     failure: SetOnce<String>,
@@ -250,6 +256,38 @@ impl Host {
             }
         };
         replica.start_incarnation().await
+    }
+
+    /// Deletes `replica`, which the committed membership `tombstone.log_id` omits, unless its log is
+    /// more advanced than `leader_log_id`. A deposed leader therefore cannot cause a deletion: its
+    /// log lacks the entry that added this node.
+    async fn retire_replica(
+        &self,
+        replica: &Replica,
+        tombstone: Tombstone,
+        leader_log_id: Option<LogId>,
+    ) -> Result<(), Refusal> {
+        let _guard = self.replica_set_lock.lock().await;
+        // A node that was just enlisted is not in the leader's membership yet.
+        if !replica.is_leaderless() {
+            return Ok(());
+        }
+        let mut tombstones = self.tombstones.read().clone();
+        if tombstones
+            .get(&replica.group)
+            .is_none_or(|stored| stored.log_id < tombstone.log_id)
+        {
+            tombstones.insert(replica.group, tombstone);
+            write_file(&self.config.directory.join(TOMBSTONES_FILE), &tombstones)
+                .await
+                .map_err(Refusal::from_transient)?;
+            *self.tombstones.write() = tombstones;
+        }
+        // A replica of another bootstrap is deleted only if it is empty.
+        let max_log_id = leader_log_id.filter(|_| tombstone.bootstrap_id == replica.bootstrap_id);
+        self.delete_replica_if(replica, |log| log.last_log_id <= max_log_id)
+            .await
+            .map(drop)
     }
 
     /// The caller holds `replica_set_lock`.

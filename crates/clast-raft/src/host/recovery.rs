@@ -17,13 +17,11 @@ use tokio::time::{Instant, sleep};
 use super::Host;
 use super::enlistment::{TRANSITION_TIMEOUT, request_campaign};
 use crate::plan::cold_start::{ColdStart, Reports, plan_cold_start};
-use crate::protocol::{Fence, LogSummary, Refusal, Resume};
+use crate::protocol::{Fence, Refusal, Resume, Tombstone};
 use crate::replica::Replica;
-use crate::types::{Member, collect_voters};
+use crate::types::{LogId, Member, collect_voters};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
-/// A running replica starts to survey after this long without a leader.
-const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
 /// The range of milliseconds for which the other replicas leave a cold start to the preferred one.
 const COORDINATOR_BACKOFF_MS: std::ops::Range<u64> = 3000..9000;
 /// Puts the new term far beyond any candidacy that only unreachable voters and old disks knew of.
@@ -34,6 +32,8 @@ const TERM_INCREMENT: u64 = 1000;
 struct Survey {
     reports: Reports,
     members: BTreeMap<String, Member>,
+    /// The latest entry that a tombstone shows to be committed.
+    committed_log_id: Option<LogId>,
 }
 
 /// Runs until `replica` is closed.
@@ -64,11 +64,7 @@ struct Recovery<'a> {
 impl Recovery<'_> {
     async fn run_round(&mut self) -> Result<(), Refusal> {
         let possible_since = self.possible_since.take();
-        let report = self
-            .replica
-            .get_instance()
-            .map(|instance| instance.get_report());
-        if report.is_some_and(|report| report.leaderless_duration < MAX_LEADERLESS_DURATION) {
+        if !self.replica.is_leaderless() {
             return Ok(());
         }
         if let Some(leader) = self
@@ -84,7 +80,9 @@ impl Recovery<'_> {
         if let Some(leader) = survey.find_leader() {
             return self.delete_if_removed(leader).await;
         }
-        let Some(plan) = plan_cold_start(&survey.reports).filter(|plan| plan.is_needed) else {
+        let Some(plan) =
+            plan_cold_start(&survey.reports, survey.committed_log_id).filter(|plan| plan.is_needed)
+        else {
             return Ok(());
         };
         let possible_since = possible_since.unwrap_or_else(Instant::now);
@@ -107,8 +105,7 @@ impl Recovery<'_> {
         grace_period * u32::from(plan.absent_count > 0) + self.backoff * u32::from(!is_preferred)
     }
 
-    /// Deletes the replica if `leader` has committed a membership without this node. A deposed leader
-    /// cannot cause that: its log lacks the entry that added this node.
+    /// Deletes the replica if `leader` has committed a membership without this node.
     async fn delete_if_removed(&self, leader: Peer) -> Result<(), Refusal> {
         let report = self
             .host
@@ -124,13 +121,12 @@ impl Recovery<'_> {
             .nodes()
             .any(|(_, member)| member.name == self.host.member.name);
         if leader.is_leader() && leader.log.preceding.is_none() && !has_seat {
-            let is_same_bootstrap = leader.bootstrap_id == self.replica.bootstrap_id;
-            let is_obsolete = |log: &LogSummary| {
-                log.last_log_id <= leader.log.last_log_id.filter(|_| is_same_bootstrap)
+            let tombstone = Tombstone {
+                bootstrap_id: leader.bootstrap_id,
+                log_id: *leader.log.effective.log_id(),
             };
-            let _guard = self.host.replica_set_lock.lock().await;
             self.host
-                .delete_replica_if(self.replica, is_obsolete)
+                .retire_replica(self.replica, tombstone, leader.log.last_log_id)
                 .await?;
         }
         Ok(())
@@ -183,6 +179,12 @@ impl Recovery<'_> {
                 targets
                     .extend(peers.resolve_members(collect_voters(&replica.log.effective).values()));
             }
+            let tombstone = report
+                .tombstone
+                .filter(|tombstone| tombstone.bootstrap_id == self.replica.bootstrap_id);
+            survey.committed_log_id = survey
+                .committed_log_id
+                .max(tombstone.and_then(|tombstone| tombstone.log_id));
             survey.reports.insert(report.member.name.clone(), replica);
             survey
                 .members
@@ -204,7 +206,7 @@ impl Recovery<'_> {
             .map(|report| report.log.term)
             .max()
             .unwrap_or(0)
-            + TERM_INCREMENT;
+            .saturating_add(TERM_INCREMENT);
         let fences = survey.reports.iter().map(|(name, report)| async move {
             let fenced = match report {
                 Some(_) => Some(
@@ -218,7 +220,7 @@ impl Recovery<'_> {
             Some((name.clone(), fenced))
         });
         let reports: Reports = join_all(fences).await.into_iter().flatten().collect();
-        let plan = plan_cold_start(&reports)
+        let plan = plan_cold_start(&reports, survey.committed_log_id)
             .filter(|plan| plan.absent_count <= absent_count)
             .ok_or_else(|| {
                 Refusal::Unavailable(format!("a surveyed voter did not move to term {term}"))

@@ -32,7 +32,11 @@ pub(crate) struct ColdStart {
 }
 
 /// Plans a cold start, or returns `None` if `reports` do not show that it is safe and can succeed.
-pub(crate) fn plan_cold_start(reports: &Reports) -> Option<ColdStart> {
+/// `committed_log_id` is an entry that the group is known to have committed.
+pub(crate) fn plan_cold_start(
+    reports: &Reports,
+    committed_log_id: Option<LogId>,
+) -> Option<ColdStart> {
     let (candidate, candidate_id, best) = reports
         .iter()
         .filter_map(|(name, report)| {
@@ -52,6 +56,7 @@ pub(crate) fn plan_cold_start(reports: &Reports) -> Option<ColdStart> {
         .voter_ids()
         .filter_map(|id| survey.find_holder(id));
     if holders.any(|(_, report)| report.log.last_log_id > best.log.last_log_id)
+        || committed_log_id > best.log.last_log_id
         || !configurations
             .iter()
             .all(|voters| survey.has_enough_answers(voters))

@@ -2,3 +2,5 @@
 
 pub(crate) mod cold_start;
 pub(crate) mod seats;
+#[cfg(test)]
+mod tests;

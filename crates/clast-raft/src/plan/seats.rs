@@ -94,13 +94,15 @@ impl SeatPlanner {
         seats: &'a [Seat],
         is_excluded: impl Fn(&str) -> bool,
     ) -> Vec<&'a Member> {
-        let (retained, departing): (Vec<_>, Vec<_>) = seats.iter().partition(|seat| {
+        let (retained, departing): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(|seat| {
             seat.health != Health::Dead && !self.ineligible_names.contains(&seat.member.name)
         });
+        // The node table may still list a dead member as up.
+        let is_dead = |member: &Member| departing.iter().any(|seat| seat.member == *member);
         let newcomers = self
             .candidates
             .iter()
-            .filter(|member| !is_excluded(&member.name));
+            .filter(|member| !is_excluded(&member.name) && !is_dead(member));
         let mut site_counts = HashMap::new();
         let preferred = retained
             .into_iter()

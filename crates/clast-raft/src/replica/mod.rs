@@ -32,6 +32,8 @@ pub(crate) use instance::Instance;
 /// A replica directory without this file is the remains of an interrupted creation or deletion.
 const IDENTITY_FILE: &str = "identity";
 const MAX_INCARNATION_COUNT: usize = 32;
+/// Longer than an ordinary leader failover.
+const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,6 +136,13 @@ impl Replica {
 
     pub(crate) fn get_instance(&self) -> Option<Arc<Instance>> {
         self.instance.read().clone()
+    }
+
+    /// Whether the replica is not running, or has run without a leader for several seconds.
+    pub(crate) fn is_leaderless(&self) -> bool {
+        self.get_instance().is_none_or(|instance| {
+            instance.get_report().leaderless_duration >= MAX_LEADERLESS_DURATION
+        })
     }
 
     /// Returns the instance with ID `id`, waiting for a transition that may be starting it.

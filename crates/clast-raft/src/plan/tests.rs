@@ -1,0 +1,240 @@
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::cold_start::{Reports, plan_cold_start};
+use super::seats::{Health, Seat, SeatPlanner, Step};
+use crate::directory::{GroupRecord, Roster};
+use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
+use crate::types::{
+    BootstrapId, LogId, Member, Members, Membership, ReplicaId, StoredMembership, Vote,
+};
+use crate::{Candidate, GroupId};
+
+const VOTER_COUNT: usize = 23;
+/// Node `index` has the IDs `index` and, after a rejoin, `index + REJOINED`.
+const REJOINED: u64 = 1000;
+
+fn build_member(index: u64) -> Member {
+    Member {
+        name: format!("node-{index}"),
+        site: format!("site-{}", index % 6),
+        ..Member::default()
+    }
+}
+
+fn build_log_id(index: u64) -> Option<LogId> {
+    Some(LogId::new(
+        Vote::new(1, ReplicaId::RESERVED).leader_id,
+        index,
+    ))
+}
+
+fn build_reports(nodes: Range<u64>, configurations: &[Vec<u64>], last_index: u64) -> Reports {
+    let members: Members = configurations
+        .concat()
+        .into_iter()
+        .map(|id| (id.into(), build_member(id % REJOINED)))
+        .collect();
+    let voters = configurations
+        .iter()
+        .map(|ids| ids.iter().map(|&id| id.into()).collect())
+        .collect();
+    let effective = Arc::new(StoredMembership::new(
+        build_log_id(0),
+        Membership::new(voters, members).unwrap(),
+    ));
+    let build_report = |index: u64| ReplicaReport {
+        bootstrap_id: BootstrapId(1),
+        incarnations: vec![index.into(), (index + REJOINED).into()],
+        log: LogSummary::new(1, build_log_id(last_index), &effective, &effective),
+        instance: None,
+    };
+    nodes
+        .map(|index| (build_member(index).name, Some(build_report(index))))
+        .collect()
+}
+
+fn build_uniform_reports(nodes: Range<u64>, last_index: u64) -> Reports {
+    build_reports(nodes, &[(0..23).collect()], last_index)
+}
+
+#[test]
+fn cold_start_needs_thirteen_answers_and_twelve_logs() {
+    for (log_count, empty_count, expected) in [
+        (12, 0, false),
+        (13, 0, true),
+        (12, 1, true),
+        (11, 12, false),
+    ] {
+        let mut reports = build_uniform_reports(0..log_count, 5);
+        reports.extend(
+            (log_count..log_count + empty_count).map(|index| (build_member(index).name, None)),
+        );
+        assert_eq!(
+            plan_cold_start(&reports, None).is_some(),
+            expected,
+            "{log_count} logs, {empty_count} empty"
+        );
+    }
+}
+
+#[test]
+fn cold_start_requires_the_best_log_and_every_known_commit() {
+    let mut reports = build_uniform_reports(0..12, 5);
+    reports.extend(build_uniform_reports(12..13, 9));
+    let plan = plan_cold_start(&reports, build_log_id(9)).unwrap();
+    assert_eq!(
+        (plan.candidate.as_str(), plan.best_log_id, plan.absent_count),
+        ("node-12", build_log_id(9), 10)
+    );
+    assert!(plan_cold_start(&reports, build_log_id(10)).is_none());
+}
+
+#[test]
+fn cold_start_is_not_needed_while_a_quorum_runs() {
+    for (running_count, expected) in [(11, true), (12, false)] {
+        let mut reports = build_uniform_reports(0..23, 5);
+        for report in reports.values_mut().flatten().take(running_count) {
+            report.instance = Some(InstanceReport {
+                id: report.incarnations[0],
+                is_leader: false,
+                leader: None,
+                leaderless_duration: Duration::ZERO,
+                is_behind: false,
+            });
+        }
+        assert_eq!(plan_cold_start(&reports, None).unwrap().is_needed, expected);
+    }
+}
+
+#[test]
+fn cold_start_divides_rejoining_nodes_between_joint_configurations() {
+    let new_ids = (REJOINED..REJOINED + 11).chain(11..23).collect();
+    let configurations: [Vec<u64>; 2] = [(0..23).collect(), new_ids];
+    let plan = plan_cold_start(&build_reports(0..18, &configurations, 5), None).unwrap();
+    for ids in &configurations {
+        assert!(
+            ids.iter()
+                .filter(|&&id| plan.assignments.values().contains(&ReplicaId::from(id)))
+                .count()
+                >= 12
+        );
+    }
+    assert!(plan_cold_start(&build_reports(0..17, &configurations, 5), None).is_none());
+}
+
+fn build_roster(node_count: u64) -> Roster {
+    Roster {
+        candidates: (0..node_count)
+            .map(build_member)
+            .map(Candidate::from_live_member)
+            .collect(),
+        groups: Vec::new(),
+    }
+}
+
+/// Applies steps until none is left, and records the voters in `roster`. Returns the step count.
+fn converge_group(group: GroupId, seats: &mut Vec<Seat>, roster: &mut Roster) -> usize {
+    let planner = SeatPlanner::new(group, VOTER_COUNT, roster);
+    let mut step_count = 0;
+    while let Some(step) = planner.plan_step(seats, |_| false) {
+        step_count += 1;
+        assert!(step_count < 10, "the membership does not converge");
+        match step {
+            Step::RemoveLearners(ids) => seats.retain(|seat| !ids.contains(&seat.id)),
+            Step::ReplaceVoters(ids) => {
+                seats.retain(|seat| !seat.is_voter || ids.contains(&seat.id));
+                seats
+                    .iter_mut()
+                    .for_each(|seat| seat.is_voter = ids.contains(&seat.id));
+            }
+            Step::AddLearners(members) => seats.extend(members.into_iter().map(|member| Seat {
+                id: ReplicaId::generate(),
+                member,
+                is_voter: false,
+                health: Health::Responsive,
+                is_caught_up: true,
+            })),
+        }
+    }
+    let voters = seats
+        .iter()
+        .map(|seat| (seat.id, seat.member.clone()))
+        .collect();
+    roster.groups.retain(|record| record.group != group);
+    roster.groups.push(GroupRecord {
+        group,
+        membership_index: Some(0),
+        voters,
+    });
+    step_count
+}
+
+fn assert_balanced(seats: &[Seat]) {
+    let site_counts = seats
+        .iter()
+        .filter(|seat| seat.is_voter)
+        .counts_by(|seat| &seat.member.site);
+    assert_eq!(
+        site_counts.into_values().sorted().collect_vec(),
+        [3, 4, 4, 4, 4, 4]
+    );
+}
+
+#[test]
+fn overloaded_nodes_keep_two_seats_when_the_cluster_grows() {
+    let mut roster = build_roster(24);
+    let mut groups = [GroupId::Cluster, GroupId::Catalog(0), GroupId::Catalog(1)]
+        .map(|group| (group, Vec::new()));
+    for (node_count, expected_max) in [(24, 3), (60, 2)] {
+        roster.candidates = build_roster(node_count).candidates;
+        for (group, seats) in &mut groups {
+            converge_group(*group, seats, &mut roster);
+            assert_balanced(seats);
+        }
+        let seat_counts = groups
+            .iter()
+            .flat_map(|(_, seats)| seats)
+            .counts_by(|seat| &seat.member.name);
+        assert_eq!(seat_counts.values().max(), Some(&expected_max));
+        assert!(seat_counts.len() <= 2 * VOTER_COUNT);
+    }
+}
+
+#[test]
+fn dead_and_restarted_voters_are_replaced_together() {
+    let (mut seats, mut roster) = (Vec::new(), build_roster(60));
+    converge_group(GroupId::Cluster, &mut seats, &mut roster);
+    seats[..5]
+        .iter_mut()
+        .for_each(|seat| seat.health = Health::Dead);
+    seats[5..10]
+        .iter_mut()
+        .for_each(|seat| seat.health = Health::Restarted);
+    let list_names = |seats: &[Seat]| -> BTreeSet<_> {
+        seats.iter().map(|seat| seat.member.name.clone()).collect()
+    };
+    let (dead_names, live_names) = (list_names(&seats[..5]), list_names(&seats[5..]));
+
+    assert_eq!(converge_group(GroupId::Cluster, &mut seats, &mut roster), 2);
+    assert_balanced(&seats);
+    assert!(seats.iter().all(|seat| seat.health == Health::Responsive));
+    assert!(
+        list_names(&seats).is_superset(&live_names) && list_names(&seats).is_disjoint(&dead_names)
+    );
+}
+
+#[test]
+fn voters_without_a_replacement_keep_their_seats() {
+    let (mut seats, mut roster) = (Vec::new(), build_roster(23));
+    converge_group(GroupId::Cluster, &mut seats, &mut roster);
+    seats[0].health = Health::Dead;
+    roster.candidates[..3]
+        .iter_mut()
+        .for_each(|node| node.is_eligible = false);
+    assert_eq!(converge_group(GroupId::Cluster, &mut seats, &mut roster), 0);
+}
