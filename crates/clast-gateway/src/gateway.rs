@@ -51,6 +51,7 @@ impl Gateway {
         let context = Arc::new(join_cluster(config, damage_sender).await?);
         retry_while_unavailable(|| install_initial_key(&context)).await?;
 
+        crate::repair::spawn(&context);
         health::spawn(&context, damage_receiver);
         Ok(Arc::new(Self { context }))
     }

@@ -4,6 +4,7 @@
 //! [`Gateway`] is the entry point. Every subsystem is built from one shared `Context`.
 
 mod access_keys;
+mod audit;
 mod buckets;
 pub mod certifier;
 mod config;
@@ -13,6 +14,7 @@ mod health;
 pub mod keys;
 pub mod object;
 pub mod read;
+mod repair;
 pub mod status;
 pub mod write;
 

@@ -1,0 +1,80 @@
+//! Automatic audited repair.
+//!
+//! Volumes are divided among the live gateways by rendezvous hashing. A gateway plans and audits
+//! the repair of its volumes, and the data flows from node to node. Every step is fenced by the
+//! volume's epoch, so two gateways that both take themselves for the coordinator only waste work.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
+//! | `coordinator` | One volume: plan, certify, begin, commit |
+//! | `transfer`, `span` | One group: stream and audit its slots span by span |
+//! | `failures` | Turn failures into exclusions for the planner |
+//! | `collector` | Delete slot files that can never be current again |
+
+mod collector;
+mod coordinator;
+mod failures;
+mod metrics;
+mod queue;
+mod scheduler;
+mod span;
+mod transfer;
+
+use std::sync::Arc;
+
+use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
+use clast_planner::{NodeId, rendezvous};
+
+use crate::context::Context;
+
+/// Why the repair of a volume did not commit.
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error("no writable node can take any of the {slot_count} due slots")]
+    NoNewcomer { slot_count: usize },
+    #[error("newcomer {node} failed repeatedly")]
+    NewcomerFailed { node: NodeId },
+    #[error("{failure_count} chains failed at offset {offset}")]
+    NoProgress { offset: u64, failure_count: usize },
+    #[error("the volume or its nodes changed during the transfer")]
+    PlanObsolete,
+    #[error(transparent)]
+    Unrepairable(#[from] UnrepairableRange),
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+/// Starts the repair scheduler and the slot file collector. Both stop at shutdown.
+pub(crate) fn spawn(context: &Arc<Context>) {
+    context.spawn(scheduler::run_scheduler(Arc::clone(context)));
+    context.spawn(collector::run_collector(Arc::clone(context)));
+}
+
+/// Returns whether rendezvous hashing assigns `key` to this gateway.
+fn is_assigned(context: &Context, view: &ClusterView, key: u64) -> bool {
+    rendezvous::select_gateways(key, view.live_gateways(), 1) == [context.session.gateway]
+}
+
+fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
+    let delays = RepairDelays {
+        repair_delay: context.config.repair_delay,
+        site_outage_delay: context.config.site_outage_delay,
+    };
+    RepairSchedule::new(context.profile, delays, view.topology())
+}
+
+/// Completes when `find` returns a value for the current view or a later one.
+async fn wait_for_view<T>(context: &Context, find: impl Fn(&ClusterView) -> Option<T>) -> T {
+    let mut views = context.cluster.subscribe();
+    loop {
+        let view = Arc::clone(&views.borrow_and_update());
+        if let Some(value) = find(&view) {
+            return value;
+        }
+        if views.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}

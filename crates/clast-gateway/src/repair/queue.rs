@@ -1,0 +1,145 @@
+//! The repair queue: volumes wait for their start time, then leave in priority order.
+//!
+//! A volume whose repair failed is delayed exponentially, so it cannot occupy the workers however
+//! high its priority is.
+
+use std::collections::{BTreeSet, HashMap};
+
+use clast_planner::repair::RepairPriority;
+use clast_planner::{Timestamp, VolumeId};
+
+const MIN_BACKOFF_MS: u64 = 1000;
+const MAX_BACKOFF_MS: u64 = 60_000;
+
+struct Backoff {
+    delay_ms: u64,
+    retry_time: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    /// Each entry is also in either `waiting` or `due`.
+    entries: HashMap<VolumeId, (Timestamp, RepairPriority)>,
+    waiting: BTreeSet<(Timestamp, RepairPriority)>,
+    due: BTreeSet<RepairPriority>,
+    backoffs: HashMap<VolumeId, Backoff>,
+}
+
+impl RepairQueue {
+    pub fn count_volumes(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Inserts or replaces a volume's entry. It is due at `start_time` or after its backoff.
+    pub fn insert_volume(&mut self, priority: RepairPriority, start_time: Timestamp) {
+        self.remove_volume(priority.volume);
+        let backoff = self.backoffs.get(&priority.volume);
+        let start_time = backoff.map_or(start_time, |backoff| backoff.retry_time.max(start_time));
+        self.entries.insert(priority.volume, (start_time, priority));
+        self.waiting.insert((start_time, priority));
+    }
+
+    pub fn remove_volume(&mut self, volume: VolumeId) {
+        if let Some((start_time, priority)) = self.entries.remove(&volume) {
+            self.waiting.remove(&(start_time, priority));
+            self.due.remove(&priority);
+        }
+    }
+
+    /// Removes and returns the volume with the highest priority among those due at `now`.
+    pub fn pop_due_volume(&mut self, now: Timestamp) -> Option<VolumeId> {
+        while let Some(&(start_time, priority)) = self.waiting.first()
+            && start_time <= now
+        {
+            self.waiting.pop_first();
+            self.due.insert(priority);
+        }
+        let volume = self.due.pop_first()?.volume;
+        self.entries.remove(&volume);
+        Some(volume)
+    }
+
+    /// Returns the earliest start time that `pop_due_volume` has not seen pass.
+    pub fn get_next_start_time(&self) -> Option<Timestamp> {
+        self.waiting.first().map(|&(start_time, _)| start_time)
+    }
+
+    /// Doubles the backoff that applies when `volume` is next inserted.
+    pub fn record_failure(&mut self, volume: VolumeId, now: Timestamp) {
+        let previous_delay_ms = self
+            .backoffs
+            .get(&volume)
+            .map_or(0, |backoff| backoff.delay_ms);
+        let delay_ms = (previous_delay_ms * 2).clamp(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+        self.backoffs.insert(
+            volume,
+            Backoff {
+                delay_ms,
+                retry_time: Timestamp(now.0 + delay_ms),
+            },
+        );
+    }
+
+    pub fn clear_backoff(&mut self, volume: VolumeId) {
+        self.backoffs.remove(&volume);
+    }
+
+    pub fn clear_all_backoffs(&mut self) {
+        self.backoffs.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn insert_volume(queue: &mut RepairQueue, id: u64, available_slot_count: usize, start_ms: u64) {
+        queue.insert_volume(
+            RepairPriority {
+                available_slot_count,
+                volume: VolumeId(id),
+            },
+            Timestamp(start_ms),
+        );
+    }
+
+    fn drain_due_volumes(queue: &mut RepairQueue, now_ms: u64) -> Vec<u64> {
+        std::iter::from_fn(|| queue.pop_due_volume(Timestamp(now_ms)))
+            .map(|id| id.0)
+            .collect()
+    }
+
+    #[test]
+    fn due_volumes_leave_with_the_fewest_slots_first() {
+        let mut queue = RepairQueue::default();
+        for (id, available_slot_count, start_ms) in [
+            (1, 47, 10),
+            (2, 46, 20),
+            (3, 39, 99),
+            (4, 47, 0),
+            (4, 40, 30),
+            (5, 38, 0),
+        ] {
+            insert_volume(&mut queue, id, available_slot_count, start_ms);
+        }
+        queue.remove_volume(VolumeId(5));
+        assert_eq!(drain_due_volumes(&mut queue, 50), [4, 2, 1]);
+        assert_eq!(queue.get_next_start_time(), Some(Timestamp(99)));
+        assert_eq!(queue.count_volumes(), 1);
+    }
+
+    #[test]
+    fn a_failing_volume_does_not_block_others() {
+        let mut queue = RepairQueue::default();
+        for expected_delay_ms in [1000, 2000, 4000, 8000, 16_000, 32_000, 60_000, 60_000] {
+            queue.record_failure(VolumeId(1), Timestamp(0));
+            insert_volume(&mut queue, 1, 38, 0);
+            insert_volume(&mut queue, 2, 47, 0);
+            assert_eq!(drain_due_volumes(&mut queue, expected_delay_ms - 1), [2]);
+            assert_eq!(drain_due_volumes(&mut queue, expected_delay_ms), [1]);
+        }
+        queue.clear_all_backoffs();
+        insert_volume(&mut queue, 1, 38, 0);
+        assert_eq!(drain_due_volumes(&mut queue, 0), [1]);
+    }
+}

@@ -1,0 +1,169 @@
+//! Starts repairs when they are due.
+//!
+//! The volume table is scanned once, at start-up. After that only the volumes that a change
+//! affects are assessed, and an idle cluster costs nothing.
+
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use clast_metadata::ClusterView;
+use clast_planner::repair::RepairPriority;
+use clast_planner::{Node, NodeId, Timestamp, VolumeId};
+use tokio::task::{self, JoinError, JoinSet};
+
+use super::coordinator::Coordinator;
+use super::queue::RepairQueue;
+use super::{RepairError, build_schedule, is_assigned};
+use crate::context::Context;
+
+/// The number of volumes that one gateway repairs at a time.
+const MAX_RUNNING_VOLUME_COUNT: usize = 8;
+
+struct Scheduler {
+    context: Arc<Context>,
+    coordinator: Arc<Coordinator>,
+    view: Arc<ClusterView>,
+    /// The volumes that are unhealthy or have transfers, whichever gateway they are assigned to.
+    degraded_volumes: HashSet<VolumeId>,
+    queue: RepairQueue,
+    tasks: JoinSet<Result<(), RepairError>>,
+    running_volumes: HashMap<task::Id, VolumeId>,
+}
+
+pub(super) async fn run_scheduler(context: Arc<Context>) {
+    let mut views = context.cluster.subscribe();
+    let view = Arc::clone(&views.borrow_and_update());
+    let volumes = view.volumes().map(|volume| volume.id).collect();
+    let mut scheduler = Scheduler {
+        coordinator: Arc::new(Coordinator::new(Arc::clone(&context))),
+        context,
+        view,
+        degraded_volumes: HashSet::new(),
+        queue: RepairQueue::default(),
+        tasks: JoinSet::new(),
+        running_volumes: HashMap::new(),
+    };
+    scheduler.assess_volumes(volumes);
+    loop {
+        let now = Timestamp::now();
+        let next_start_time = scheduler.start_due_repairs(now);
+        let timeout = next_start_time.map(|time| time.saturating_duration_since(now));
+        scheduler.update_metrics();
+        tokio::select! {
+            result = views.changed() => match result {
+                Ok(()) => scheduler.update_view(),
+                Err(_) => return,
+            },
+            Some(result) = scheduler.tasks.join_next_with_id() => scheduler.finish_repair(result),
+            () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
+        }
+    }
+}
+
+impl Scheduler {
+    fn update_view(&mut self) {
+        let previous = std::mem::replace(&mut self.view, self.context.cluster.get_view());
+        let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
+        let changed_nodes = diff_node_states(&self.view, &previous);
+        for &node in &changed_nodes {
+            volumes.extend(self.view.get_node_volumes(node).map(|volume| volume.id));
+        }
+        if !changed_nodes.is_empty() {
+            // The node may be the newcomer or the helper that a failed repair lacked.
+            self.queue.clear_all_backoffs();
+        }
+        if !changed_nodes.is_empty() || !self.view.live_gateways().eq(previous.live_gateways()) {
+            volumes.extend(&self.degraded_volumes);
+        }
+        self.assess_volumes(volumes);
+    }
+
+    fn assess_volumes(&mut self, volumes: HashSet<VolumeId>) {
+        let (context, view) = (&self.context, &self.view);
+        let schedule = LazyCell::new(|| build_schedule(context, view));
+        for id in volumes {
+            self.queue.remove_volume(id);
+            let degraded_volume = view.get_volume(id).filter(|volume| {
+                !volume.transfers.is_empty() || !volume.is_healthy(view.topology())
+            });
+            let Some(volume) = degraded_volume else {
+                self.degraded_volumes.remove(&id);
+                self.queue.clear_backoff(id);
+                continue;
+            };
+            self.degraded_volumes.insert(id);
+            if !is_assigned(context, view, id.0)
+                || self.running_volumes.values().any(|&running| running == id)
+            {
+                continue;
+            }
+            if !volume.transfers.is_empty() {
+                // An interrupted repair is resumed or aborted without delay.
+                self.queue
+                    .insert_volume(RepairPriority::new(volume, view.topology()), Timestamp(0));
+            } else if let Some(assessment) = schedule.assess_volume(volume) {
+                self.queue
+                    .insert_volume(assessment.priority, assessment.start_time);
+            }
+        }
+    }
+
+    /// Fills the free workers. If one stays free, returns when the next volume is due.
+    fn start_due_repairs(&mut self, now: Timestamp) -> Option<Timestamp> {
+        while self.tasks.len() < MAX_RUNNING_VOLUME_COUNT {
+            let Some(volume) = self.queue.pop_due_volume(now) else {
+                return self.queue.get_next_start_time();
+            };
+            let coordinator = Arc::clone(&self.coordinator);
+            let task = self
+                .tasks
+                .spawn(async move { coordinator.repair_volume(volume).await });
+            self.running_volumes.insert(task.id(), volume);
+        }
+        None
+    }
+
+    fn finish_repair(&mut self, result: Result<(task::Id, Result<(), RepairError>), JoinError>) {
+        let (task, error) = match result {
+            Ok((task, result)) => (task, result.err().map(|error| error.to_string())),
+            Err(error) => (error.id(), Some(error.to_string())),
+        };
+        let volume = self
+            .running_volumes
+            .remove(&task)
+            .expect("every task has a volume");
+        match error {
+            None => self.queue.clear_backoff(volume),
+            Some(error) => {
+                tracing::warn!(%volume, error, "repair failed and will be retried");
+                self.queue.record_failure(volume, Timestamp::now());
+            }
+        }
+        self.update_view();
+        self.assess_volumes([volume].into());
+    }
+
+    fn update_metrics(&self) {
+        let metrics = &self.coordinator.metrics;
+        metrics
+            .queued_volumes
+            .set(self.queue.count_volumes() as i64);
+        metrics.running_volumes.set(self.tasks.len() as i64);
+    }
+}
+
+/// Returns the nodes that are new in `view`, or whose liveness, membership or quarantine changed.
+fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
+    if Arc::ptr_eq(view.topology(), previous.topology()) {
+        return Vec::new();
+    }
+    let get_state = |node: &Node| (node.liveness, node.membership, node.quarantined);
+    view.topology()
+        .nodes()
+        .filter(|node| {
+            previous.topology().get_node(node.id).map(get_state) != Some(get_state(node))
+        })
+        .map(|node| node.id)
+        .collect()
+}
