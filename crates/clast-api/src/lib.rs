@@ -1,1 +1,68 @@
-//! HTTP front ends of a Clast gateway.
+//! The HTTP front ends of a Clast gateway: S3, the admin API, `/health` and `/metrics`.
+
+mod admin;
+mod metrics;
+mod query;
+mod router;
+mod s3;
+mod server;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use clast_gateway::Gateway;
+use tokio_util::sync::CancellationToken;
+
+use crate::router::{Endpoint, Router};
+
+/// The settings of the HTTP front ends.
+#[derive(Clone, Debug)]
+pub struct ApiConfig {
+    /// The address of the S3 endpoint.
+    pub listen: SocketAddr,
+    /// The address of the admin endpoint.
+    pub admin_listen: SocketAddr,
+    /// The region that buckets report. Requests may be signed for any region.
+    pub region: String,
+}
+
+/// The reason why [`serve`] ended before its shutdown.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// An address could not be bound.
+    #[error("cannot listen on {address}")]
+    Bind {
+        /// The configured address.
+        address: SocketAddr,
+        /// The error of the operating system.
+        source: io::Error,
+    },
+    /// The gateway lost its session.
+    #[error("another process has registered with this gateway's bundle")]
+    Superseded,
+}
+
+/// Serves both endpoints until `shutdown` is cancelled, then finishes the requests in flight.
+pub async fn serve(
+    gateway: Arc<Gateway>,
+    config: ApiConfig,
+    shutdown: CancellationToken,
+) -> Result<(), ServeError> {
+    let bind_address = |address| {
+        server::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
+    };
+    let s3_listener = bind_address(config.listen)?;
+    let admin_listener = bind_address(config.admin_listen)?;
+    tracing::info!(%config.listen, %config.admin_listen, "serving HTTP");
+
+    let router = Arc::new(Router::new(gateway.clone(), config.region));
+    let servers = futures::future::join(
+        server::serve_endpoint(s3_listener, Endpoint::S3, &router, &shutdown),
+        server::serve_endpoint(admin_listener, Endpoint::Admin, &router, &shutdown),
+    );
+    tokio::select! {
+        _ = servers => Ok(()),
+        () = gateway.wait_until_stopped() => Err(ServeError::Superseded),
+    }
+}

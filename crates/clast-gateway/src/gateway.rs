@@ -18,7 +18,10 @@ use crate::config::GatewayConfig;
 use crate::context::{Context, DamageReport};
 use crate::health;
 use crate::keys::Keys;
+use crate::object::Objects;
 use crate::read::CircuitBreakers;
+use crate::read::Reader;
+use crate::write::Writer;
 
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
 const START_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -42,6 +45,8 @@ pub enum StartError {
 /// A running gateway.
 pub struct Gateway {
     pub(crate) context: Arc<Context>,
+    reader: Reader,
+    objects: Objects,
 }
 
 impl Gateway {
@@ -53,7 +58,14 @@ impl Gateway {
 
         crate::repair::spawn(&context);
         health::spawn(&context, damage_receiver);
-        Ok(Arc::new(Self { context }))
+        let reader = Reader::new(context.clone());
+        let writer = Writer::new(context.clone());
+        let objects = Objects::new(context.clone(), writer, reader.clone());
+        Ok(Arc::new(Self {
+            context,
+            reader,
+            objects,
+        }))
     }
 
     /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
@@ -70,6 +82,16 @@ impl Gateway {
     /// gateway's certificate.
     pub async fn wait_until_stopped(&self) {
         self.context.shutdown.cancelled().await;
+    }
+
+    /// The read path.
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// Object writes, lookups and listings.
+    pub fn objects(&self) -> &Objects {
+        &self.objects
     }
 
     /// The metrics of this gateway.

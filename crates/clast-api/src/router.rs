@@ -1,0 +1,99 @@
+//! Dispatches a request to S3, the admin API, `/health` or `/metrics`.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use clast_gateway::Gateway;
+use http::header::{CONNECTION, EXPECT};
+use http::{HeaderValue, Request, StatusCode};
+use http_body::Body as _;
+use hyper::body::Incoming;
+use s3s::{Body, HttpRequest, HttpResponse};
+
+use crate::admin;
+use crate::metrics::HttpMetrics;
+use crate::s3::SignedService;
+
+/// The listener on which a request arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Endpoint {
+    S3,
+    Admin,
+}
+
+pub(crate) struct Router {
+    gateway: Arc<Gateway>,
+    signed_service: SignedService,
+    metrics: HttpMetrics,
+}
+
+impl Router {
+    pub(crate) fn new(gateway: Arc<Gateway>, region: String) -> Self {
+        let metrics = HttpMetrics::register(&mut gateway.metrics().lock());
+        let admin_api = admin::AdminApi::new(gateway.clone());
+        Self {
+            signed_service: SignedService::new(gateway.clone(), region, admin_api),
+            gateway,
+            metrics,
+        }
+    }
+
+    pub(crate) async fn handle_request(
+        &self,
+        endpoint: Endpoint,
+        peer: IpAddr,
+        request: Request<Incoming>,
+    ) -> HttpResponse {
+        let has_body = !request.body().is_end_stream();
+        let expects_continue = request.headers().contains_key(EXPECT);
+        let request = request.map(Body::from);
+        let mut response = match endpoint {
+            Endpoint::S3 => self.handle_s3_request(request).await,
+            Endpoint::Admin => self.handle_admin_request(peer, request).await,
+        };
+        // The body of a refused request may be unread. And hyper sends no `100 Continue` for an
+        // empty body, after which botocore misparses the next response on that connection.
+        let must_close = if has_body {
+            !response.status().is_success()
+        } else {
+            expects_continue
+        };
+        if must_close {
+            response
+                .headers_mut()
+                .insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    async fn handle_s3_request(&self, request: HttpRequest) -> HttpResponse {
+        let start_time = Instant::now();
+        let method = request.method().clone();
+        let response = self.signed_service.handle_request(request).await;
+        self.metrics
+            .record_request(&method, response.status(), start_time.elapsed());
+        response
+    }
+
+    async fn handle_admin_request(&self, peer: IpAddr, request: HttpRequest) -> HttpResponse {
+        match request.uri().path() {
+            "/health" => admin::check_health(&self.gateway).await,
+            "/metrics" if peer.to_canonical().is_loopback() => admin::encode_metrics(&self.gateway),
+            "/metrics" => admin::create_text_response(
+                StatusCode::FORBIDDEN,
+                format!(
+                    "/metrics answers loopback clients only; sign a request for {}metrics",
+                    admin::PATH_PREFIX
+                ),
+            ),
+            path if path.starts_with(admin::PATH_PREFIX) => {
+                self.signed_service.handle_request(request).await
+            }
+            _ => admin::create_text_response(
+                StatusCode::NOT_FOUND,
+                "the admin endpoint has no such path",
+            ),
+        }
+    }
+}

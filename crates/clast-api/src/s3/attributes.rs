@@ -1,0 +1,102 @@
+//! The headers and user metadata that are stored with an object and returned with it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use clast_metadata::{Manifest, ObjectAttributes};
+use clast_planner::Timestamp;
+use http::header::{CONTENT_TYPE, ETAG, IntoHeaderName, LAST_MODIFIED};
+use http::{HeaderMap, HeaderValue, Uri};
+use s3s::{S3Result, dto, s3_error};
+
+use crate::query::find_parameter;
+
+const STORED_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
+/// The limit of AWS on the names and values of user metadata together.
+const MAX_USER_METADATA_LENGTH: usize = 2048;
+
+pub(super) fn parse_attributes(
+    headers: &HeaderMap,
+    user_metadata: Option<dto::Metadata>,
+) -> S3Result<ObjectAttributes> {
+    let user_metadata: BTreeMap<_, _> = user_metadata.into_iter().flatten().collect();
+    let length: usize = user_metadata
+        .iter()
+        .map(|(name, value)| name.len() + value.len())
+        .sum();
+    if length > MAX_USER_METADATA_LENGTH {
+        return Err(s3_error!(
+            MetadataTooLarge,
+            "the user metadata takes {length} bytes; the limit is {MAX_USER_METADATA_LENGTH}"
+        ));
+    }
+    let stored_headers = STORED_HEADERS.into_iter().filter_map(|name| {
+        let value = super::get_header(headers, name)?;
+        let value = if name == "content-encoding" {
+            remove_transport_encoding(value)
+        } else {
+            value.to_owned()
+        };
+        (!value.is_empty()).then(|| (name.to_owned(), value))
+    });
+    Ok(ObjectAttributes {
+        headers: stored_headers.collect(),
+        user_metadata,
+        checksum: None,
+    })
+}
+
+/// `aws-chunked` describes the request body, not the object.
+fn remove_transport_encoding(content_encoding: &str) -> String {
+    let codings: Vec<_> = content_encoding
+        .split(',')
+        .filter(|coding| coding.trim() != "aws-chunked")
+        .collect();
+    codings.join(",").trim().to_owned()
+}
+
+/// Returns the time of an object in whole seconds, the resolution of HTTP dates, so that listings,
+/// `Last-Modified` and conditional requests agree.
+pub(super) fn get_modification_time(created_at: Timestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(created_at.0 / 1000)
+}
+
+/// Returns the validators and stored headers of an object, with the `response-*` overrides of `uri`.
+pub(super) fn build_object_headers(manifest: &Manifest, uri: &Uri) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    let modification_time = get_modification_time(manifest.created_at);
+    insert_header(&mut headers, ETAG, &format!("\"{}\"", manifest.etag))?;
+    insert_header(
+        &mut headers,
+        LAST_MODIFIED,
+        &httpdate::fmt_http_date(modification_time),
+    )?;
+    insert_header(&mut headers, CONTENT_TYPE, DEFAULT_CONTENT_TYPE)?;
+    for name in STORED_HEADERS {
+        let requested = find_parameter(uri, &format!("response-{name}"));
+        let stored = manifest.attributes.headers.get(name).map(String::as_str);
+        if let Some(value) = requested.as_deref().or(stored) {
+            insert_header(&mut headers, name, value)?;
+        }
+    }
+    Ok(headers)
+}
+
+pub(super) fn insert_header(
+    headers: &mut HeaderMap,
+    name: impl IntoHeaderName,
+    value: &str,
+) -> S3Result<()> {
+    let value = HeaderValue::from_str(value)
+        .map_err(|_| s3_error!(InvalidArgument, "{value:?} is not a valid header value"))?;
+    headers.insert(name, value);
+    Ok(())
+}

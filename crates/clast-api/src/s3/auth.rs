@@ -1,0 +1,91 @@
+//! Supplies secrets to the signature check of s3s, and authorizes every operation.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use clast_gateway::Gateway;
+use clast_metadata::{AccessKey, KeyScope, Permission};
+use http::Method;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::{Credentials, S3Auth, SecretKey};
+use s3s::{S3Result, s3_error};
+
+use super::bucket::require_bucket;
+use super::error::MapS3Error;
+use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
+
+/// What the access key of a request must allow.
+#[derive(Clone, Copy)]
+pub(crate) enum Requirement<'a> {
+    AnyKey,
+    Bucket(&'a str, Permission),
+    Admin,
+}
+
+/// Returns the access key of a request if it meets `requirement`.
+pub(crate) async fn authorize_request(
+    gateway: &Gateway,
+    credentials: Option<&Credentials>,
+    requirement: Requirement<'_>,
+) -> S3Result<AccessKey> {
+    let credentials =
+        credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
+    let id = &credentials.access_key;
+    let key = gateway.get_access_key(id).await.map_s3_error()?;
+    match requirement {
+        Requirement::Admin if !matches!(key.scope, KeyScope::Admin) => Err(s3_error!(
+            AccessDenied,
+            "access key {id:?} is not an administrator key"
+        )),
+        Requirement::Bucket(bucket, permission) if !key.allows(bucket, permission) => {
+            Err(s3_error!(
+                AccessDenied,
+                "access key {id:?} lacks {permission:?} permission on bucket {bucket:?}"
+            ))
+        }
+        _ => Ok(key),
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Authorizer {
+    gateway: Arc<Gateway>,
+}
+
+impl Authorizer {
+    pub(super) fn new(gateway: Arc<Gateway>) -> Self {
+        Self { gateway }
+    }
+}
+
+#[async_trait]
+impl S3Auth for Authorizer {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        self.gateway
+            .get_secret_key(access_key)
+            .await
+            .map(SecretKey::from)
+            .map_s3_error()
+    }
+}
+
+#[async_trait]
+impl S3Access for Authorizer {
+    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let operation = context.s3_op().name();
+        let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
+        let requirement = match context.s3_path().get_bucket_name() {
+            None => Requirement::AnyKey,
+            Some(_) if operation == "CreateBucket" => Requirement::Admin,
+            Some(bucket) if is_read => Requirement::Bucket(bucket, Permission::Read),
+            Some(bucket) => Requirement::Bucket(bucket, Permission::ReadWrite),
+        };
+        authorize_request(&self.gateway, context.credentials(), requirement).await?;
+        reject_unsupported_headers(context.headers())?;
+        reject_unknown_parameters(operation, context.uri())?;
+        if let Requirement::Bucket(bucket, _) = requirement {
+            require_bucket(&self.gateway, bucket).await?;
+        }
+        Ok(())
+    }
+}

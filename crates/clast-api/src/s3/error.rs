@@ -1,0 +1,130 @@
+//! Maps the errors of the gateway to S3 error codes.
+//!
+//! Every failure to reach enough nodes becomes a 503, which clients retry. A 404 only ever comes
+//! from a linearizable read.
+
+use std::fmt::Display;
+
+use clast_gateway::object::ObjectError;
+use clast_gateway::read::ReadError;
+use clast_gateway::write::{ReceiveError, WriteError};
+use clast_gateway::{AccessKeyError, CreateBucketError};
+use clast_metadata::MetadataError;
+use http::StatusCode;
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+
+/// S3 has no code for a write-once conflict.
+const OBJECT_ALREADY_EXISTS: &str = "ObjectAlreadyExists";
+
+/// An error that has an S3 error code.
+pub(crate) trait ToErrorCode: Display {
+    fn to_error_code(&self) -> S3ErrorCode;
+}
+
+/// Converts the error of a result to an S3 error with the same message.
+pub(crate) trait MapS3Error<T> {
+    fn map_s3_error(self) -> S3Result<T>;
+}
+
+impl<T, E: ToErrorCode> MapS3Error<T> for Result<T, E> {
+    fn map_s3_error(self) -> S3Result<T> {
+        self.map_err(|cause| {
+            let mut error = S3Error::with_message(cause.to_error_code(), cause.to_string());
+            match error.code() {
+                S3ErrorCode::InternalError => tracing::error!(%cause, "a request failed"),
+                code if code.as_str() == OBJECT_ALREADY_EXISTS => {
+                    error.set_status_code(StatusCode::CONFLICT)
+                }
+                _ => tracing::debug!(%cause, "a request was refused"),
+            }
+            error
+        })
+    }
+}
+
+pub(super) fn create_deletion_error(operation: &str) -> S3Error {
+    s3_error!(
+        MethodNotAllowed,
+        "{operation} is not allowed: Clast is a write-once archive and never deletes data"
+    )
+}
+
+impl ToErrorCode for MetadataError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::Unavailable { .. } => S3ErrorCode::ServiceUnavailable,
+            _ => S3ErrorCode::InternalError,
+        }
+    }
+}
+
+impl ToErrorCode for AccessKeyError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::NotFound(_) => S3ErrorCode::InvalidAccessKeyId,
+            Self::Undecryptable(_) => S3ErrorCode::InternalError,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
+
+impl ToErrorCode for CreateBucketError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::ReservedName(_) => S3ErrorCode::InvalidBucketName,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
+
+impl ToErrorCode for ReadError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::SlowDown => S3ErrorCode::SlowDown,
+            Self::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+            Self::InvalidRange { .. } => S3ErrorCode::InvalidRange,
+        }
+    }
+}
+
+impl ToErrorCode for WriteError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::Overloaded => S3ErrorCode::SlowDown,
+            Self::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+        }
+    }
+}
+
+impl<E: ToErrorCode> ToErrorCode for ReceiveError<E>
+where
+    Self: Display,
+{
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::Body(error) => error.to_error_code(),
+            Self::LengthMismatch { .. } => S3ErrorCode::IncompleteBody,
+            Self::IdleTimeout => S3ErrorCode::RequestTimeout,
+            Self::TooLarge { .. } => S3ErrorCode::EntityTooLarge,
+            Self::Write(error) => error.to_error_code(),
+        }
+    }
+}
+
+impl ToErrorCode for ObjectError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+            Self::Overloaded => S3ErrorCode::SlowDown,
+            Self::Conflict => S3ErrorCode::Custom(OBJECT_ALREADY_EXISTS.into()),
+            Self::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+            Self::InvalidPartNumber { .. } => S3ErrorCode::InvalidArgument,
+            Self::InvalidPart { .. } => S3ErrorCode::InvalidPart,
+            Self::InvalidPartOrder => S3ErrorCode::InvalidPartOrder,
+            Self::PartTooSmall { .. } => S3ErrorCode::EntityTooSmall,
+            Self::ObjectTooLarge { .. } => S3ErrorCode::EntityTooLarge,
+            Self::InvalidKey { .. } => S3ErrorCode::KeyTooLongError,
+            Self::Unauthentic => S3ErrorCode::InternalError,
+        }
+    }
+}

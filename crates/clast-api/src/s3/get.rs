@@ -1,0 +1,168 @@
+//! GetObject and HeadObject.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_gateway::Gateway;
+use clast_metadata::Manifest;
+use futures::TryStreamExt;
+use http::HeaderMap;
+use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE};
+use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
+
+use super::attributes::{build_object_headers, insert_header};
+use super::checksum::insert_object_checksum;
+use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
+use super::error::MapS3Error;
+use super::get_header;
+use crate::query::find_parameter;
+
+pub(crate) async fn require_manifest(
+    gateway: &Gateway,
+    bucket: &str,
+    key: &str,
+) -> S3Result<Arc<Manifest>> {
+    let manifest = gateway
+        .objects()
+        .get_manifest(bucket, key)
+        .await
+        .map_s3_error()?;
+    manifest.ok_or_else(|| s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}"))
+}
+
+pub(super) async fn get_object(
+    gateway: &Gateway,
+    request: S3Request<dto::GetObjectInput>,
+) -> S3Result<S3Response<dto::GetObjectOutput>> {
+    let input = &request.input;
+    let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
+    let (range, headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let metadata = Some(copy_user_metadata(&manifest));
+
+    // This waits for the first chunk, so an unreadable object gets a 503 and not a broken body.
+    let access_key = request
+        .credentials
+        .as_ref()
+        .map_or("", |credentials| &credentials.access_key);
+    let stream = gateway
+        .reader()
+        .read_range(manifest.chunks.clone(), range, access_key)
+        .await
+        .map_s3_error()?;
+    let stream = stream.inspect_err(move |error| {
+        tracing::warn!(manifest.bucket, manifest.key, %error, "aborting a response");
+    });
+    let output = dto::GetObjectOutput {
+        body: Some(dto::StreamingBlob::wrap(stream)),
+        metadata,
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, headers))
+}
+
+pub(super) async fn head_object(
+    gateway: &Gateway,
+    request: S3Request<dto::HeadObjectInput>,
+) -> S3Result<S3Response<dto::HeadObjectOutput>> {
+    let input = &request.input;
+    let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
+    let (_, headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let output = dto::HeadObjectOutput {
+        metadata: Some(copy_user_metadata(&manifest)),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, headers))
+}
+
+fn copy_user_metadata(manifest: &Manifest) -> dto::Metadata {
+    manifest
+        .attributes
+        .user_metadata
+        .clone()
+        .into_iter()
+        .collect()
+}
+
+/// Evaluates the conditions of `request`, and returns the selected bytes and the response headers.
+fn prepare_response<T>(
+    request: &S3Request<T>,
+    manifest: &Manifest,
+    range: Option<dto::Range>,
+    part_number: Option<i32>,
+) -> S3Result<(Range<u64>, HeaderMap)> {
+    if let Some(version) =
+        find_parameter(&request.uri, "versionId").filter(|version| version != "null")
+    {
+        return Err(s3_error!(
+            InvalidArgument,
+            "versionId is {version:?}, but objects have no versions"
+        ));
+    }
+    check_preconditions(&request.headers, manifest)?;
+    let mut headers = build_object_headers(manifest, &request.uri)?;
+    if is_not_modified(&request.headers, manifest) {
+        let mut error = S3Error::new(S3ErrorCode::NotModified);
+        error.set_headers(headers);
+        return Err(error);
+    }
+
+    let range = range.filter(|_| is_range_applicable(&request.headers, manifest));
+    let selection = select_bytes(manifest, range, part_number)?;
+    if let Some(range) = &selection {
+        let content_range = format!("bytes {}-{}/{}", range.start, range.end - 1, manifest.size);
+        insert_header(&mut headers, CONTENT_RANGE, &content_range)?;
+    } else if get_header(&request.headers, X_AMZ_CHECKSUM_MODE) == Some("ENABLED") {
+        insert_object_checksum(&mut headers, manifest)?;
+    }
+    if part_number.is_some() && manifest.etag.contains('-') {
+        headers.insert(X_AMZ_MP_PARTS_COUNT, manifest.part_sizes.len().into());
+    }
+    let range = selection.unwrap_or(0..manifest.size);
+    headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
+    insert_header(&mut headers, ACCEPT_RANGES, "bytes")?;
+    Ok((range, headers))
+}
+
+/// Returns the nonempty range of a partial response, or `None` for the whole object.
+fn select_bytes(
+    manifest: &Manifest,
+    range: Option<dto::Range>,
+    part_number: Option<i32>,
+) -> S3Result<Option<Range<u64>>> {
+    let size = manifest.size;
+    let selection = match (range, part_number) {
+        (None, None) => return Ok(None),
+        (Some(range), None) => range.check(size).ok(),
+        (None, Some(part_number)) => find_part_range(&manifest.part_sizes, part_number),
+        (Some(_), Some(_)) => {
+            return Err(s3_error!(
+                InvalidRequest,
+                "Range and partNumber cannot be combined"
+            ));
+        }
+    };
+    match selection {
+        Some(range) if !range.is_empty() => Ok(Some(range)),
+        Some(_) if size == 0 => Ok(None),
+        _ => {
+            let mut headers = HeaderMap::new();
+            insert_header(&mut headers, CONTENT_TYPE, "application/xml")?;
+            insert_header(&mut headers, CONTENT_RANGE, &format!("bytes */{size}"))?;
+            let mut error = s3_error!(
+                InvalidRange,
+                "Range or partNumber selects none of the object's {size} bytes"
+            );
+            error.set_headers(headers);
+            Err(error)
+        }
+    }
+}
+
+fn find_part_range(part_sizes: &[u64], part_number: i32) -> Option<Range<u64>> {
+    let (size, earlier_sizes) = part_sizes
+        .get(..usize::try_from(part_number).ok()?)?
+        .split_last()?;
+    let start: u64 = earlier_sizes.iter().sum();
+    Some(start..start + size)
+}

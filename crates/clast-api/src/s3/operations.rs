@@ -1,0 +1,162 @@
+//! The table of S3 operations. s3s answers `NotImplemented` to every operation that is not here.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use clast_gateway::Gateway;
+use s3s::{S3, S3Request, S3Response, S3Result, dto};
+
+use super::error::create_deletion_error;
+use super::{bucket, get, list, multipart, put};
+
+pub(super) struct Operations {
+    pub(super) gateway: Arc<Gateway>,
+    pub(super) region: String,
+}
+
+#[async_trait]
+impl S3 for Operations {
+    async fn create_bucket(
+        &self,
+        request: S3Request<dto::CreateBucketInput>,
+    ) -> S3Result<S3Response<dto::CreateBucketOutput>> {
+        bucket::create_bucket(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn head_bucket(
+        &self,
+        _: S3Request<dto::HeadBucketInput>,
+    ) -> S3Result<S3Response<dto::HeadBucketOutput>> {
+        Ok(S3Response::new(bucket::head_bucket(&self.region)))
+    }
+
+    async fn get_bucket_location(
+        &self,
+        _: S3Request<dto::GetBucketLocationInput>,
+    ) -> S3Result<S3Response<dto::GetBucketLocationOutput>> {
+        Ok(S3Response::new(bucket::get_bucket_location(&self.region)))
+    }
+
+    async fn list_buckets(
+        &self,
+        request: S3Request<dto::ListBucketsInput>,
+    ) -> S3Result<S3Response<dto::ListBucketsOutput>> {
+        bucket::list_buckets(&self.gateway, request)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn put_object(
+        &self,
+        request: S3Request<dto::PutObjectInput>,
+    ) -> S3Result<S3Response<dto::PutObjectOutput>> {
+        put::put_object(&self.gateway, request).await
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<dto::GetObjectInput>,
+    ) -> S3Result<S3Response<dto::GetObjectOutput>> {
+        get::get_object(&self.gateway, request).await
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<dto::HeadObjectInput>,
+    ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
+        get::head_object(&self.gateway, request).await
+    }
+
+    async fn list_objects(
+        &self,
+        request: S3Request<dto::ListObjectsInput>,
+    ) -> S3Result<S3Response<dto::ListObjectsOutput>> {
+        list::list_objects(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<dto::ListObjectsV2Input>,
+    ) -> S3Result<S3Response<dto::ListObjectsV2Output>> {
+        list::list_objects_v2(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<dto::ListMultipartUploadsInput>,
+    ) -> S3Result<S3Response<dto::ListMultipartUploadsOutput>> {
+        list::list_uploads(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<dto::CreateMultipartUploadInput>,
+    ) -> S3Result<S3Response<dto::CreateMultipartUploadOutput>> {
+        multipart::create_upload(&self.gateway, request)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn upload_part(
+        &self,
+        request: S3Request<dto::UploadPartInput>,
+    ) -> S3Result<S3Response<dto::UploadPartOutput>> {
+        multipart::upload_part(&self.gateway, request).await
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<dto::CompleteMultipartUploadInput>,
+    ) -> S3Result<S3Response<dto::CompleteMultipartUploadOutput>> {
+        multipart::complete_upload(self.gateway.clone(), request)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<dto::AbortMultipartUploadInput>,
+    ) -> S3Result<S3Response<dto::AbortMultipartUploadOutput>> {
+        multipart::abort_upload(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn list_parts(
+        &self,
+        request: S3Request<dto::ListPartsInput>,
+    ) -> S3Result<S3Response<dto::ListPartsOutput>> {
+        multipart::list_parts(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn delete_object(
+        &self,
+        _: S3Request<dto::DeleteObjectInput>,
+    ) -> S3Result<S3Response<dto::DeleteObjectOutput>> {
+        Err(create_deletion_error("DeleteObject"))
+    }
+
+    async fn delete_objects(
+        &self,
+        _: S3Request<dto::DeleteObjectsInput>,
+    ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
+        Err(create_deletion_error("DeleteObjects"))
+    }
+
+    async fn delete_bucket(
+        &self,
+        _: S3Request<dto::DeleteBucketInput>,
+    ) -> S3Result<S3Response<dto::DeleteBucketOutput>> {
+        Err(create_deletion_error("DeleteBucket"))
+    }
+}

@@ -1,0 +1,56 @@
+//! Refuses requests for features that Clast lacks, so that none of them gets a false success.
+
+use http::{HeaderMap, Uri};
+use s3s::{S3Result, s3_error};
+
+use crate::query::parse_parameters;
+
+const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
+    "x-amz-grant-",
+    "x-amz-object-lock-",
+    "x-amz-rename-",
+    "x-amz-server-side-encryption",
+    "x-amz-tagging",
+    "x-amz-website-redirect-location",
+    "x-amz-write-offset-bytes",
+];
+
+pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
+    for (name, value) in headers.iter().filter(|(_, value)| !value.is_empty()) {
+        let is_supported = match name.as_str() {
+            "x-amz-acl" => value == "private" || value == "bucket-owner-full-control",
+            "x-amz-bucket-object-lock-enabled" => value.as_bytes().eq_ignore_ascii_case(b"false"),
+            name => !UNSUPPORTED_HEADER_PREFIXES
+                .iter()
+                .any(|prefix| name.starts_with(prefix)),
+        };
+        if !is_supported {
+            return Err(s3_error!(
+                NotImplemented,
+                "the feature that {name} requests is not supported"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// s3s ignores a subresource that it does not know. `PUT /bucket/key?annotation` would become a
+/// PutObject, which permanently stores the annotation under that key.
+pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
+    let known_prefixes: &[&str] = match operation {
+        "PutObject" | "CreateBucket" => &[],
+        "GetObject" | "HeadObject" => &["partNumber", "response-", "versionId"],
+        "ListObjects" => &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
+        _ => return Ok(()),
+    };
+    for (name, _) in parse_parameters(uri) {
+        let is_extension = name.starts_with("x-") || name.starts_with("X-");
+        if !is_extension && !known_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            return Err(s3_error!(
+                NotImplemented,
+                "the query parameter {name:?} is not supported"
+            ));
+        }
+    }
+    Ok(())
+}
