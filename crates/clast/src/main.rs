@@ -1,3 +1,90 @@
-//! S3-compatible archive that stores files as network-coded fragments.
+//! The `clast` program: servers, development cluster, and client and operator commands.
 
-fn main() {}
+mod bench;
+mod connection;
+mod demo;
+mod dev;
+mod files;
+mod operator;
+mod output;
+mod private_file;
+mod profile;
+mod repair_summary;
+mod runtime;
+mod server;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+use runtime::run_async;
+
+/// An S3-compatible archive that stores files as network-coded fragments
+#[derive(Parser)]
+#[command(name = "clast", version, args_override_self = true)]
+enum Command {
+    /// Store a file on a temporary cluster, kill 10 of its holders, read it back and repair it
+    Demo,
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Dev(dev::DevCommand),
+    /// Upload a file or a directory
+    Put(files::PutArguments),
+    /// Download a file, a byte range or every file under a prefix
+    Get(files::GetArguments),
+    /// List the files under a prefix
+    Ls(files::ListArguments),
+    /// Show a file's size, hashes and volumes
+    Stat(files::StatArguments),
+    /// Check that a local file has the content hash of a stored file
+    Verify(files::VerifyArguments),
+    /// Create and list buckets
+    #[command(subcommand)]
+    Bucket(operator::BucketCommand),
+    /// Show whether the data is safe, and the state of nodes, repair and metadata
+    Status(output::ReportArguments),
+    /// Inspect volumes
+    #[command(subcommand)]
+    Volume(operator::VolumeCommand),
+    /// Run a storage node
+    Node(server::NodeArguments),
+    /// Run a gateway
+    Gateway(server::GatewayArguments),
+    /// Generate load on any S3 endpoint and check every byte
+    Bench(bench::BenchArguments),
+}
+
+fn run_command() -> anyhow::Result<()> {
+    let parser = server::apply_config_file(Command::command())?;
+    let command = Command::from_arg_matches(&parser.get_matches())?;
+    runtime::raise_descriptor_limit()?;
+    match command {
+        Command::Demo => run_async(demo::run_demo()),
+        Command::Dev(command) => run_async(command.run()),
+        Command::Put(arguments) => run_async(arguments.run()),
+        Command::Get(arguments) => run_async(arguments.run()),
+        Command::Ls(arguments) => run_async(arguments.run()),
+        Command::Stat(arguments) => run_async(arguments.run()),
+        Command::Verify(arguments) => run_async(arguments.run()),
+        Command::Bucket(command) => run_async(command.run()),
+        Command::Status(arguments) => run_async(operator::show_status(arguments)),
+        Command::Volume(command) => run_async(command.run()),
+        Command::Node(arguments) => arguments.run(),
+        Command::Gateway(arguments) => arguments.run(),
+        Command::Bench(arguments) => run_async(arguments.run()),
+    }
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run_command() else {
+        return ExitCode::SUCCESS;
+    };
+    let is_output_closed = error
+        .downcast_ref::<std::io::Error>()
+        .is_some_and(|error| error.kind() == ErrorKind::BrokenPipe);
+    if !is_output_closed {
+        eprintln!("error: {error:#}");
+    }
+    ExitCode::FAILURE
+}

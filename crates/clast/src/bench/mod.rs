@@ -1,0 +1,225 @@
+//! `clast bench`: the command line of the load generator.
+
+mod outage;
+mod report;
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum};
+use clast_client::{Client, ClientConfig};
+use clast_harness::load::{
+    Dataset, KeyDistribution, ReadLoad, Target, Workload, WriteLoad, run_workload,
+};
+use humantime::Duration;
+
+use crate::output::ReportArguments;
+use outage::OutageArguments;
+use report::BenchReport;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum WorkloadKind {
+    /// Range reads of a stored dataset for --duration, with ingest if --ingest-rate is given
+    Read,
+    /// Upload a new dataset as fast as possible
+    Put,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Distribution {
+    Uniform,
+    Zipf,
+    /// Half uniform and half Zipf
+    Mixed,
+}
+
+#[derive(Args)]
+pub struct BenchArguments {
+    /// What to measure
+    #[arg(long, default_value = "read")]
+    workload: WorkloadKind,
+    /// Bucket for the dataset; created if absent. The files that this command stores are never deleted
+    #[arg(long, default_value = "clast-bench")]
+    bucket: String,
+    /// Number of objects in the dataset
+    #[arg(long, value_name = "COUNT", default_value = "64")]
+    object_count: NonZeroU64,
+    /// Size of each object, ingested ones included
+    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
+    object_size: ByteSize,
+    /// Seed of the read dataset. Objects that an earlier run stored are reused
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Size of each read
+    #[arg(long, value_name = "SIZE", default_value = "4MiB")]
+    read_size: ByteSize,
+    /// Read at any byte offset, not at multiples of the read size
+    #[arg(long)]
+    unaligned: bool,
+    /// How reads choose a key
+    #[arg(long, default_value = "uniform")]
+    distribution: Distribution,
+    /// Exponent of the Zipf distribution
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.9, value_parser = parse_positive)]
+    zipf_exponent: f64,
+    /// Reads per second, as Poisson arrivals (open loop) [default: closed loop]
+    #[arg(long, value_parser = parse_positive)]
+    rate: Option<f64>,
+    /// Limit on reads in flight [default: 32, or 300 with --rate]
+    #[arg(long, value_name = "COUNT")]
+    concurrency: Option<NonZeroU32>,
+    /// Ingest during the reads, in MB/s
+    #[arg(long, value_name = "RATE", value_parser = parse_positive)]
+    ingest_rate: Option<f64>,
+    /// Limit on uploads in flight
+    #[arg(long, value_name = "COUNT", default_value = "8")]
+    writers: NonZeroU32,
+    /// Duration of the measured reads
+    #[arg(long, default_value = "10s")]
+    duration: Duration,
+    /// Duration of the unmeasured reads before them
+    #[arg(long, value_name = "DURATION", default_value = "2s")]
+    warmup: Duration,
+    /// Time after which a request counts as failed
+    #[arg(long, value_name = "DURATION", default_value = "60s")]
+    timeout: Duration,
+    /// Local server processes whose CPU time is reported [default: those in the cluster file]
+    #[arg(long, value_name = "PID", value_delimiter = ',')]
+    server_pids: Vec<i32>,
+    #[command(flatten)]
+    outage: OutageArguments,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+fn parse_positive(text: &str) -> anyhow::Result<f64> {
+    let value: f64 = text.parse()?;
+    ensure!(
+        (1e-3..=1e9).contains(&value),
+        "expected a number from 0.001 to 1e9"
+    );
+    Ok(value)
+}
+
+impl BenchArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let workload = self.build_workload()?;
+        let target = self.create_target()?;
+        let outage = self
+            .outage
+            .plan_outage(&self.report.connection, workload.duration)?;
+        target.clients[0].create_bucket(&self.bucket).await?;
+        if let Some(reads) = &workload.reads {
+            reads.dataset.store_objects(&target).await?;
+            let warmup = Workload {
+                reads: Some(reads.clone()),
+                writes: None,
+                duration: self.warmup.into(),
+            };
+            let wrong_bytes = run_workload(&target, &warmup).await?.wrong_bytes;
+            ensure!(
+                wrong_bytes == 0,
+                "the warm-up read {wrong_bytes} wrong bytes"
+            );
+        }
+        let outage_report = async {
+            match &outage {
+                Some(outage) => outage.run(&target.clients[0]).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        let (load, outage) = tokio::try_join!(run_workload(&target, &workload), outage_report)?;
+        let (wrong_bytes, lost_file_count) = (load.wrong_bytes, load.lost_file_count);
+        self.report
+            .output
+            .print_report(&BenchReport { load, outage })?;
+        ensure!(
+            wrong_bytes == 0 && lost_file_count == 0,
+            "{wrong_bytes} wrong bytes and {lost_file_count} lost files"
+        );
+        Ok(())
+    }
+
+    fn create_target(&self) -> anyhow::Result<Target> {
+        let create_client = |config| {
+            Client::new(ClientConfig {
+                max_attempts: 1,
+                timeout: self.timeout.into(),
+                ..config
+            })
+        };
+        let clients = self
+            .report
+            .connection
+            .get_client_configs()?
+            .into_iter()
+            .map(create_client)
+            .collect::<Result<_, _>>()?;
+        let server_pids = match self.report.connection.load_cluster_file()? {
+            Some(file) if self.server_pids.is_empty() => {
+                file.iter_pids().map(|(_, pid)| pid).collect()
+            }
+            _ => self.server_pids.as_slice().into(),
+        };
+        Ok(Target {
+            clients,
+            server_pids,
+        })
+    }
+
+    fn build_workload(&self) -> anyhow::Result<Workload> {
+        /// A PUT workload ends with its dataset, long before this.
+        const PUT_TIME_LIMIT: std::time::Duration = std::time::Duration::from_hours(24 * 365);
+        ensure!(
+            self.object_size.0 > 0 && self.object_size <= ByteSize::gib(5),
+            "--object-size must be from 1 byte to 5 GiB"
+        );
+        let dataset = Dataset {
+            bucket: self.bucket.clone(),
+            seed: self.seed,
+            object_size: self.object_size.0,
+            object_count: self.object_count.get(),
+        };
+        let build_writes = |object_count| WriteLoad {
+            dataset: Dataset {
+                seed: rand::random(),
+                object_count,
+                ..dataset.clone()
+            },
+            bytes_per_second: self.ingest_rate.map(|rate| rate * 1e6),
+            writer_count: self.writers.get(),
+        };
+        if self.workload == WorkloadKind::Put {
+            return Ok(Workload {
+                reads: None,
+                writes: Some(build_writes(dataset.object_count)),
+                duration: PUT_TIME_LIMIT,
+            });
+        }
+        let writes = self.ingest_rate.map(|_| build_writes(u64::MAX));
+        let zipf_fraction = match self.distribution {
+            Distribution::Uniform => 0.0,
+            Distribution::Zipf => 1.0,
+            Distribution::Mixed => 0.5,
+        };
+        let reads = ReadLoad {
+            dataset,
+            read_size: self.read_size.0,
+            is_aligned: !self.unaligned,
+            distribution: KeyDistribution {
+                zipf_fraction,
+                zipf_exponent: self.zipf_exponent,
+            },
+            rate: self.rate,
+            concurrency: self
+                .concurrency
+                .map_or(if self.rate.is_some() { 300 } else { 32 }, NonZeroU32::get),
+        };
+        Ok(Workload {
+            reads: Some(reads),
+            writes,
+            duration: self.duration.into(),
+        })
+    }
+}

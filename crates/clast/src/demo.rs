@@ -1,0 +1,122 @@
+//! `clast demo`: store, lose, read and repair one file on a temporary cluster.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clast_client::Client;
+use clast_codec::Profile;
+use clast_gateway::status::{StatusReport, VolumeReport};
+use clast_harness::Content;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::dev::{DevCluster, UpOptions};
+use crate::files::ObjectUrl;
+use crate::repair_summary::measure_repair;
+
+const FILE_SIZE: ByteSize = ByteSize::mib(64);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A cluster that is killed and deleted when it is dropped.
+struct TemporaryCluster {
+    cluster: DevCluster,
+    _directory: TempDir,
+}
+
+impl Drop for TemporaryCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self
+            .cluster
+            .stop_processes(&self.cluster.list_names(), Signal::KILL)
+        {
+            eprintln!("error: cannot stop the temporary cluster: {error:#}");
+        }
+    }
+}
+
+pub async fn run_demo() -> anyhow::Result<()> {
+    let profile = Profile::DEFAULT;
+    let directory = TempDir::with_prefix("clast-demo-")?;
+    let options = UpOptions {
+        port: Some(0),
+        cache_size: Some(ByteSize(0)),
+        ..UpOptions::default()
+    };
+    let cluster = DevCluster::open_or_create(directory.path(), &options)?;
+    let cluster = &mut TemporaryCluster {
+        cluster,
+        _directory: directory,
+    }
+    .cluster;
+    let file = cluster.build_cluster_file();
+    println!(
+        "Starting {} storage nodes and {} gateways, one process each.",
+        file.nodes.len(),
+        file.gateways.len()
+    );
+    cluster.start_cluster().await?;
+
+    let client = Client::new(file.get_client_config(&file.gateways[0].endpoint))?;
+    let url: ObjectUrl = "s3://demo/waveforms.bin".parse()?;
+    let content = Content::new(rand::random()).generate_bytes(FILE_SIZE.0 as usize);
+    client.create_bucket(&url.bucket).await?;
+    client
+        .put_object(&url.bucket, &url.key, content.clone())
+        .await?;
+    println!(
+        "Stored {FILE_SIZE} at {url}, as coded fragments on {} nodes.",
+        profile.slot_count()
+    );
+    let volume_path = format!("volumes/{}", url.fetch_stat(&client).await?.volumes[0]);
+
+    // Losses go round the groups; the last group keeps a spare node in its site for the single loss.
+    let get_slot_index = |loss_index| {
+        loss_index % profile.group_count() * profile.group_size()
+            + loss_index / profile.group_count()
+    };
+    for slot_indices in [
+        (0..profile.tolerance()).map(get_slot_index).collect(),
+        vec![profile.slot_count() - 1],
+    ] {
+        let before: StatusReport = client.get_report("status", &[]).await?;
+        let volume: VolumeReport = client.get_report(&volume_path, &[]).await?;
+        let names: Vec<_> = slot_indices
+            .iter()
+            .map(|&index| volume.slots[index].node.clone())
+            .collect();
+        cluster.stop_processes(&names, Signal::KILL)?;
+        let kill_time = Instant::now();
+        println!(
+            "\nKilled {} of its holders: {}.",
+            names.len(),
+            names.join(", ")
+        );
+
+        ensure!(
+            client.get_object(&url.bucket, &url.key).await? == content,
+            "the file was read back with wrong bytes"
+        );
+        println!(
+            "  Read the file back in {:.2} s; every byte matches.",
+            kill_time.elapsed().as_secs_f64()
+        );
+
+        let repair = measure_repair(&client, &before, &names, kill_time);
+        let summary = tokio::time::timeout(REPAIR_TIMEOUT, repair)
+            .await
+            .context("repair did not complete")?;
+        println!(
+            "  All {} slots are active again. {summary}",
+            profile.slot_count()
+        );
+    }
+    ensure!(
+        client.get_object(&url.bucket, &url.key).await? == content,
+        "the repaired file has wrong bytes"
+    );
+    println!(
+        "\nThe repaired file matches too. Deleting the cluster; `clast dev up --dir DIR` starts one that stays."
+    );
+    Ok(())
+}

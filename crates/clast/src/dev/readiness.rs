@@ -1,0 +1,53 @@
+//! Waiting for started processes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clast_client::{Client, ClientConfig, ClusterFile, Request};
+use clast_gateway::status::StatusReport;
+use http::Method;
+
+use super::process::ChildProcess;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Repeats `check` until it succeeds. Fails as soon as one of `children` exits.
+pub async fn wait_until_ready(
+    children: &mut [ChildProcess],
+    check: impl AsyncFn() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + READY_TIMEOUT;
+    loop {
+        let result = check().await;
+        children
+            .iter_mut()
+            .try_for_each(ChildProcess::check_running)?;
+        if result.is_ok() || Instant::now() > deadline {
+            return result.with_context(|| format!("not ready after {READY_TIMEOUT:?}"));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Succeeds if every gateway accepts writes and counts every node as up.
+pub async fn check_cluster(file: &ClusterFile) -> anyhow::Result<()> {
+    for gateway in &file.gateways {
+        let client = Client::new(ClientConfig {
+            max_attempts: 1,
+            ..file.get_client_config(&gateway.admin_endpoint)
+        })?;
+        client
+            .send_request(&Request::new(Method::GET, "/health"))
+            .await
+            .context(gateway.name.clone())?;
+        let status: StatusReport = client.get_report("status", &[]).await?;
+        ensure!(
+            status.nodes_up >= file.nodes.len(),
+            "{} of {} nodes are up",
+            status.nodes_up,
+            file.nodes.len()
+        );
+    }
+    Ok(())
+}

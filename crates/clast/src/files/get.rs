@@ -1,0 +1,216 @@
+//! `clast get`.
+
+use std::fs::Permissions;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use clast_client::Client;
+use futures::{TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+
+use super::ObjectUrl;
+use super::transfer::{
+    FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext, split_range,
+};
+use super::verify::has_same_content;
+
+#[derive(Args)]
+pub struct GetArguments {
+    /// A key, or a directory prefix whose files are downloaded recursively
+    #[arg(value_name = "s3://BUCKET/KEY")]
+    source: ObjectUrl,
+    /// The file or directory to write. A file gets its name only when it is complete
+    #[arg(value_name = "FILE")]
+    destination: PathBuf,
+    /// Byte offsets, both inclusive as in HTTP; START- reads to the end
+    #[arg(long, value_name = "START-END", value_parser = parse_range)]
+    range: Option<Range<u64>>,
+    #[command(flatten)]
+    transfer: TransferArguments,
+}
+
+fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
+    let (first, last) = text.split_once('-').context("expected START-END")?;
+    let first: u64 = first.trim().parse().context("START is not a byte offset")?;
+    let last = match last.trim() {
+        "" => u64::MAX,
+        last => last.parse().context("END is not a byte offset")?,
+    };
+    ensure!(first <= last, "START exceeds END");
+    Ok(first..last.saturating_add(1))
+}
+
+impl GetArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.transfer.report.connection.create_client()?;
+        let object_size = if self.source.is_directory() {
+            None
+        } else {
+            client
+                .get_object_size(&self.source.bucket, &self.source.key)
+                .await?
+        };
+        let files = match object_size {
+            Some(size) => vec![self.plan_file(size)?],
+            None => self.plan_directory(&client).await?,
+        };
+        let download_missing = async |context: &TransferContext, file: &FileTransfer| {
+            if self.range.is_none()
+                && file.path.is_file()
+                && has_same_content(&file.path, &file.url.fetch_stat(&context.client).await?)
+                    .await?
+            {
+                return Ok(Outcome::Skipped);
+            }
+            download_file(context, file)
+                .await
+                .with_context(|| format!("cannot download to {:?}", file.path))?;
+            Ok(Outcome::Transferred)
+        };
+        self.transfer
+            .transfer_files(client, &files, download_missing)
+            .await
+    }
+
+    fn plan_file(&self, size: u64) -> anyhow::Result<FileTransfer> {
+        let mut range = 0..size;
+        if let Some(requested) = &self.range {
+            ensure!(
+                requested.start < size,
+                "--range starts at {}, but {} has {size} bytes",
+                requested.start,
+                self.source
+            );
+            range = requested.start..requested.end.min(size);
+        }
+        let path = if self.destination.is_dir() || self.destination.to_string_lossy().ends_with('/')
+        {
+            join_key(
+                &self.destination,
+                self.source.key.rsplit('/').next().unwrap_or_default(),
+            )?
+        } else {
+            self.destination.clone()
+        };
+        Ok(FileTransfer {
+            path,
+            url: self.source.clone(),
+            range,
+        })
+    }
+
+    async fn plan_directory(&self, client: &Client) -> anyhow::Result<Vec<FileTransfer>> {
+        let prefix = self.source.join("");
+        let entries = client.list_objects(&prefix.bucket, &prefix.key).await?;
+        ensure!(!entries.is_empty(), "{} does not exist", self.source);
+        ensure!(
+            self.range.is_none(),
+            "--range needs a single file, but {} is a directory",
+            self.source
+        );
+        let files = entries
+            .iter()
+            .filter(|entry| entry.size > 0 || !entry.key.ends_with('/'))
+            .map(|entry| {
+                let relative_key = entry
+                    .key
+                    .strip_prefix(&prefix.key)
+                    .context("the listing has a key outside the prefix")?;
+                Ok(FileTransfer {
+                    path: join_key(&self.destination, relative_key)?,
+                    url: prefix.join(relative_key),
+                    range: 0..entry.size,
+                })
+            });
+        files.collect()
+    }
+}
+
+/// Maps `relative_key` to a path under `directory`, refusing keys that would leave it or collide with another key.
+fn join_key(directory: &Path, relative_key: &str) -> anyhow::Result<PathBuf> {
+    ensure!(
+        !relative_key
+            .split('/')
+            .any(|segment| ["", ".", ".."].contains(&segment)),
+        "key {relative_key:?} has an empty, `.` or `..` segment; download it by itself to a named file"
+    );
+    Ok(directory.join(relative_key))
+}
+
+async fn download_file(context: &TransferContext, transfer: &FileTransfer) -> anyhow::Result<()> {
+    ensure!(
+        transfer.path.is_file() || !transfer.path.exists(),
+        "the destination is not a regular file"
+    );
+    let path = transfer
+        .path
+        .canonicalize()
+        .or_else(|_| std::path::absolute(&transfer.path))?;
+    let directory = path
+        .parent()
+        .context("the destination has no parent directory")?;
+    std::fs::create_dir_all(directory)?;
+    let (file, temporary_path) = tempfile::Builder::new()
+        .prefix(".clast-")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(directory)?
+        .into_parts();
+    let file = Arc::new(file);
+    let download_part = async |range: Range<u64>| {
+        let _permit = context.part_permits.acquire().await?;
+        let (offset, length) = (range.start - transfer.range.start, range.end - range.start);
+        let bytes = context
+            .client
+            .get_range(&transfer.url.bucket, &transfer.url.key, range)
+            .await?;
+        ensure!(
+            bytes.len() as u64 == length,
+            "expected {length} bytes, received {}",
+            bytes.len()
+        );
+        let file = file.clone();
+        spawn_blocking(move || file.write_all_at(&bytes, offset)).await??;
+        context.progress.inc(length);
+        Ok(())
+    };
+    let ranges = stream::iter(split_range(transfer.range.clone(), PART_SIZE).map(Ok));
+    ranges
+        .try_for_each_concurrent(context.concurrency, download_part)
+        .await?;
+    spawn_blocking(move || file.sync_data()).await??;
+    Ok(temporary_path.persist(path)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_inclusive_and_open_ranges() {
+        assert_eq!(parse_range("0-0").unwrap(), 0..1);
+        assert_eq!(parse_range("5-").unwrap(), 5..u64::MAX);
+        assert!(
+            ["9-3", "-5", "7", "a-b"]
+                .iter()
+                .all(|text| parse_range(text).is_err())
+        );
+    }
+
+    #[test]
+    fn keys_cannot_leave_the_destination() {
+        let directory = Path::new("output");
+        assert_eq!(
+            join_key(directory, "CH.BALST..LHE/a").unwrap(),
+            Path::new("output/CH.BALST..LHE/a")
+        );
+        assert!(
+            ["../a", "/etc/a", "a//b", "a/./b"]
+                .iter()
+                .all(|key| join_key(directory, key).is_err())
+        );
+    }
+}

@@ -1,0 +1,16 @@
+//! Commands that transfer and inspect files.
+
+mod get;
+mod list;
+mod put;
+mod stat;
+mod transfer;
+mod url;
+mod verify;
+
+pub use get::GetArguments;
+pub use list::ListArguments;
+pub use put::PutArguments;
+pub use stat::StatArguments;
+pub use url::ObjectUrl;
+pub use verify::VerifyArguments;

@@ -1,0 +1,171 @@
+//! `clast put`.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use walkdir::WalkDir;
+
+use super::ObjectUrl;
+use super::transfer::{
+    FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext, split_range,
+};
+use super::verify::has_same_content;
+
+const MAX_PART_COUNT: u64 = 10_000;
+
+#[derive(Args)]
+pub struct PutArguments {
+    /// A file, or a directory whose files are uploaded recursively
+    #[arg(value_name = "FILE")]
+    source: PathBuf,
+    /// The key, or a prefix if it ends with a slash or the source is a directory
+    #[arg(value_name = "s3://BUCKET/KEY")]
+    destination: ObjectUrl,
+    #[command(flatten)]
+    transfer: TransferArguments,
+}
+
+impl PutArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.transfer.report.connection.create_client()?;
+        self.transfer
+            .transfer_files(client, &self.list_files()?, upload_file)
+            .await
+    }
+
+    fn list_files(&self) -> anyhow::Result<Vec<FileTransfer>> {
+        let mut files = Vec::new();
+        for entry in WalkDir::new(&self.source)
+            .follow_links(true)
+            .sort_by_file_name()
+        {
+            let entry = entry.map_err(|error| anyhow::anyhow!("{error}"))?;
+            if entry.file_type().is_dir() {
+                continue;
+            }
+            ensure!(
+                entry.file_type().is_file(),
+                "{:?} is not a regular file",
+                entry.path()
+            );
+            let build_url = |relative_path: &Path| {
+                let relative_key = relative_path
+                    .to_str()
+                    .with_context(|| format!("the name of {:?} is not UTF-8", entry.path()))?;
+                anyhow::Ok(self.destination.join(relative_key))
+            };
+            let url = match entry.depth() {
+                0 if self.destination.is_directory() => build_url(entry.file_name().as_ref())?,
+                0 => self.destination.clone(),
+                _ => build_url(entry.path().strip_prefix(&self.source)?)?,
+            };
+            files.push(FileTransfer {
+                url,
+                range: 0..entry.metadata()?.len(),
+                path: entry.into_path(),
+            });
+        }
+        Ok(files)
+    }
+}
+
+/// An open file that must not change during its upload: keys are write-once, so a torn copy would be permanent.
+struct SourceFile {
+    file: File,
+    size: u64,
+    modification_time: SystemTime,
+}
+
+impl SourceFile {
+    async fn read_part(self: Arc<Self>, range: Range<u64>) -> anyhow::Result<Bytes> {
+        tokio::task::spawn_blocking(move || {
+            let mut buffer = vec![0; (range.end - range.start) as usize];
+            let result = self.file.read_exact_at(&mut buffer, range.start);
+            let metadata = self.file.metadata()?;
+            ensure!(
+                metadata.len() == self.size && metadata.modified()? == self.modification_time,
+                "the file changed during the upload"
+            );
+            result?;
+            Ok(buffer.into())
+        })
+        .await?
+    }
+}
+
+async fn upload_file(
+    context: &TransferContext,
+    transfer: &FileTransfer,
+) -> anyhow::Result<Outcome> {
+    let client = &context.client;
+    let ObjectUrl { bucket, key } = &transfer.url;
+    if client.get_object_size(bucket, key).await?.is_some() {
+        let stat = transfer.url.fetch_stat(client).await?;
+        ensure!(
+            has_same_content(&transfer.path, &stat).await?,
+            "the key holds other content, and keys are write-once"
+        );
+        return Ok(Outcome::Skipped);
+    }
+    let file =
+        File::open(&transfer.path).with_context(|| format!("cannot open {:?}", transfer.path))?;
+    let source = Arc::new(SourceFile {
+        size: transfer.size(),
+        modification_time: file.metadata()?.modified()?,
+        file,
+    });
+    if source.size <= PART_SIZE {
+        let _permit = context.part_permits.acquire().await?;
+        client
+            .put_object(bucket, key, source.read_part(transfer.range.clone()).await?)
+            .await?;
+        context.progress.inc(transfer.size());
+        return Ok(Outcome::Transferred);
+    }
+    let upload_id = client.create_upload(bucket, key).await?;
+    let result = upload_parts(context, &transfer.url, &upload_id, source).await;
+    if result.is_err() {
+        // The first error is the one to report, and the cluster expires an upload that is not aborted.
+        client.abort_upload(bucket, key, &upload_id).await.ok();
+    }
+    result.map(|()| Outcome::Transferred)
+}
+
+async fn upload_parts(
+    context: &TransferContext,
+    url: &ObjectUrl,
+    upload_id: &str,
+    source: Arc<SourceFile>,
+) -> anyhow::Result<()> {
+    let part_size = source
+        .size
+        .div_ceil(MAX_PART_COUNT)
+        .next_multiple_of(PART_SIZE);
+    let mut parts: Vec<_> = stream::iter(split_range(0..source.size, part_size).zip(1..))
+        .map(async |(range, part_number)| {
+            let _permit = context.part_permits.acquire().await?;
+            let body = source.clone().read_part(range.clone()).await?;
+            let part = context
+                .client
+                .upload_part(&url.bucket, &url.key, upload_id, part_number, body)
+                .await?;
+            context.progress.inc(range.end - range.start);
+            anyhow::Ok(part)
+        })
+        .buffer_unordered(context.concurrency)
+        .try_collect()
+        .await?;
+    parts.sort_by_key(|part| part.part_number);
+    Ok(context
+        .client
+        .complete_upload(&url.bucket, &url.key, upload_id, &parts)
+        .await?)
+}

@@ -1,0 +1,145 @@
+//! What `put` and `get` share: parallelism, progress, skipping and the summary.
+
+use std::io::{self, Write};
+use std::num::NonZeroU16;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::Args;
+use clast_client::Client;
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use super::ObjectUrl;
+use crate::output::{Report, ReportArguments};
+
+/// Bytes per request; a multiple of the default chunk size.
+pub const PART_SIZE: u64 = 16 << 20;
+
+#[derive(Args)]
+pub struct TransferArguments {
+    /// Limit on requests in flight
+    #[arg(long, value_name = "COUNT", default_value = "8")]
+    concurrency: NonZeroU16,
+    #[command(flatten)]
+    pub report: ReportArguments,
+}
+
+/// One file to upload or download.
+pub struct FileTransfer {
+    pub path: PathBuf,
+    pub url: ObjectUrl,
+    /// The bytes of the source to transfer.
+    pub range: Range<u64>,
+}
+
+impl FileTransfer {
+    pub fn size(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+pub enum Outcome {
+    Transferred,
+    /// The destination already has the same content.
+    Skipped,
+}
+
+/// The state that the files of one command share.
+pub struct TransferContext {
+    pub client: Client,
+    pub concurrency: usize,
+    /// One permit per part in memory.
+    pub part_permits: Semaphore,
+    pub progress: ProgressBar,
+}
+
+#[derive(Default, Serialize)]
+struct TransferReport {
+    transferred_file_count: u64,
+    transferred_bytes: u64,
+    skipped_file_count: u64,
+    failed_file_count: u64,
+    elapsed_seconds: f64,
+}
+
+impl TransferArguments {
+    /// Applies `transfer_file` to all `files` in parallel and prints a summary. One failure does not stop the others.
+    pub async fn transfer_files(
+        &self,
+        client: Client,
+        files: &[FileTransfer],
+        transfer_file: impl AsyncFn(&TransferContext, &FileTransfer) -> anyhow::Result<Outcome>,
+    ) -> anyhow::Result<()> {
+        let style = ProgressStyle::with_template(
+            "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec}, {eta} left",
+        )?;
+        let progress =
+            ProgressBar::new(files.iter().map(FileTransfer::size).sum()).with_style(style);
+        let concurrency = self.concurrency.get().into();
+        let context = TransferContext {
+            client,
+            concurrency,
+            part_permits: Semaphore::new(concurrency),
+            progress,
+        };
+        let mut results = stream::iter(files)
+            .map(async |file| (file, transfer_file(&context, file).await))
+            .buffer_unordered(concurrency);
+        let mut report = TransferReport::default();
+        while let Some((file, result)) = results.next().await {
+            match result {
+                Ok(Outcome::Transferred) => {
+                    report.transferred_file_count += 1;
+                    report.transferred_bytes += file.size();
+                }
+                Ok(Outcome::Skipped) => {
+                    report.skipped_file_count += 1;
+                    context.progress.dec_length(file.size());
+                }
+                Err(error) => {
+                    report.failed_file_count += 1;
+                    context
+                        .progress
+                        .suspend(|| eprintln!("error: {}: {error:#}", file.url));
+                }
+            }
+        }
+        context.progress.finish_and_clear();
+        report.elapsed_seconds = context.progress.elapsed().as_secs_f64();
+        self.report.output.print_report(&report)?;
+        ensure!(
+            report.failed_file_count == 0,
+            "{} of {} files failed",
+            report.failed_file_count,
+            files.len()
+        );
+        Ok(())
+    }
+}
+
+impl Report for TransferReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(
+            output,
+            "{} transferred ({} in {:.1} s), {} already present, {} failed",
+            self.transferred_file_count,
+            ByteSize(self.transferred_bytes),
+            self.elapsed_seconds,
+            self.skipped_file_count,
+            self.failed_file_count
+        )
+    }
+}
+
+/// Splits `range` into consecutive ranges of at most `length` bytes.
+pub fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range
+        .step_by(length as usize)
+        .map(move |start| start..end.min(start + length))
+}

@@ -1,0 +1,69 @@
+//! `s3://BUCKET/KEY` arguments.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, ensure};
+use clast_client::Client;
+use clast_gateway::status::StatReport;
+
+use crate::output::escape_controls;
+
+/// A bucket and a key or key prefix. The key is taken literally, with no percent-decoding.
+#[derive(Clone, Debug)]
+pub struct ObjectUrl {
+    pub bucket: String,
+    pub key: String,
+}
+
+impl ObjectUrl {
+    /// Whether the key is empty or ends with a slash, and so names a directory.
+    pub fn is_directory(&self) -> bool {
+        self.key.is_empty() || self.key.ends_with('/')
+    }
+
+    /// Returns the URL of `relative_key` in the directory that this URL names.
+    pub fn join(&self, relative_key: &str) -> Self {
+        let separator = if self.is_directory() { "" } else { "/" };
+        Self {
+            bucket: self.bucket.clone(),
+            key: format!("{}{separator}{relative_key}", self.key),
+        }
+    }
+
+    /// Fetches the `stat` report of the object.
+    pub async fn fetch_stat(&self, client: &Client) -> anyhow::Result<StatReport> {
+        client
+            .get_report("stat", &[("bucket", &self.bucket), ("key", &self.key)])
+            .await
+            .with_context(|| format!("cannot look up {self}"))
+    }
+}
+
+impl FromStr for ObjectUrl {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (scheme, path) = text.split_once("://").unwrap_or_default();
+        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+        ensure!(
+            scheme.eq_ignore_ascii_case("s3") && !bucket.is_empty(),
+            "expected s3://BUCKET/KEY"
+        );
+        Ok(Self {
+            bucket: bucket.to_owned(),
+            key: key.to_owned(),
+        })
+    }
+}
+
+impl fmt::Display for ObjectUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "s3://{}/{}",
+            self.bucket,
+            escape_controls(&self.key)
+        )
+    }
+}

@@ -1,0 +1,77 @@
+//! `clast volume`.
+
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use clap::Subcommand;
+use clast_gateway::status::{SlotStatus, VolumeReport};
+
+use crate::output::{Report, ReportArguments};
+
+#[derive(Subcommand)]
+pub enum VolumeCommand {
+    /// List the volumes
+    List(ReportArguments),
+    /// Show a volume's holders and coefficient matrix
+    Show {
+        /// Volume ID
+        id: u64,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+}
+
+impl VolumeCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::List(report) => report.show_report::<Vec<VolumeReport>>("volumes").await,
+            Self::Show { id, report } => {
+                report
+                    .show_report::<VolumeReport>(&format!("volumes/{id}"))
+                    .await
+            }
+        }
+    }
+}
+
+fn write_summaries(output: &mut dyn Write, volumes: &[VolumeReport]) -> io::Result<()> {
+    writeln!(output, "VOLUME\tEPOCH\tSLOT LENGTH\tACTIVE SLOTS\tWRITER")?;
+    for volume in volumes {
+        writeln!(
+            output,
+            "{}\t{}\t{}\t{}/{}\t{}",
+            volume.id,
+            volume.epoch,
+            ByteSize(volume.committed_length),
+            volume
+                .slots
+                .iter()
+                .filter(|slot| slot.state == SlotStatus::Active)
+                .count(),
+            volume.slots.len(),
+            volume.owner.as_deref().unwrap_or("(sealed)")
+        )?;
+    }
+    Ok(())
+}
+
+impl Report for Vec<VolumeReport> {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        write_summaries(output, self)
+    }
+}
+
+impl Report for VolumeReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        write_summaries(output, std::slice::from_ref(self))?;
+        writeln!(output, "\nSLOT\tGROUP\tSITE\tNODE\tSTATE\tCOEFFICIENTS")?;
+        for (index, slot) in self.slots.iter().enumerate() {
+            writeln!(
+                output,
+                "{index}\t{}\t{}\t{}\t{}\t{}",
+                slot.group, slot.site, slot.node, slot.state, slot.coefficients
+            )?;
+        }
+        Ok(())
+    }
+}

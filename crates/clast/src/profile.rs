@@ -1,0 +1,33 @@
+//! The command-line syntax of a coding profile.
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use clast_codec::Profile;
+
+/// Parses `default`, `small` or `SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE`.
+pub fn parse_profile(text: &str) -> anyhow::Result<Profile> {
+    let text = text.to_ascii_lowercase();
+    let parse_count = |field: &str| {
+        field
+            .parse()
+            .with_context(|| format!("{field:?} is not a count"))
+    };
+    match text.split(',').map(str::trim).collect::<Vec<_>>()[..] {
+        ["default"] => Ok(Profile::DEFAULT),
+        ["small"] => Ok(Profile::SMALL),
+        [symbol_count, group_count, group_size, tolerance, chunk_size] => Ok(Profile::new(
+            parse_count(symbol_count)?,
+            parse_count(group_count)?,
+            parse_count(group_size)?,
+            parse_count(tolerance)?,
+            chunk_size
+                .parse::<ByteSize>()
+                .map_err(anyhow::Error::msg)?
+                .0
+                .try_into()?,
+        )?),
+        _ => bail!(
+            "expected default, small or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE such as 32,6,8,10,4MiB"
+        ),
+    }
+}

@@ -1,0 +1,43 @@
+//! Process set-up: the async runtime, signals and resource limits.
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Raises the soft limit on open files to the hard limit.
+pub fn raise_descriptor_limit() -> anyhow::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("cannot raise the limit on open files")
+}
+
+/// Installs handlers for SIGINT and SIGTERM, and returns a future that resolves on the first of them.
+pub fn watch_termination() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Runs `command` to completion. A termination signal drops it, so that its destructors clean up.
+pub fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        tokio::select! {
+            () = watch_termination()? => bail!("interrupted"),
+            result = command => result,
+        }
+    });
+    runtime.shutdown_background();
+    result
+}

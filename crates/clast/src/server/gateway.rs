@@ -1,0 +1,132 @@
+//! `clast gateway`.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use clap::Args;
+use clast_api::ApiConfig;
+use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig};
+use clast_planner::repair::RepairMode;
+use clast_rpc::Bundle;
+use humantime::Duration;
+
+use super::{ServerArguments, resolve_address};
+
+#[derive(Args)]
+pub struct GatewayArguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    /// Address of the S3 endpoint
+    #[arg(long, env = "CLAST_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9000", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// Address of the admin endpoint
+    #[arg(long, env = "CLAST_ADMIN_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9100", value_parser = resolve_address)]
+    admin_listen: SocketAddr,
+    /// S3 region that the gateway reports
+    #[arg(long, env = "CLAST_REGION", default_value = "us-east-1")]
+    region: String,
+    /// TOML file with the `access_key` and `secret_key` of the first administrator, installed once per cluster
+    #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
+    admin_key_file: Option<PathBuf>,
+    /// File in which to keep known node addresses, so that a restart works without the seeds
+    #[arg(long, env = "CLAST_PEER_CACHE", value_name = "FILE")]
+    peer_cache: Option<PathBuf>,
+    /// Size of the data cache; 0 turns it off
+    #[arg(
+        long,
+        env = "CLAST_CACHE_SIZE",
+        value_name = "SIZE",
+        default_value = "1GiB"
+    )]
+    cache_size: ByteSize,
+    /// File bytes per volume
+    #[arg(
+        long,
+        env = "CLAST_VOLUME_SIZE",
+        value_name = "SIZE",
+        default_value = "1TiB"
+    )]
+    volume_size: ByteSize,
+    /// Time for which a node may be down before its slots are repaired
+    #[arg(
+        long,
+        env = "CLAST_REPAIR_DELAY",
+        value_name = "DURATION",
+        default_value = "15m"
+    )]
+    repair_delay: Duration,
+    /// Time for which much of a site may be down before it is repaired from other sites
+    #[arg(
+        long,
+        env = "CLAST_SITE_OUTAGE_DELAY",
+        value_name = "DURATION",
+        default_value = "6h"
+    )]
+    site_outage_delay: Duration,
+    /// Duration of one audit pass over all stored fragments
+    #[arg(
+        long,
+        env = "CLAST_SCRUB_INTERVAL",
+        value_name = "DURATION",
+        default_value = "30d"
+    )]
+    scrub_interval: Duration,
+    /// `systematic` restores lost source symbols exactly; `fresh` always mints random combinations
+    #[arg(
+        long,
+        env = "CLAST_REPAIR_MODE",
+        value_name = "MODE",
+        default_value = "systematic"
+    )]
+    repair_mode: RepairMode,
+}
+
+impl GatewayArguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let config = GatewayConfig {
+            bundle: Bundle::load(&self.server.bundle)?,
+            seeds: self.server.seeds.clone(),
+            peer_cache: self.peer_cache,
+            transport: self.server.get_transport_config(),
+            cache_size: self.cache_size.0,
+            volume_size: self.volume_size.0,
+            repair_delay: self.repair_delay.into(),
+            site_outage_delay: self.site_outage_delay.into(),
+            scrub_interval: self.scrub_interval.into(),
+            repair_mode: self.repair_mode,
+            initial_access_key: self
+                .admin_key_file
+                .as_deref()
+                .map(load_access_key)
+                .transpose()?,
+        };
+        let api_config = ApiConfig {
+            listen: self.listen,
+            admin_listen: self.admin_listen,
+            region: self.region,
+        };
+        self.server.run_server(async |shutdown| {
+            let Some(gateway) = shutdown
+                .run_until_cancelled(Gateway::start(config))
+                .await
+                .transpose()?
+            else {
+                return Ok(());
+            };
+            let result = clast_api::serve(gateway.clone(), api_config, shutdown).await;
+            gateway.shut_down().await;
+            Ok(result?)
+        })
+    }
+}
+
+fn load_access_key(path: &Path) -> anyhow::Result<AccessKeyPair> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read key file {}", path.display()))?;
+    // The full parser error quotes the line, which may hold the secret.
+    toml::from_str(&text).map_err(|error| {
+        anyhow::anyhow!("invalid key file {}: {}", path.display(), error.message())
+    })
+}

@@ -1,0 +1,98 @@
+//! The two server processes and the options that they share.
+
+mod config_file;
+mod gateway;
+mod node;
+
+use std::io::IsTerminal;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use clast_rpc::TransportConfig;
+use tokio::runtime::Builder;
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+pub use config_file::apply_config_file;
+pub use gateway::GatewayArguments;
+pub use node::NodeArguments;
+
+/// These libraries log routine events, such as a refused request or an unreachable peer, as errors.
+const LIBRARY_LOG_FILTER: &str = "s3s=off,openraft=off,fjall=warn,lsm_tree=warn";
+
+#[derive(Args)]
+struct ServerArguments {
+    /// TOML file whose keys are these options, with underscores. Flags and variables take precedence
+    #[arg(long, env = "CLAST_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Credential bundle of this process
+    #[arg(long, env = "CLAST_BUNDLE", value_name = "FILE")]
+    bundle: PathBuf,
+    /// Addresses of nodes through which to find the cluster
+    #[arg(long, alias = "seed", env = "CLAST_SEEDS", value_name = "HOST:PORT", value_delimiter = ',', required = true, value_parser = resolve_address)]
+    seeds: Vec<SocketAddr>,
+    /// Encrypt connections between loopback addresses too
+    #[arg(long, env = "CLAST_ENCRYPT_LOOPBACK")]
+    encrypt_loopback: bool,
+    /// Number of network threads [default: one per core]
+    #[arg(long, env = "CLAST_THREADS", value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// Log level, or a list of MODULE=LEVEL
+    #[arg(long, env = "CLAST_LOG", value_name = "FILTER", default_value = "info")]
+    log: String,
+}
+
+impl ServerArguments {
+    fn get_transport_config(&self) -> TransportConfig {
+        TransportConfig {
+            encrypt_loopback: self.encrypt_loopback,
+        }
+    }
+
+    /// Sets up logging and a runtime, and runs `serve` with a token that a termination signal cancels.
+    fn run_server(
+        &self,
+        serve: impl AsyncFnOnce(CancellationToken) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let filter = EnvFilter::try_new(format!("{LIBRARY_LOG_FILTER},{}", self.log))
+            .with_context(|| format!("invalid log filter {:?}", self.log))?;
+        tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_ansi(std::io::stderr().is_terminal())
+            .with_writer(std::io::stderr)
+            .init();
+        let runtime = match self
+            .threads
+            .map_or_else(std::thread::available_parallelism, Ok)?
+            .get()
+        {
+            1 => Builder::new_current_thread().enable_all().build()?,
+            thread_count => Builder::new_multi_thread()
+                .worker_threads(thread_count)
+                .enable_all()
+                .build()?,
+        };
+        let result = runtime.block_on(async {
+            let shutdown = CancellationToken::new();
+            let termination = crate::runtime::watch_termination()?;
+            let guard = shutdown.clone().drop_guard();
+            tokio::spawn(async move {
+                termination.await;
+                drop(guard);
+            });
+            serve(shutdown).await
+        });
+        runtime.shutdown_background();
+        result
+    }
+}
+
+fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+    text.trim()
+        .to_socket_addrs()?
+        .next()
+        .context("the host name has no address")
+}

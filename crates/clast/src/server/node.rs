@@ -1,0 +1,65 @@
+//! `clast node`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::{ArgAction, Args};
+use clast_node::{NodeConfig, run_node};
+use clast_rpc::Bundle;
+use humantime::Duration;
+
+use super::{ServerArguments, resolve_address};
+
+#[derive(Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    /// Address to listen on
+    #[arg(long, env = "CLAST_LISTEN", value_name = "HOST:PORT", default_value = "0.0.0.0:7000", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// Address at which other processes reach this node [default: the listen address]
+    #[arg(long, env = "CLAST_ADVERTISE", value_name = "HOST:PORT", value_parser = resolve_address)]
+    advertise: Option<SocketAddr>,
+    /// Data directories, one per disk. The first also holds metadata
+    #[arg(
+        long,
+        alias = "data-directory",
+        env = "CLAST_DATA_DIRECTORIES",
+        value_name = "DIR",
+        value_delimiter = ',',
+        required = true
+    )]
+    data_directories: Vec<PathBuf>,
+    /// Whether this node may become a metadata voter
+    #[arg(long, env = "CLAST_MAY_VOTE", default_value_t = true, action = ArgAction::Set)]
+    may_vote: bool,
+    /// Whether this node may take part in creating a new cluster
+    #[arg(long, env = "CLAST_MAY_BOOTSTRAP", default_value_t = true, action = ArgAction::Set)]
+    may_bootstrap: bool,
+    /// Time for which a voter may be unreachable before it is replaced
+    #[arg(
+        long,
+        env = "CLAST_VOTER_REPLACEMENT_DELAY",
+        value_name = "DURATION",
+        default_value = "60s"
+    )]
+    voter_replacement_delay: Duration,
+}
+
+impl NodeArguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let config = NodeConfig {
+            bundle: Bundle::load(&self.server.bundle)?,
+            listen: self.listen,
+            advertise: self.advertise,
+            seeds: self.server.seeds.clone(),
+            data_directories: self.data_directories,
+            may_vote: self.may_vote,
+            may_bootstrap: self.may_bootstrap,
+            transport: self.server.get_transport_config(),
+            voter_replacement_delay: self.voter_replacement_delay.into(),
+        };
+        self.server
+            .run_server(async |shutdown| Ok(run_node(config, shutdown).await?))
+    }
+}

@@ -1,0 +1,156 @@
+//! The client commands, `bench`, `demo` and configuration files.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use clast_harness::{Content, TestCluster};
+use serde_json::Value;
+
+use crate::PROGRAM;
+
+fn run_json(cluster: &TestCluster, arguments: &[&str]) -> Value {
+    serde_json::from_str(&cluster.run_command(&[arguments, &["--json"]].concat())).unwrap()
+}
+
+#[track_caller]
+fn assert_failure(output: &Output, expected_fragments: &[&str]) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(
+        expected_fragments
+            .iter()
+            .all(|fragment| message.contains(fragment)),
+        "{message}"
+    );
+}
+
+#[test]
+fn directories_round_trip_and_repeats_are_skipped() {
+    let cluster = TestCluster::start_small(PROGRAM, &[]);
+    let get_path = |name: &str| cluster.directory().join(name).to_str().unwrap().to_owned();
+    let files = [
+        ("empty", 0),
+        ("nested/CH.BALST..LHE +%é", 1_000),
+        ("nested/multipart", 17 << 20),
+    ];
+    fs::create_dir_all(get_path("input/nested")).unwrap();
+    for (name, size) in files {
+        fs::write(
+            get_path(&format!("input/{name}")),
+            Content::new(1).generate_bytes(size),
+        )
+        .unwrap();
+    }
+    cluster.run_command(&["bucket", "create", "archive"]);
+    assert_eq!(
+        run_json(&cluster, &["bucket", "list"])[0]["name"],
+        "archive"
+    );
+
+    for counter in ["transferred_file_count", "skipped_file_count"] {
+        assert_eq!(
+            run_json(&cluster, &["put", &get_path("input"), "s3://archive/day"])[counter],
+            3
+        );
+        assert_eq!(
+            run_json(&cluster, &["get", "s3://archive/day", &get_path("output")])[counter],
+            3
+        );
+    }
+    let listing = run_json(&cluster, &["ls", "s3://archive/day/"]);
+    for (index, (name, size)) in files.into_iter().enumerate() {
+        let path = get_path(&format!("output/{name}"));
+        assert!(fs::read(&path).unwrap() == Content::new(1).generate_bytes(size));
+        assert_eq!(listing[index]["key"], format!("day/{name}"));
+        cluster.run_command(&["verify", &path, &format!("s3://archive/day/{name}")]);
+    }
+
+    let (url, other_path) = ("s3://archive/day/nested/multipart", get_path("other"));
+    cluster.run_command(&["get", url, &other_path, "--range", "10-19"]);
+    assert_eq!(
+        fs::read(&other_path).unwrap(),
+        Content::new(1).generate_bytes(20)[10..]
+    );
+    fs::write(&other_path, Content::new(2).generate_bytes(17 << 20)).unwrap();
+    assert_failure(
+        &cluster.try_command(&["verify", &other_path, url]),
+        &["differs"],
+    );
+    assert_failure(
+        &cluster.try_command(&["put", &other_path, url]),
+        &["write-once"],
+    );
+    assert_failure(
+        &cluster.try_command(&["get", "s3://archive/absent", &other_path]),
+        &["does not exist"],
+    );
+
+    let volume_id = run_json(&cluster, &["stat", url])["volumes"][0].to_string();
+    assert_eq!(
+        run_json(&cluster, &["volume", "show", &volume_id])["slots"][8]["state"],
+        "active"
+    );
+}
+
+#[test]
+fn bench_checks_reads_and_ingest_through_an_outage() {
+    let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "15"]);
+    let command = "bench --object-count 4 --object-size 1MiB --read-size 64KiB --unaligned --distribution mixed \
+                   --rate 50 --ingest-rate 1 --duration 4s --warmup 0s --kill 1 --pause 1 --outage-at 1s";
+    let report = run_json(&cluster, &command.split_whitespace().collect::<Vec<_>>());
+    assert!(
+        report["reads"]["success_count"].as_u64().unwrap() > 100,
+        "{report}"
+    );
+    assert_eq!(report["reads"]["failure_count"], 0, "{report}");
+    assert_eq!(report["writes"]["success_count"], 4, "{report}");
+    assert_eq!(report["outage"]["killed_nodes"][0], "node-0");
+}
+
+#[test]
+fn demo_repairs_a_single_loss_from_seven_helpers() {
+    let output = Command::new(PROGRAM).arg("demo").output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success(),
+        "{text}{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    assert!(
+        text.contains("Killed 10 of its holders") && text.contains("from 7.0 helpers"),
+        "{text}"
+    );
+}
+
+#[test]
+fn configuration_errors_name_the_file_key_and_value() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("gateway.toml");
+    for line in [
+        "cache_size = \"large\"",
+        "cache_sise = 5",
+        "encrypt_loopback = 3",
+    ] {
+        fs::write(&path, line).unwrap();
+        let output = Command::new(PROGRAM)
+            .args(["gateway", "--config"])
+            .arg(&path)
+            .output()
+            .unwrap();
+        assert_failure(&output, &["gateway.toml", line]);
+    }
+}
+
+#[test]
+fn missing_credentials_are_reported_before_any_connection() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let output = Command::new(PROGRAM)
+        .env_clear()
+        .args(["status", "--endpoint", &endpoint])
+        .output()
+        .unwrap();
+    assert_failure(&output, &["no credentials"]);
+    assert!(listener.accept().is_err());
+}

@@ -1,0 +1,5 @@
+//! Tests of the `clast` program on clusters of real processes.
+
+mod cli;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");
