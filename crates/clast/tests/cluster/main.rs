@@ -1,5 +1,6 @@
 //! Tests of the `clast` program on clusters of real processes.
 
 mod cli;
+mod restarts;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");

@@ -1,0 +1,141 @@
+//! Nodes that restart with their data, with an old copy of it, or with none.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use bytes::Bytes;
+use clast_harness::{Content, TestCluster, wait_until};
+use serde_json::Value;
+
+const BUCKET: &str = "restarts";
+const NODE: &str = "node-3";
+const SLOT_HEADER_LENGTH: usize = 4096;
+
+/// Starts a cluster and stores object 0. Every node holds a slot of every volume, and none is
+/// replaced for being down.
+async fn start_cluster() -> TestCluster {
+    let options = [
+        "--nodes=9",
+        "--gateways=1",
+        "--repair-delay=1h",
+        "--site-outage-delay=1h",
+    ];
+    let cluster = TestCluster::start_small(crate::PROGRAM, &options);
+    cluster
+        .create_client(0)
+        .create_bucket(BUCKET)
+        .await
+        .unwrap();
+    put_object(&cluster, 0).await;
+    cluster
+}
+
+fn generate_content(index: u64) -> Bytes {
+    Content::new(index).generate_bytes(3_000_000)
+}
+
+async fn put_object(cluster: &TestCluster, index: u64) {
+    let (client, key) = (cluster.create_client(0), index.to_string());
+    wait_until("the gateway accepts a write", async || {
+        client
+            .put_object(BUCKET, &key, generate_content(index))
+            .await
+            .is_ok()
+    })
+    .await;
+}
+
+async fn assert_readable(cluster: &TestCluster, index: u64) {
+    let (client, key) = (cluster.create_client(0), index.to_string());
+    assert!(client.get_object(BUCKET, &key).await.unwrap() == generate_content(index));
+}
+
+async fn get_restored_bytes(cluster: &TestCluster) -> u64 {
+    let status: Value = cluster.get_report("status", &[]).await;
+    status["repair"]["restored_bytes"].as_u64().unwrap()
+}
+
+/// Returns the records of each nonempty slot file of a data directory.
+fn read_slot_files(directory: &Path) -> Vec<Vec<u8>> {
+    fs::read_dir(directory.join("volumes"))
+        .unwrap()
+        .map(|entry| fs::read(entry.unwrap().path()).unwrap())
+        .filter(|file| file.len() > SLOT_HEADER_LENGTH)
+        .map(|mut file| file.split_off(SLOT_HEADER_LENGTH))
+        .collect()
+}
+
+#[tokio::test]
+async fn a_node_costs_no_repair_with_its_data_and_is_refilled_without() {
+    let cluster = start_cluster().await;
+    let directory = cluster.get_data_directory(NODE);
+
+    cluster.run_dev("kill", &[NODE]);
+    wait_until("the holder counts as down", async || {
+        cluster.get_report::<Value>("status", &[]).await["nodes_down"] == 1
+    })
+    .await;
+    cluster.run_dev("start", &[NODE]);
+    cluster.wait_until_repaired().await;
+    assert_eq!(get_restored_bytes(&cluster).await, 0);
+    assert_readable(&cluster, 0).await;
+
+    cluster.run_dev("kill", &[NODE]);
+    let lost_length = read_slot_files(&directory).concat().len();
+    fs::remove_dir_all(&directory).unwrap();
+    cluster.run_dev("start", &[NODE]);
+    wait_until_restored(&cluster, lost_length).await;
+    assert_readable(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_node_with_an_old_disk_has_exactly_its_outdated_slots_refilled() {
+    let cluster = start_cluster().await;
+    let directory = cluster.get_data_directory(NODE);
+    let old_directory = cluster.directory().join("old-disk");
+    cluster.run_dev("kill", &[NODE]);
+    let copy = Command::new("cp")
+        .arg("-R")
+        .args([&directory, &old_directory])
+        .status();
+    assert!(copy.unwrap().success());
+    cluster.run_dev("start", &[NODE]);
+    cluster.wait_until_repaired().await;
+
+    put_object(&cluster, 1).await;
+
+    cluster.run_dev("kill", &[NODE]);
+    let old_files = read_slot_files(&old_directory);
+    let mut changed_files = read_slot_files(&directory);
+    changed_files.retain(|file| !old_files.contains(file));
+    let outdated_length = changed_files.concat().len();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&old_directory, &directory).unwrap();
+    cluster.run_dev("start", &[NODE]);
+    wait_until_restored(&cluster, outdated_length).await;
+    for index in 0..2 {
+        assert_readable(&cluster, index).await;
+    }
+}
+
+#[tokio::test]
+async fn a_second_process_on_a_data_directory_is_refused() {
+    let cluster = start_cluster().await;
+    let config_path = cluster.directory().join(format!("config/{NODE}.toml"));
+    let output = cluster.try_command(&["node", "--config", &config_path.to_string_lossy()]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(message.contains("another process is using it"), "{message}");
+    assert_readable(&cluster, 0).await;
+}
+
+async fn wait_until_restored(cluster: &TestCluster, length: usize) {
+    assert_ne!(length, 0);
+    wait_until(&format!("{length} bytes are restored"), async || {
+        get_restored_bytes(cluster).await >= length as u64
+    })
+    .await;
+    cluster.wait_until_repaired().await;
+    assert_eq!(get_restored_bytes(cluster).await, length as u64);
+}
