@@ -2,5 +2,6 @@
 
 mod cli;
 mod restarts;
+mod writes;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");
