@@ -59,6 +59,7 @@ fn run_command() -> anyhow::Result<()> {
     let parser = server::apply_config_file(Command::command())?;
     let command = Command::from_arg_matches(&parser.get_matches())?;
     runtime::raise_descriptor_limit()?;
+    clast_codec::Kernel::try_selected()?;
     match command {
         Command::Demo => run_async(demo::run_demo()),
         Command::Dev(command) => run_async(command.run()),
