@@ -1,0 +1,122 @@
+"""Temporary local clusters of the systems under test, driven by `clast bench`."""
+
+import json
+import os
+import secrets
+import shutil
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+PROGRAM = os.environ.get("CLAST_PROGRAM", str(Path(__file__).parents[1] / "target/release/clast"))
+MINIO_NODE_COUNT = 12
+MINIO_BASE_PORT = 9400
+# A MinIO node reports health before it has connected to all drives, and retries every 15 s.
+MINIO_RECONNECT_SECONDS = 17
+WAIT_TIMEOUT_SECONDS = 300
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out waiting until {description}")
+        time.sleep(0.1)
+
+
+@dataclass
+class System:
+    """A running S3 service. `environment` points the CLI at it."""
+
+    directory: Path
+    environment: dict[str, str]
+    bench_options: list[str] = field(default_factory=list)
+
+    def run_command(self, *arguments: str | Path) -> str:
+        environment = os.environ | self.environment
+        return subprocess.check_output([PROGRAM, *arguments], env=environment, text=True)
+
+    def run_bench(self, options: str) -> Any:
+        output = self.run_command("bench", "--json", *self.bench_options, *options.split())
+        return json.loads(output)
+
+
+class Clast(System):
+    def run_dev(self, subcommand: str, *arguments: str) -> None:
+        self.run_command("dev", subcommand, "--dir", self.directory, *arguments)
+
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json"))
+
+    def load_cluster_file(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+
+@contextmanager
+def start_clast(options: str = "") -> Iterator[Clast]:
+    """Run `clast dev up` with `options`."""
+    with tempfile.TemporaryDirectory(prefix="clast-benchmark-") as directory:
+        cluster = Clast(Path(directory), {"CLAST_CLUSTER": f"{directory}/cluster.json"})
+        cluster.run_dev("up", "--port", "0", *options.split())
+        try:
+            yield cluster
+        finally:
+            cluster.run_dev("kill", "--all")
+
+
+def is_minio_healthy(endpoint: str) -> bool:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        opener.open(f"{endpoint}/minio/health/cluster", timeout=2).close()
+    except OSError:
+        return False
+    return True
+
+
+@contextmanager
+def start_minio() -> Iterator[System]:
+    """Start 12 MinIO processes with one drive each, as one 8+4 erasure set."""
+    program = shutil.which("minio")
+    if program is None:
+        raise SystemExit("minio is not on PATH; conda-forge packages it as minio-server")
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="minio-")))
+        access_key, secret_key = secrets.token_hex(8), secrets.token_hex(16)
+        addresses = [f"127.0.0.1:{MINIO_BASE_PORT + index}" for index in range(MINIO_NODE_COUNT)]
+        endpoints = [f"http://{address}" for address in addresses]
+        drives = [f"{url}{directory}/drive-{index}" for index, url in enumerate(endpoints)]
+        settings = os.environ | {
+            "MINIO_ROOT_USER": access_key,
+            "MINIO_ROOT_PASSWORD": secret_key,
+            "MINIO_ERASURE_SET_DRIVE_COUNT": str(MINIO_NODE_COUNT),
+            "MINIO_STORAGE_CLASS_STANDARD": "EC:4",
+            "MINIO_CI_CD": "on",  # Allows drives on the root file system.
+            "MINIO_BROWSER": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+            "MINIO_UPDATE": "off",
+        }
+        log = stack.enter_context((directory / "minio.log").open("a"))
+        pids = []
+        for address in addresses:
+            process = subprocess.Popen(
+                [program, "server", "--address", address, "-S", f"{directory}/certs", *drives],
+                env=settings | {"_MINIO_SERVER_LOCAL": address},
+                stdout=log,
+                stderr=log,
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            pids.append(str(process.pid))
+        wait_until("MinIO is healthy", lambda: all(map(is_minio_healthy, endpoints)))
+        time.sleep(MINIO_RECONNECT_SECONDS)
+        yield System(
+            directory,
+            {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key},
+            ["--endpoint", ",".join(endpoints), "--server-pids", ",".join(pids)],
+        )
