@@ -22,6 +22,17 @@ site, the last helper sends all 8 rows to the newcomers, not 7. Making a newcome
 that one fragment in 36. It was rejected because it needs a hop that both stores and forwards, and
 puts an unaudited newcomer upstream of others.
 
+Measured once by `default_profile_recodes_one_loss_within_its_site_and_survives_two_bursts_of_ten`
+(60 processes, 480 MiB of files, a very busy 8-core machine), in bytes per byte restored:
+
+| Loss | Restored | Chains | Between sites | Audit proofs |
+|---|---|---|---|---|
+| One node | 8.0 MB | 7.00 | 0 | 0.13 |
+| Then 8 nodes of one site and 2 of another | 143.5 MB | 24.4 | 3.5 | 0.23 |
+
+A proof is 1 MiB whatever the span's length, so its share is large only for these small test volumes.
+It goes to the coordinating gateway, which may be in another site.
+
 ## What can change after an audit
 
 I5 needs more than an audit before the commit. Working through the interleavings showed four ways in

@@ -1,0 +1,353 @@
+//! Automatic repair. The gateways' caches are off, so every read reaches the nodes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use clast_codec::Profile;
+use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
+use clast_harness::process::Signal;
+use clast_harness::{Content, TestCluster, wait_until};
+use clast_node::record::{RecordBuilder, parse_records};
+
+use crate::PROGRAM;
+
+const BUCKET: &str = "repair";
+const OBJECT_COUNT: usize = 12;
+const SLOT_HEADER_LENGTH: usize = 4096;
+const COMMON_OPTIONS: [&str; 6] = [
+    "--cache-size",
+    "0",
+    "--repair-delay",
+    "3s",
+    "--site-outage-delay",
+    "5s",
+];
+
+/// A cluster that stores `OBJECT_COUNT` objects.
+struct Fixture {
+    cluster: TestCluster,
+    object_length: usize,
+}
+
+impl Fixture {
+    async fn store_objects(cluster: TestCluster, object_length: usize) -> Self {
+        let fixture = Self {
+            cluster,
+            object_length,
+        };
+        let client = fixture.cluster.create_client(0);
+        client.create_bucket(BUCKET).await.unwrap();
+        for index in 0..OBJECT_COUNT {
+            client
+                .put_object(BUCKET, &index.to_string(), fixture.generate_object(index))
+                .await
+                .unwrap();
+        }
+        fixture
+    }
+
+    /// Each site gets two spare nodes, because I3 allows no borrowing with three sites.
+    async fn start_small(options: &[&str]) -> Self {
+        let options = [
+            &COMMON_OPTIONS[..],
+            &["--nodes", "15", "--volume-size", "1MiB"],
+            options,
+        ]
+        .concat();
+        Self::store_objects(TestCluster::start_small(PROGRAM, &options), 1_500_000).await
+    }
+
+    fn generate_object(&self, index: usize) -> Bytes {
+        Content::new(index as u64).generate_bytes(self.object_length + index * 1001)
+    }
+
+    async fn verify_objects(&self) {
+        let client = self.cluster.create_client(0);
+        for index in 0..OBJECT_COUNT {
+            let actual = client.get_object(BUCKET, &index.to_string()).await.unwrap();
+            assert!(
+                actual == self.generate_object(index),
+                "object {index} has wrong content"
+            );
+        }
+    }
+
+    async fn get_status(&self) -> StatusReport {
+        self.cluster.get_report("status", &[]).await
+    }
+
+    async fn list_volumes(&self) -> Vec<VolumeReport> {
+        self.cluster.get_report("volumes", &[]).await
+    }
+
+    async fn get_longest_volume(&self) -> VolumeReport {
+        let volumes = self.list_volumes().await.into_iter();
+        volumes
+            .max_by_key(|volume| (volume.committed_length, volume.id))
+            .unwrap()
+    }
+
+    /// Returns the holders of `slots` in the longest volume.
+    async fn get_holders(&self, slots: impl IntoIterator<Item = usize>) -> Vec<String> {
+        let volume = self.get_longest_volume().await;
+        slots
+            .into_iter()
+            .map(|slot| volume.slots[slot].node.clone())
+            .collect()
+    }
+
+    fn get_slot_path(&self, volume: &VolumeReport, index: usize) -> PathBuf {
+        let slot = &volume.slots[index];
+        let relative_path = format!("volumes/{}-{index}-{}.slot", volume.id, slot.generation);
+        self.cluster
+            .get_data_directory(&slot.node)
+            .join(relative_path)
+    }
+
+    async fn wait_until_only_current_files_remain(&self) {
+        wait_until("the slot files are those of the volume table", async || {
+            let nodes = self.cluster.load_cluster_file().nodes;
+            let entries = nodes
+                .iter()
+                .flat_map(|node| fs::read_dir(node.data_directory.join("volumes")).unwrap());
+            let mut paths: BTreeSet<_> = entries.map(|entry| entry.unwrap().path()).collect();
+            // An empty volume needs no files until it is opened.
+            let has_all_files = self.list_volumes().await.iter().all(|volume| {
+                (0..volume.slots.len()).all(|index| {
+                    paths.remove(&self.get_slot_path(volume, index)) || volume.committed_length == 0
+                })
+            });
+            has_all_files && paths.is_empty()
+        })
+        .await;
+    }
+
+    async fn wait_until_down_nodes_are_replaced(&self, down_count: usize) {
+        wait_until("the nodes that are down hold no slot", async || {
+            let status = self.get_status().await;
+            status.nodes_down == down_count && status.degraded_volume_count == 0
+        })
+        .await;
+    }
+
+    async fn wait_until_voters_are_replaced(&self) {
+        let nodes: BTreeSet<_> = self
+            .cluster
+            .load_cluster_file()
+            .nodes
+            .into_iter()
+            .map(|node| node.name)
+            .collect();
+        wait_until("every Raft group has all its voters", async || {
+            let status = self.get_status().await;
+            status.raft_groups.iter().all(|group| {
+                group.voters.len() == status.profile.voter_count()
+                    && group.voters.iter().all(|voter| nodes.contains(voter))
+            })
+        })
+        .await;
+    }
+}
+
+fn has_unit_row(slot: &SlotReport) -> bool {
+    slot.coefficients.trim_matches('0') == "1"
+}
+
+fn read_records(path: &Path) -> Bytes {
+    Bytes::from(fs::read(path).unwrap()).slice(SLOT_HEADER_LENGTH..)
+}
+
+fn overwrite_records(path: &Path, offset: usize, bytes: &[u8]) {
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(bytes, (SLOT_HEADER_LENGTH + offset) as u64)
+        .unwrap();
+}
+
+/// Changes one payload bit of every record and recomputes its CRC, so that only the tag is wrong.
+fn forge_records(path: &Path) {
+    let mut parts = Vec::new();
+    for record in parse_records(&Profile::SMALL, read_records(path)).map(Result::unwrap) {
+        let mut payload = record.payload().to_vec();
+        payload[0] ^= 1;
+        let builder = RecordBuilder::new(
+            &Profile::SMALL,
+            record.identity(),
+            &record.get_symbol_hashes(),
+        );
+        parts.extend(builder.build_record(record.coefficients(), &record.tag(), payload.into()));
+    }
+    overwrite_records(path, 0, &parts.concat());
+}
+
+async fn verify_single_loss_repair(fixture: &Fixture) {
+    // The last slot of a group has a coded row, so at least one fresh row is drawn.
+    let victims = fixture.get_holders([7]).await;
+    let volumes_before = fixture.list_volumes().await;
+    fixture.cluster.run_dev("destroy", &victims);
+    fixture.cluster.wait_until_repaired().await;
+
+    let (mut lost_bytes, mut lost_slot_count) = (0, 0);
+    for (before, after) in volumes_before.iter().zip(fixture.list_volumes().await) {
+        for (old, new) in before.slots.iter().zip(&after.slots) {
+            let is_lost = victims.contains(&old.node);
+            assert_eq!(new.site, old.site);
+            assert_eq!(new.node != old.node, is_lost);
+            assert_eq!(
+                new.coefficients != old.coefficients,
+                is_lost && !has_unit_row(old)
+            );
+            lost_bytes += u64::from(is_lost) * after.committed_length;
+            lost_slot_count += u64::from(is_lost);
+        }
+    }
+    let repair = fixture.get_status().await.repair;
+    println!("one loss: {repair:?}");
+    assert_eq!(repair.restored_bytes, lost_bytes);
+    assert!(
+        repair.fresh_slot_count > 0
+            && repair.fresh_slot_count + repair.exact_slot_count >= lost_slot_count
+    );
+    assert_eq!(repair.helper_count, 7 * repair.chain_count);
+    assert_eq!(repair.cross_site_bytes, 0);
+    let ratio = (repair.transferred_bytes + repair.audit_bytes) as f64 / lost_bytes as f64;
+    assert!(
+        (7.0..=7.5).contains(&ratio),
+        "{ratio} bytes were sent per byte restored"
+    );
+}
+
+#[tokio::test]
+async fn default_profile_recodes_one_loss_within_its_site_and_survives_two_bursts_of_ten() {
+    let fixture =
+        Fixture::store_objects(TestCluster::start(PROGRAM, &COMMON_OPTIONS), 40 << 20).await;
+    verify_single_loss_repair(&fixture).await;
+    fixture.verify_objects().await;
+
+    // One whole group, and two slots of another.
+    let volume = fixture.get_longest_volume().await;
+    fixture
+        .cluster
+        .run_dev("destroy", &fixture.get_holders(0..10).await);
+    for (slot, count) in [(0, "8"), (8, "2")] {
+        fixture.cluster.run_dev(
+            "add",
+            &["--site", &volume.slots[slot].site, "--count", count],
+        );
+    }
+    fixture.cluster.wait_until_repaired().await;
+    fixture.wait_until_voters_are_replaced().await;
+    println!("eleven losses: {:?}", fixture.get_status().await.repair);
+
+    // Only 28 original slots of the longest volume remain, so its reads need recoded ones.
+    fixture
+        .cluster
+        .run_dev("kill", &fixture.get_holders(16..26).await);
+    fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn a_returning_node_costs_no_repair_unless_it_lost_its_files() {
+    let fixture = Fixture::start_small(&["--repair-delay", "1h"]).await;
+    let victims = fixture.get_holders([0]).await;
+    fixture.cluster.run_dev("kill", &victims);
+    wait_until("the node is down", async || {
+        fixture.get_status().await.degraded_volume_count > 0
+    })
+    .await;
+    fixture.cluster.run_dev("start", &victims);
+    fixture.cluster.wait_until_repaired().await;
+    assert_eq!(fixture.get_status().await.repair.transferred_bytes, 0);
+
+    let expected = read_records(&fixture.get_slot_path(&fixture.get_longest_volume().await, 0));
+    fixture.cluster.run_dev("kill", &victims);
+    fs::remove_dir_all(fixture.cluster.get_data_directory(&victims[0])).unwrap();
+    fixture.cluster.run_dev("start", &victims);
+    fixture.wait_until_only_current_files_remain().await;
+    assert_eq!(fixture.get_holders([0]).await, victims);
+    assert!(
+        read_records(&fixture.get_slot_path(&fixture.get_longest_volume().await, 0)) == expected
+    );
+}
+
+#[tokio::test]
+async fn forged_and_corrupt_helpers_are_repaired_and_pollute_nothing() {
+    let fixture = Fixture::start_small(&[]).await;
+    let volume = fixture.get_longest_volume().await;
+    let read_slots = |volume: &VolumeReport| -> Vec<_> {
+        (0..volume.slots.len())
+            .map(|slot| read_records(&fixture.get_slot_path(volume, slot)))
+            .collect()
+    };
+    let expected = read_slots(&volume);
+    overwrite_records(&fixture.get_slot_path(&volume, 1), 100_000, &[0xa5; 1000]);
+    forge_records(&fixture.get_slot_path(&volume, 2));
+
+    fixture.cluster.run_dev("destroy", &[&volume.slots[0].node]);
+    fixture.cluster.wait_until_repaired().await;
+    wait_until("both bad helpers have new files", async || {
+        let slots = fixture.get_longest_volume().await.slots;
+        (1..=2).all(|slot| slots[slot].generation != volume.slots[slot].generation)
+    })
+    .await;
+    assert!(read_slots(&fixture.get_longest_volume().await) == expected);
+}
+
+#[tokio::test]
+async fn repair_survives_its_newcomer_and_its_coordinator() {
+    let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
+    let volume = fixture.get_longest_volume().await;
+    let victim = &volume.slots[0];
+    let mut nodes = fixture.cluster.load_cluster_file().nodes.into_iter();
+    let spare = nodes.find(|node| {
+        node.site == victim.site && volume.slots.iter().all(|slot| slot.node != node.name)
+    });
+    let spare = spare.unwrap().name;
+
+    // A killed node is detected before a paused one, so transfers that use the paused node stall.
+    fixture.cluster.signal_processes(&[&spare], Signal::STOP);
+    fixture.cluster.run_dev("kill", &[&victim.node]);
+    wait_until("a transfer has begun", async || {
+        let slot = &fixture.get_longest_volume().await.slots[0];
+        slot.state == SlotStatus::Repairing || slot.node != victim.node
+    })
+    .await;
+    fixture.cluster.run_dev("kill", &["gateway-1"]);
+    fixture.wait_until_down_nodes_are_replaced(2).await;
+    fixture.verify_objects().await;
+
+    fixture.cluster.run_dev("kill", &[&spare]);
+    fixture.cluster.run_dev("start", &[&spare, &victim.node]);
+    fixture.wait_until_only_current_files_remain().await;
+}
+
+#[tokio::test]
+async fn fresh_mode_replaces_every_unit_row_and_superseded_files_are_deleted() {
+    let fixture = Fixture::start_small(&["--repair-mode", "fresh", "--repair-delay", "0s"]).await;
+    for _ in 0..2 {
+        let slots = fixture.get_longest_volume().await.slots.into_iter();
+        let victims: Vec<_> = slots
+            .filter(has_unit_row)
+            .map(|slot| slot.node)
+            .take(2)
+            .collect();
+        assert_eq!(victims.len(), 2);
+        // A paused node does not run its restart check, so only the gateways can delete its files.
+        fixture.cluster.signal_processes(&victims, Signal::STOP);
+        fixture.wait_until_down_nodes_are_replaced(2).await;
+        fixture.cluster.signal_processes(&victims, Signal::CONT);
+        fixture.cluster.wait_until_repaired().await;
+    }
+    assert!(
+        !fixture
+            .get_longest_volume()
+            .await
+            .slots
+            .iter()
+            .any(has_unit_row)
+    );
+    fixture.wait_until_only_current_files_remain().await;
+    fixture.verify_objects().await;
+}
