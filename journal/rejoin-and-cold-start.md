@@ -36,3 +36,13 @@ and their new IDs otherwise.
 - A review found that former voters, having deleted their replicas, answered like empty disks. Eleven long-dead
   voters and one restored disk could then have resumed an obsolete membership. Deleted replicas now leave a tombstone
   with a committed log ID, which vetoes any plan with a less advanced log.
+- The other voters' backoff first ran from the moment 13 had answered. On an overloaded machine it had expired by
+  the time the last voter started, so many coordinated at once. It now runs from the end of the grace period and
+  restarts when the term changes, and those voters survey every 3 s instead of every 0.5 s.
+
+| Two SIGKILL restarts of 60 nodes (dev build, 8-core machine, load average 75 to 83) | Before | After |
+|---|---|---|
+| Cold starts for 6 group restarts | 8, and dozens of failed attempts | 6, none failed |
+| `clast dev up` | 26.9 s, 12.6 s | 15.5 s, 9.8 s |
+
+The two changes were not measured separately, and the times are noisy at that load.

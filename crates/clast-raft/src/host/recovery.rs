@@ -16,12 +16,14 @@ use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::enlistment::{TRANSITION_TIMEOUT, request_campaign};
-use crate::plan::cold_start::{ColdStart, Reports, plan_cold_start};
+use crate::plan::cold_start::{Reports, plan_cold_start};
 use crate::protocol::{Fence, Refusal, Resume, Tombstone};
 use crate::replica::Replica;
 use crate::types::{LogId, Member, collect_voters};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Each survey calls every voter, so all replicas but the preferred coordinator survey less often.
+const STANDBY_SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// The range of milliseconds for which the other replicas leave a cold start to the preferred one.
 const COORDINATOR_BACKOFF_MS: std::ops::Range<u64> = 3000..9000;
 /// Puts the new term far beyond any candidacy that only unreachable voters and old disks knew of.
@@ -43,13 +45,19 @@ pub(super) async fn recover_replica(host: &Host, replica: &Replica) {
         host,
         replica,
         backoff,
-        possible_since: None,
+        is_preferred: true,
+        countdown: None,
     };
     while !replica.closed.is_cancelled() {
         if let Err(error) = recovery.run_round().await {
             tracing::warn!(group = %replica.group, %error, "recovery of a replica failed");
         }
-        sleep(SURVEY_INTERVAL).await;
+        let interval = if recovery.is_preferred {
+            SURVEY_INTERVAL
+        } else {
+            STANDBY_SURVEY_INTERVAL
+        };
+        replica.closed.run_until_cancelled(sleep(interval)).await;
     }
 }
 
@@ -57,20 +65,26 @@ struct Recovery<'a> {
     host: &'a Host,
     replica: &'a Replica,
     backoff: Duration,
-    /// Since when every round has found a cold start both needed and possible.
-    possible_since: Option<Instant>,
+    /// Whether this node was the preferred coordinator in the last survey.
+    is_preferred: bool,
+    countdown: Option<Countdown>,
+}
+
+/// Runs while every round finds a cold start both needed and possible.
+struct Countdown {
+    /// The highest reported term. A change shows that another coordinator is active.
+    term: u64,
+    grace_period_end: Instant,
 }
 
 impl Recovery<'_> {
     async fn run_round(&mut self) -> Result<(), Refusal> {
-        let possible_since = self.possible_since.take();
+        let countdown = self.countdown.take();
         if !self.replica.is_leaderless() {
             return Ok(());
         }
-        if let Some(leader) = self
-            .host
-            .client
-            .discovery
+        let discovery = &self.host.client.discovery;
+        if let Some(leader) = discovery
             .find_leader(self.replica.group, Duration::ZERO)
             .await
         {
@@ -80,29 +94,33 @@ impl Recovery<'_> {
         if let Some(leader) = survey.find_leader() {
             return self.delete_if_removed(leader).await;
         }
-        let Some(plan) =
-            plan_cold_start(&survey.reports, survey.committed_log_id).filter(|plan| plan.is_needed)
-        else {
+        self.is_preferred = survey.find_coordinator() == Some(&self.host.member.name);
+        let plan = plan_cold_start(&survey.reports, survey.committed_log_id);
+        let Some(plan) = plan.filter(|plan| plan.is_needed) else {
             return Ok(());
         };
-        let possible_since = possible_since.unwrap_or_else(Instant::now);
-        if possible_since.elapsed() < self.get_start_delay(&plan, &survey) {
-            self.possible_since = Some(possible_since);
+
+        let (now, term) = (Instant::now(), survey.get_max_term());
+        let grace_period_end = now + self.host.config.timing.cold_start_grace_period;
+        let mut countdown = countdown
+            .filter(|countdown| countdown.term == term)
+            .unwrap_or(Countdown {
+                term,
+                grace_period_end,
+            });
+        if plan.absent_count == 0 {
+            countdown.grace_period_end = countdown.grace_period_end.min(now);
+        }
+        let backoff = if self.is_preferred {
+            Duration::ZERO
+        } else {
+            self.backoff
+        };
+        if now < countdown.grace_period_end + backoff {
+            self.countdown = Some(countdown);
             return Ok(());
         }
         self.coordinate_cold_start(survey, plan.absent_count).await
-    }
-
-    /// The grace period if a voter is absent, plus a backoff unless this is the first stopped voter.
-    fn get_start_delay(&self, plan: &ColdStart, survey: &Survey) -> Duration {
-        let is_stopped = |name: &&String| {
-            survey.reports[*name]
-                .as_ref()
-                .is_some_and(|report| report.instance.is_none())
-        };
-        let is_preferred = plan.assignments.keys().find(is_stopped) == Some(&self.host.member.name);
-        let grace_period = self.host.config.timing.cold_start_grace_period;
-        grace_period * u32::from(plan.absent_count > 0) + self.backoff * u32::from(!is_preferred)
     }
 
     /// Deletes the replica if `leader` has committed a membership without this node.
@@ -199,14 +217,7 @@ impl Recovery<'_> {
         absent_count: usize,
     ) -> Result<(), Refusal> {
         let (group, peers, members) = (self.replica.group, &self.host.peers, &survey.members);
-        let term = survey
-            .reports
-            .values()
-            .flatten()
-            .map(|report| report.log.term)
-            .max()
-            .unwrap_or(0)
-            .saturating_add(TERM_INCREMENT);
+        let term = survey.get_max_term().saturating_add(TERM_INCREMENT);
         let fences = survey.reports.iter().map(|(name, report)| async move {
             let fenced = match report {
                 Some(_) => Some(
@@ -254,6 +265,32 @@ impl Recovery<'_> {
 }
 
 impl Survey {
+    fn get_max_term(&self) -> u64 {
+        let terms = self
+            .reports
+            .values()
+            .flatten()
+            .map(|report| report.log.term);
+        terms.max().unwrap_or(0)
+    }
+
+    /// Returns the preferred coordinator: the first stopped member of the latest membership.
+    fn find_coordinator(&self) -> Option<&String> {
+        let latest = self
+            .reports
+            .values()
+            .flatten()
+            .max_by_key(|report| report.log.last_log_id)?;
+        let is_stopped = |name: &&String| matches!(self.reports.get(*name), Some(Some(report)) if report.instance.is_none());
+        latest
+            .log
+            .effective
+            .nodes()
+            .map(|(_, member)| &member.name)
+            .filter(is_stopped)
+            .min()
+    }
+
     fn find_leader(&self) -> Option<Peer> {
         let (name, _) = self
             .reports
