@@ -21,3 +21,11 @@ These were settled by reasoning; the rejected options were not built.
 | Cache unit | Chunk; symbol | Symbol, so that a 64 KiB read does not fetch 4 MiB. The cache library's per-key single flight would split a chunk between concurrent readers, each of which might need 32 fragments to decode its part, so a read claims all its symbols in one step |
 | Checking helper fragments | Each on arrival; only after a mismatch | After a mismatch, by tag. The decoded symbol is hashed in any case |
 | Delivery | Each symbol as it is verified; a chunk at a time | A chunk. An unreadable first chunk is then a 503 and not an aborted connection. The cost is that a symbol may have left L2 when it is written to the client; that has not been measured |
+
+## What failed
+
+The first version checked only the first chunk before the response headers. With 17 of 60 nodes killed, a 13 MiB object
+lay in one volume that was still readable and one that was not, so the client got an aborted 200 and not a 503. A read whose
+later volumes have suspect slots now waits for its first read-ahead, and reads one segment from each volume that has more
+suspects than the tolerance. Healthy reads wait for nothing more. A failure that the gateway has not yet seen can still
+abort a long response.

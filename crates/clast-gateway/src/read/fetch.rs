@@ -67,6 +67,19 @@ impl Fetcher {
             .is_some_and(|cache| cache.has_chunk(chunk.hash))
     }
 
+    /// Counts the slots of the volume of `chunk` that are known to be lost, down or suspect.
+    pub fn count_suspect_slots(&self, chunk: &ChunkRef) -> usize {
+        let view = self.context.cluster.get_view();
+        let Some(volume) = view.get_volume(chunk.address.volume) else {
+            return 0;
+        };
+        let suspects = volume.slots.iter().filter(|slot| {
+            !slot.is_available(view.topology())
+                || self.context.circuit_breakers.is_suspect(slot.node)
+        });
+        suspects.count()
+    }
+
     pub fn get_plan(
         &self,
         matrix: &Arc<Matrix>,

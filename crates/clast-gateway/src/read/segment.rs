@@ -3,7 +3,7 @@
 //! A segment is the touched part of one chunk, or several chunks whose records are adjacent in one
 //! volume and are therefore fetched with one request per holder.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use clast_codec::Profile;
@@ -85,6 +85,7 @@ impl Segment {
 }
 
 /// Iterates over the segments of a byte range.
+#[derive(Clone)]
 pub(super) struct SegmentCursor {
     fetcher: Arc<Fetcher>,
     chunks: Arc<[ChunkRef]>,
@@ -112,6 +113,23 @@ impl SegmentCursor {
             chunk_index: 0,
             remaining: range,
         })
+    }
+
+    /// Returns, for each unread volume with suspect slots, its first segment and whether the suspects
+    /// outnumber the losses that the volume is certified for.
+    pub fn find_degraded_volumes(mut self) -> Vec<(Segment, bool)> {
+        let profile = self.fetcher.context.profile;
+        let (mut visited, mut degraded) = (HashSet::new(), Vec::new());
+        while let Some(slice) = self.peek_slice(profile) {
+            if visited.insert(slice.chunk.address.volume)
+                && let suspect_count @ 1.. = self.fetcher.count_suspect_slots(&slice.chunk)
+                && let Some(segment) = self.clone().next()
+            {
+                degraded.push((segment, suspect_count > profile.tolerance()));
+            }
+            self.remaining.start = slice.range.end as u64;
+        }
+        degraded
     }
 
     /// Returns the first unread slice, after skipping the chunks before it.

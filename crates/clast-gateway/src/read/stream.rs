@@ -31,6 +31,7 @@ pub(super) async fn open_stream(
     let permit = admission
         .admit_read(&access_key, first_segment.get_memory_cost())
         .await?;
+    let later_segments = segments.clone();
     let mut read_ahead = ReadAhead {
         segments: segments.peekable(),
         admission,
@@ -39,7 +40,10 @@ pub(super) async fn open_stream(
         window: INITIAL_WINDOW,
     };
     read_ahead.fill_window();
-    let first_buffers = stream_buffers(first_segment.read_buffers().await?, permit);
+    let mut received = vec![(first_segment.read_buffers().await?, permit)];
+    received.extend(read_ahead.check_degraded_volumes(later_segments).await?);
+    let first_buffers =
+        stream::iter(received).flat_map(|(buffers, permit)| stream_buffers(buffers, permit));
     let later_buffers = stream::try_unfold(read_ahead, |mut read_ahead| async {
         let segment = read_ahead.receive_segment().await?;
         Ok::<_, ReadError>(
@@ -100,6 +104,37 @@ impl ReadAhead {
             self.pending
                 .push_back(PendingSegment::spawn_read(segment, permit));
         }
+    }
+
+    /// Fails if a volume of `segments` turns out to be unreadable, so that the client gets an error
+    /// status and not an aborted response. Returns the segments that it received meanwhile.
+    ///
+    /// Any degraded volume makes it wait for the current read-ahead. A volume beyond its tolerance
+    /// also gets a trial read, if there is memory for one.
+    async fn check_degraded_volumes(
+        &mut self,
+        segments: SegmentCursor,
+    ) -> Result<Vec<(Vec<Bytes>, Permit)>, ReadError> {
+        let degraded = segments.find_degraded_volumes();
+        let awaited_count = if degraded.is_empty() {
+            0
+        } else {
+            self.pending.len()
+        };
+        for (segment, is_beyond_tolerance) in degraded {
+            if is_beyond_tolerance
+                && let Some(_permit) = self
+                    .admission
+                    .try_admit_read_ahead(&self.access_key, segment.get_memory_cost())
+            {
+                segment.read_buffers().await?;
+            }
+        }
+        let mut received = Vec::new();
+        for _ in 0..awaited_count {
+            received.extend(self.receive_segment().await?);
+        }
+        Ok(received)
     }
 
     async fn receive_segment(&mut self) -> Result<Option<(Vec<Bytes>, Permit)>, ReadError> {
