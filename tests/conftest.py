@@ -1,0 +1,77 @@
+"""Fixtures: one default-profile cluster of 60 nodes and 2 gateways, and a bucket for each test."""
+
+import os
+import shutil
+import uuid
+from pathlib import Path
+
+import pytest
+
+from support.cluster import build_binary, start_cluster
+
+# A test with one of these markers is deselected unless the option of the same name is given.
+OPTIONAL_MARKERS = ["large_file", "sample_directory"]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--clast-binary", type=Path, help="the binary to test; default: build it")
+    parser.addoption("--large-file", action="store_true", help="also round-trip a 2 GB file")
+    parser.addoption("--sample-directory", type=Path, help="also round-trip each file in it")
+
+
+def pytest_collection_modifyitems(config, items):
+    disabled_markers = [name for name in OPTIONAL_MARKERS if not config.getoption(name)]
+    deselected = [item for item in items if any(map(item.get_closest_marker, disabled_markers))]
+    config.hook.pytest_deselected(items=deselected)
+    items[:] = [item for item in items if item not in deselected]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_aws_configuration():
+    """Make boto3 use its default settings and contact nothing but the test cluster."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            patch.delenv(name)
+        patch.setenv("AWS_CONFIG_FILE", os.devnull)
+        patch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        yield
+
+
+@pytest.fixture(scope="session")
+def clast_binary(pytestconfig):
+    return pytestconfig.getoption("clast_binary") or build_binary()
+
+
+@pytest.fixture(scope="session")
+def cluster(clast_binary, tmp_path_factory):
+    with start_cluster(clast_binary, tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+    # The logs stay for diagnosis.
+    for node in cluster.description["nodes"]:
+        shutil.rmtree(node["data_directory"])
+
+
+@pytest.fixture(scope="session")
+def client(cluster):
+    """A client of the first gateway."""
+    return cluster.create_client(0)
+
+
+@pytest.fixture(scope="session")
+def other_client(cluster):
+    """A client of the second gateway."""
+    return cluster.create_client(1)
+
+
+@pytest.fixture
+def bucket(client):
+    name = f"test-{uuid.uuid4().hex}"
+    client.create_bucket(Bucket=name)
+    return name
+
+
+@pytest.fixture
+def object_url(cluster, bucket):
+    """The URL of the key "key" in `bucket`."""
+    return f"{cluster.endpoint}/{bucket}/key"

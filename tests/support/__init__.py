@@ -1,0 +1,1 @@
+"""Helpers of the S3 client tests."""
