@@ -10,6 +10,7 @@ use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{Credentials, S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 
+use super::body::check_xml_length;
 use super::bucket::require_bucket;
 use super::error::MapS3Error;
 use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
@@ -83,6 +84,7 @@ impl S3Access for Authorizer {
         authorize_request(&self.gateway, context.credentials(), requirement).await?;
         reject_unsupported_headers(context.headers())?;
         reject_unknown_parameters(operation, context.uri())?;
+        check_xml_length(operation, context.headers())?;
         if let Requirement::Bucket(bucket, _) = requirement {
             require_bucket(&self.gateway, bucket).await?;
         }

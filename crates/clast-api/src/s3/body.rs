@@ -1,4 +1,4 @@
-//! Stores the body of a PutObject or UploadPart and verifies its length and checksums.
+//! Limits request bodies, and stores and verifies those of PutObject and UploadPart.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use clast_gateway::Gateway;
 use clast_gateway::write::Content;
 use futures::{StreamExt, TryStreamExt};
+use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
 use http_body::Frame;
 use http_body_util::StreamBody;
@@ -15,7 +16,7 @@ use s3s::{Body, HttpRequest, S3ErrorCode, S3Request, S3Result, StdError, dto, s3
 
 use super::checksum::{Algorithm, BodyDigests, ChecksumVerifier};
 use super::error::{MapS3Error, ToErrorCode};
-use super::get_header;
+use super::{MAX_XML_BODY_LENGTH, get_header};
 
 /// s3s holds each aws-chunked chunk in memory until it is complete. SDKs send 64 KiB to 1 MiB.
 const MAX_AWS_CHUNK_LENGTH: usize = 16 << 20;
@@ -49,16 +50,24 @@ pub(super) fn limit_buffering(mut request: HttpRequest) -> HttpRequest {
 }
 
 /// Returns the declared length of the body without aws-chunked framing.
-fn get_content_length<T>(request: &S3Request<T>) -> S3Result<u64> {
-    get_header(&request.headers, X_AMZ_DECODED_CONTENT_LENGTH)
-        .or_else(|| get_header(&request.headers, CONTENT_LENGTH))
+fn find_content_length(headers: &HeaderMap) -> Option<u64> {
+    get_header(headers, X_AMZ_DECODED_CONTENT_LENGTH)
+        .or_else(|| get_header(headers, CONTENT_LENGTH))
         .and_then(|length| length.parse().ok())
-        .ok_or_else(|| {
-            s3_error!(
-                MissingContentLength,
-                "the header Content-Length is required"
-            )
-        })
+}
+
+/// s3s enforces the same limit, but reports it as an internal error, which clients retry.
+pub(super) fn check_xml_length(operation: &str, headers: &HeaderMap) -> S3Result<()> {
+    if !matches!(operation, "PutObject" | "UploadPart")
+        && let Some(length) = find_content_length(headers)
+        && length > MAX_XML_BODY_LENGTH as u64
+    {
+        return Err(s3_error!(
+            MaxMessageLengthExceeded,
+            "the XML body has {length} bytes; the limit is {MAX_XML_BODY_LENGTH}"
+        ));
+    }
+    Ok(())
 }
 
 /// Stores `body` and verifies it. The content is not visible until the caller commits it.
@@ -70,7 +79,8 @@ pub(super) async fn receive_body<T>(
     body: Option<dto::StreamingBlob>,
     required_algorithm: Option<Algorithm>,
 ) -> S3Result<(Content, BodyDigests)> {
-    let size = get_content_length(request)?;
+    let size = find_content_length(&request.headers)
+        .ok_or_else(|| s3_error!(MissingContentLength, "Content-Length is required"))?;
     let verifier = ChecksumVerifier::new(&request.headers, required_algorithm)?;
     let buffered_length = request
         .extensions
