@@ -21,7 +21,7 @@ pub use gateway::GatewayArguments;
 pub use node::NodeArguments;
 
 /// These libraries log routine events, such as a refused request or an unreachable peer, as errors.
-const LIBRARY_LOG_FILTER: &str = "s3s=off,openraft=off,fjall=warn,lsm_tree=warn";
+const LIBRARY_LOG_FILTER: &str = "s3s=off,openraft=off,fjall=warn,lsm_tree=error";
 
 #[derive(Args)]
 struct ServerArguments {

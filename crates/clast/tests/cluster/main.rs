@@ -1,6 +1,7 @@
 //! Tests of the `clast` program on clusters of real processes.
 
 mod cli;
+mod consensus;
 mod reads;
 mod repair;
 mod restarts;
