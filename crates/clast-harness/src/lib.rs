@@ -1,6 +1,7 @@
 //! Load generation, fault injection and history checking. Nothing here is on the serving path.
 
 mod content;
+mod fault_files;
 pub mod load;
 pub mod process;
 mod test_cluster;

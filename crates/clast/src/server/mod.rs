@@ -57,6 +57,10 @@ impl ServerArguments {
         &self,
         serve: impl AsyncFnOnce(CancellationToken) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        #[cfg(feature = "fault-injection")]
+        if let Some(path) = &self.config {
+            clast_faults::enable_faults(path);
+        }
         let filter = EnvFilter::try_new(format!("{LIBRARY_LOG_FILTER},{}", self.log))
             .with_context(|| format!("invalid log filter {:?}", self.log))?;
         tracing_subscriber::fmt()
