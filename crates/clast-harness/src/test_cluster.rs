@@ -35,11 +35,12 @@ pub struct TestCluster {
 
 impl TestCluster {
     /// Runs `program dev up` with `options`: by default 60 nodes in 6 sites, 2 gateways and the default profile.
+    /// The variable `CLAST_PROGRAM` overrides `program`, for a test binary that runs on another machine.
     pub fn start(program: impl Into<PathBuf>, options: &[&str]) -> Self {
         let directory =
             TempDir::with_prefix("clast-test-").expect("cannot create the cluster directory");
         let cluster = Self {
-            program: program.into(),
+            program: std::env::var_os("CLAST_PROGRAM").map_or(program.into(), PathBuf::from),
             directory,
         };
         cluster.run_dev("up", &[&["--port", "0"], options].concat());
