@@ -59,6 +59,12 @@ pub enum ProfileError {
 }
 
 impl Profile {
+    /// The smallest `chunk_size`. It leaves room for the header of a manifest copy.
+    pub const MIN_CHUNK_SIZE: usize = 256;
+
+    /// The length of the result of [`Self::to_bytes`].
+    pub const ENCODED_LENGTH: usize = 20;
+
     /// 32 symbols in 6 groups of 8 slots; any 10 slots may be lost; 4 MiB chunks.
     pub const DEFAULT: Self = Self(Parameters {
         symbol_count: 32,
@@ -96,6 +102,26 @@ impl Profile {
             chunk_size,
         }
         .try_into()
+    }
+
+    /// Encodes the parameters of [`Self::new`], in order, as little-endian 32-bit integers.
+    pub fn to_bytes(self) -> [u8; Self::ENCODED_LENGTH] {
+        let fields = [
+            self.symbol_count(),
+            self.group_count(),
+            self.group_size(),
+            self.tolerance(),
+            self.chunk_size(),
+        ]
+        .map(|value| (value as u32).to_le_bytes());
+        std::array::from_fn(|index| fields.as_flattened()[index])
+    }
+
+    /// Decodes and validates the result of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8; Self::ENCODED_LENGTH]) -> Result<Self, ProfileError> {
+        let [symbol_count, group_count, group_size, tolerance, chunk_size] =
+            std::array::from_fn(|index| u32::from_le_bytes(bytes.as_chunks().0[index]) as usize);
+        Self::new(symbol_count, group_count, group_size, tolerance, chunk_size)
     }
 
     /// The number of source symbols in a chunk (k).
@@ -177,7 +203,8 @@ impl TryFrom<Parameters> for Profile {
             1..=parameters.compute_max_tolerance(),
         )?;
         let multiple = symbol_count * SYMBOL_ALIGNMENT;
-        check_range("chunk_size", chunk_size, multiple..=MAX_CHUNK_SIZE)?;
+        let min_chunk_size = Self::MIN_CHUNK_SIZE.next_multiple_of(multiple);
+        check_range("chunk_size", chunk_size, min_chunk_size..=MAX_CHUNK_SIZE)?;
         if !chunk_size.is_multiple_of(multiple) {
             return Err(ProfileError::UnalignedChunkSize {
                 chunk_size,

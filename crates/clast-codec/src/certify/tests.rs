@@ -23,7 +23,7 @@ fn create_profile([symbol_count, group_count, group_size, tolerance]: [usize; 4]
         group_count,
         group_size,
         tolerance,
-        64 * symbol_count,
+        256 * symbol_count,
     )
     .unwrap()
 }

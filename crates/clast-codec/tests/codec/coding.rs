@@ -95,7 +95,7 @@ fn every_accepted_small_profile_has_a_working_code() {
                     group_count,
                     group_size,
                     tolerance,
-                    128 * symbol_count,
+                    256 * symbol_count,
                 )
                 .ok()
             });

@@ -87,6 +87,10 @@ fn profile_errors_name_the_parameter() {
             "chunk_size is 0, but must be from 2048",
         ),
         (
+            Profile::new(1, 1, 2, 1, 128),
+            "chunk_size is 128, but must be from 256",
+        ),
+        (
             Profile::new(32, 6, 8, 10, 4_000_000),
             "must be a multiple of 2048",
         ),

@@ -12,6 +12,7 @@ const FORMAT_VERSION: u32 = 1;
 
 /// An upper bound on the encoded length of a segment without its `bytes`.
 const SEGMENT_OVERHEAD: usize = 160;
+const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 
 /// The content of a chunk of kind [`ChunkKind::ManifestCopy`]. A manifest that exceeds one chunk
 /// has several segments, possibly in different volumes.

@@ -46,7 +46,6 @@ pub fn encode_header(
     id: SlotFileId,
     write_epoch: WriteEpoch,
 ) -> [u8; SECTOR_LENGTH] {
-    let profile = parameters.profile;
     let mut sector = [0; SECTOR_LENGTH];
     let (mut prefix, fields) = sector.split_at_mut(CRC_END);
     let mut writer = &mut *fields;
@@ -56,15 +55,7 @@ pub fn encode_header(
     writer.put_u64_le(id.volume.0);
     writer.put_u16_le(id.slot.0);
     writer.put_u64_le(id.generation.0);
-    for value in [
-        profile.symbol_count(),
-        profile.group_count(),
-        profile.group_size(),
-        profile.tolerance(),
-        profile.chunk_size(),
-    ] {
-        writer.put_u32_le(value as u32);
-    }
+    writer.put_slice(&parameters.profile.to_bytes());
     prefix.put_slice(&MAGIC);
     prefix.put_slice(&compute_crc(&[fields]));
     sector
