@@ -9,6 +9,7 @@ mod range_set;
 pub mod read;
 pub mod rendezvous;
 pub mod repair;
+pub mod simulation;
 mod timestamp;
 mod topology;
 mod volume;
