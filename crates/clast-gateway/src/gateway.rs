@@ -21,6 +21,7 @@ use crate::keys::Keys;
 use crate::object::Objects;
 use crate::read::CircuitBreakers;
 use crate::read::Reader;
+use crate::status::ActivityLog;
 use crate::write::Writer;
 
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
@@ -45,6 +46,7 @@ pub enum StartError {
 /// A running gateway.
 pub struct Gateway {
     pub(crate) context: Arc<Context>,
+    pub(crate) activity: ActivityLog,
     reader: Reader,
     objects: Objects,
 }
@@ -62,6 +64,7 @@ impl Gateway {
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
         Ok(Arc::new(Self {
+            activity: ActivityLog::spawn(&context, reader.clone()),
             context,
             reader,
             objects,

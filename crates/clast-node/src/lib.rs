@@ -5,6 +5,8 @@
 
 mod audit;
 mod chain;
+pub mod fragment;
+mod metrics;
 pub mod protocol;
 pub mod record;
 mod run;

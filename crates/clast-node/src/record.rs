@@ -235,6 +235,16 @@ impl Record {
         &self.identity
     }
 
+    /// The profile with which the record was parsed.
+    pub fn profile(&self) -> Profile {
+        self.profile
+    }
+
+    /// The record with header and padding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// The length with header and padding.
     pub fn length(&self) -> usize {
         self.bytes.len()

@@ -14,9 +14,11 @@ use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
 use crate::chain::{self, TicketLog};
+use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, BeginTransfer, DeleteSlot, Deliver, FinishTransfer, ListSlots,
-    MAX_READ_LENGTH, NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
+    Append, Audit, AuditReport, BeginTransfer, DeleteSlot, Deliver, FinishTransfer, GetMetrics,
+    ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode,
+    RepairTraffic, RunChain, SlotError,
 };
 use crate::store::{
     DirectoryError, HEADER_LENGTH, RecordScanner, SlotFile, SlotRequirement, Store,
@@ -35,6 +37,7 @@ pub struct StorageNode {
     pub(crate) tickets: Mutex<TicketLog>,
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
     boot_id: u64,
+    request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
     buffer_pool: Mutex<Weak<BufferPool>>,
     /// `None` during a refresh, so that a hung disk occupies one thread at most.
@@ -56,6 +59,7 @@ impl StorageNode {
             tickets: Mutex::default(),
             repair_traffic: Mutex::default(),
             boot_id: rand::random(),
+            request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
             buffer_pool: Mutex::default(),
             last_directory_refresh: Mutex::new(Some(Instant::now())),
@@ -79,6 +83,10 @@ impl StorageNode {
     pub fn register_methods(self: &Arc<Self>, router: &mut Router) {
         self.register_method(router, async |node, _, _: Probe, _| {
             add_empty_payload(Ok(node.build_report()))
+        });
+        self.register_method(router, async |node, _, _: GetMetrics, _| {
+            let (report, operations) = (node.build_report(), node.request_counters.get_totals());
+            add_empty_payload(Ok(NodeMetrics { report, operations }))
         });
         self.register_method(router, async |node, _, request: OpenSlot, _| {
             add_empty_payload(node.open_slot(request).await)
@@ -132,8 +140,12 @@ impl StorageNode {
         F: Future<Output = Result<(M::Response, Payload), M::Error>> + Send + 'static,
     {
         let node = Arc::clone(self);
-        router.register(move |caller, request, payload| {
-            handler(Arc::clone(&node), caller, request, payload)
+        router.register(move |caller, request, payload: Bytes| {
+            let (node, start_time, length) = (Arc::clone(&node), Instant::now(), payload.len());
+            let response = handler(Arc::clone(&node), caller, request, payload);
+            futures::FutureExt::inspect(response, move |result| {
+                (node.request_counters).record_request::<M>(start_time, length, result);
+            })
         });
     }
 

@@ -1,8 +1,23 @@
 //! Counters of the read path.
 
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
-pub(super) struct ReadMetrics {
+use super::{ReadError, ReadStream};
+
+const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
+
+pub(crate) struct ReadMetrics {
+    latencies: Histogram,
+    /// In microseconds, since the last call of `take_latencies`.
+    recent_latencies: Mutex<hdrhistogram::Histogram<u32>>,
+    pub requests: Counter,
+    pub failures: Counter,
+    pub served_bytes: Counter,
     pub symbols: Counter,
     pub fetched_symbols: Counter,
     pub decoded_symbols: Counter,
@@ -18,12 +33,21 @@ pub(super) struct ReadMetrics {
 impl ReadMetrics {
     pub fn register_in(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("read");
+        let latencies = Histogram::new(exponential_buckets(0.25 / 1024.0, 2.0, 18));
+        let help = "Time until the first bytes of a read were verified";
+        registry.register("first_byte_seconds", help, latencies.clone());
+        let recent_latencies = hdrhistogram::Histogram::new_with_max(MAX_LATENCY_MICROSECONDS, 2);
         let mut add_counter = |name: &str, help: &str| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
             counter
         };
         Self {
+            latencies,
+            recent_latencies: Mutex::new(recent_latencies.expect("the bounds are valid")),
+            requests: add_counter("requests", "Reads of a byte range"),
+            failures: add_counter("failures", "Reads that were refused or ended with an error"),
+            served_bytes: add_counter("served_bytes", "Verified bytes that reads returned"),
             symbols: add_counter("symbols", "Symbols that reads needed"),
             fetched_symbols: add_counter("fetched_symbols", "Symbols that missed the cache"),
             decoded_symbols: add_counter("decoded_symbols", "Symbols computed from coded rows"),
@@ -35,5 +59,40 @@ impl ReadMetrics {
             unavailable_chunks: add_counter("unavailable_chunks", "Chunk fetches that failed"),
             refusals: add_counter("refusals", "Reads refused with SlowDown"),
         }
+    }
+
+    /// Records that opening a stream took `latency`, and counts its bytes and its failure.
+    pub fn observe_stream(
+        &self,
+        result: Result<ReadStream, ReadError>,
+        latency: Duration,
+    ) -> Result<ReadStream, ReadError> {
+        let (served_bytes, failures) = (self.served_bytes.clone(), self.failures.clone());
+        let stream = result.inspect_err(|_| {
+            failures.inc();
+        })?;
+        self.latencies.observe(latency.as_secs_f64());
+        self.recent_latencies
+            .lock()
+            .saturating_record(latency.as_micros() as u64);
+        Ok(Box::pin(stream.inspect(move |item| {
+            match item {
+                Ok(bytes) => served_bytes.inc_by(bytes.len() as u64),
+                Err(_) => failures.inc(),
+            };
+        })))
+    }
+
+    /// Returns `quantiles`, in seconds, of the latencies since the previous call.
+    pub fn take_latencies<const COUNT: usize>(
+        &self,
+        quantiles: [f64; COUNT],
+    ) -> [Option<f64>; COUNT] {
+        let mut latencies = self.recent_latencies.lock();
+        let seconds = quantiles.map(|quantile| {
+            (!latencies.is_empty()).then(|| latencies.value_at_quantile(quantile) as f64 / 1e6)
+        });
+        latencies.reset();
+        seconds
     }
 }

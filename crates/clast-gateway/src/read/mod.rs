@@ -23,7 +23,7 @@ mod request;
 mod segment;
 mod stream;
 
-use std::{ops::Range, pin::Pin, sync::Arc};
+use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use clast_metadata::ChunkRef;
@@ -90,11 +90,17 @@ impl Reader {
         access_key: &str,
     ) -> Result<ReadStream, ReadError> {
         let segments = SegmentCursor::new(self.fetcher.clone(), chunks, range)?;
+        let (metrics, start_time) = (self.metrics(), Instant::now());
+        metrics.requests.inc();
         let result = stream::open_stream(segments, self.admission.clone(), access_key.into()).await;
         if let Err(ReadError::SlowDown) = result {
-            self.fetcher.metrics.refusals.inc();
+            metrics.refusals.inc();
         }
-        result
+        metrics.observe_stream(result, start_time.elapsed())
+    }
+
+    pub(crate) fn metrics(&self) -> &metrics::ReadMetrics {
+        &self.fetcher.metrics
     }
 
     /// Returns the verified bytes of one chunk.

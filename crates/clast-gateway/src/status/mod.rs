@@ -1,21 +1,31 @@
 //! Reports on the cluster, its volumes and its files.
 
+mod activity;
+mod durability;
+mod metrics;
 mod report;
+mod verdict;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
+use clast_planner::placement::accepts_data;
 use clast_planner::{
     Membership, Node, SiteId, Slot, SlotIndex, SlotState, Topology, Volume, VolumeId,
 };
 use clast_raft::GroupDescription;
 
+pub(crate) use self::activity::ActivityLog;
+pub use self::activity::ActivitySample;
+pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RaftGroupReport, RepairReport, SlotReport, SlotStatus,
     StatReport, StatusReport, VolumeReport,
 };
+pub use self::verdict::{Safety, Verdict};
+use crate::context::Context;
 use crate::gateway::Gateway;
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
@@ -29,39 +39,18 @@ impl Gateway {
             tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()),
             context.metadata.raft().describe_groups(),
         );
-        let view = context.cluster.get_view();
-        let topology = view.topology();
-        let members = topology
-            .nodes()
-            .filter(|node| node.membership != Membership::Removed);
-        let nodes: Vec<_> = members.map(|node| describe_node(&view, node)).collect();
-        let unavailable_counts: Vec<_> = view
-            .volumes()
-            .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
-            .filter(|&count| count > 0)
-            .collect();
-        let damaged_volumes = view
-            .volumes()
-            .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
-        StatusReport {
-            cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
-            profile: context.profile,
-            is_current: matches!(refreshed, Ok(Ok(_))),
-            nodes_up: nodes.iter().filter(|node| node.is_up).count(),
-            nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
-            nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
-            volume_count: view.volume_count(),
-            degraded_volume_count: unavailable_counts.len(),
-            damaged_volume_count: damaged_volumes.count(),
-            max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
-            repair: describe_repair(&view),
-            raft_groups: groups.into_iter().map(describe_group).collect(),
-            nodes,
-            gateways: view
-                .gateways()
-                .map(|record| describe_gateway(topology, record))
-                .collect(),
-        }
+        let is_current = matches!(refreshed, Ok(Ok(_)));
+        let (context, activity) = (context.clone(), self.list_activity());
+        tokio::task::spawn_blocking(move || {
+            describe_cluster(&context, is_current, groups, &activity)
+        })
+        .await
+        .expect("building the report does not panic")
+    }
+
+    /// Returns the recent read and repair rates, oldest first.
+    pub fn list_activity(&self) -> Vec<ActivitySample> {
+        self.activity.list_samples()
     }
 
     /// Reports every volume. The result is linearizable.
@@ -104,6 +93,56 @@ impl Gateway {
     }
 }
 
+/// Visits every slot of every volume.
+fn describe_cluster(
+    context: &Context,
+    is_current: bool,
+    groups: Vec<GroupDescription>,
+    activity: &[ActivitySample],
+) -> StatusReport {
+    let view = context.cluster.get_view();
+    let topology = view.topology();
+    let members = topology
+        .nodes()
+        .filter(|node| node.membership != Membership::Removed);
+    let nodes: Vec<_> = members.map(|node| describe_node(&view, node)).collect();
+    let unavailable_counts: Vec<_> = view
+        .volumes()
+        .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
+        .filter(|&count| count > 0)
+        .collect();
+    let damaged_volumes = view
+        .volumes()
+        .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
+    let durability =
+        durability::assess_durability(context.profile, topology, view.volumes().map(AsRef::as_ref));
+    let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes);
+    let mut report = StatusReport {
+        verdict: Verdict::default(),
+        durability,
+        writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
+        cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
+        profile: context.profile,
+        is_current,
+        nodes_up: nodes.iter().filter(|node| node.is_up).count(),
+        nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
+        nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
+        volume_count: view.volume_count(),
+        degraded_volume_count: unavailable_counts.len(),
+        damaged_volume_count: damaged_volumes.count(),
+        max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
+        repair: describe_repair(&view, remaining_seconds),
+        raft_groups: groups.into_iter().map(describe_group).collect(),
+        nodes,
+        gateways: view
+            .gateways()
+            .map(|record| describe_gateway(topology, record))
+            .collect(),
+    };
+    report.verdict = Verdict::new(&report, context.config.repair_delay);
+    report
+}
+
 fn get_site_name(topology: &Topology, site: SiteId) -> String {
     topology.get_site_name(site).unwrap_or_default().to_owned()
 }
@@ -137,9 +176,10 @@ fn describe_group(group: GroupDescription) -> RaftGroupReport {
     }
 }
 
-fn describe_repair(view: &ClusterView) -> RepairReport {
+fn describe_repair(view: &ClusterView, remaining_seconds: Option<u64>) -> RepairReport {
     let counters = view.repair_counters();
     RepairReport {
+        remaining_seconds,
         restored_bytes: counters.restored_bytes,
         transferred_bytes: counters.transferred_bytes,
         cross_site_bytes: counters.cross_site_bytes,

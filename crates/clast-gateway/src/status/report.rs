@@ -5,9 +5,17 @@ use std::fmt;
 use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
+use super::{DurabilityReport, Verdict};
+
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusReport {
+    /// Whether the data is safe, and what to do.
+    pub verdict: Verdict,
+    /// How many more losses the volumes survive.
+    pub durability: DurabilityReport,
+    /// The number of nodes that accept new data.
+    pub writable_node_count: usize,
     /// The cluster ID in hexadecimal.
     pub cluster_id: String,
     /// The code parameters.
@@ -41,6 +49,8 @@ pub struct StatusReport {
 /// Repair work since the cluster was created.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairReport {
+    /// The time that the missing bytes will take at the recent rate, if repair is in progress.
+    pub remaining_seconds: Option<u64>,
     /// Bytes of slot files that repair has committed.
     pub restored_bytes: u64,
     /// Bytes that nodes have sent in recode chains.

@@ -20,8 +20,10 @@ macro_rules! define_method {
 
 mod chain;
 mod chain_client;
+mod metrics;
 mod slot;
 
 pub use chain::*;
 pub use chain_client::run_chain;
+pub use metrics::*;
 pub use slot::*;

@@ -1,0 +1,74 @@
+//! Reads single fragments for `clast fragment export`.
+
+use std::time::Duration;
+
+use clast_metadata::{ChunkRef, MetadataError};
+use clast_node::fragment::{Fragment, FragmentFileError};
+use clast_node::protocol::{Read, SlotError};
+use clast_node::record::get_record_length;
+use clast_planner::SlotIndex;
+use clast_rpc::{CallError, Payload};
+
+use crate::Gateway;
+use crate::context::get_peer;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a slot supplied no valid fragment.
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    /// The volume table could not be read.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+    /// The slot does not exist or is not active on a readable node.
+    #[error("the slot is not active on a live node")]
+    Unavailable,
+    /// The holder returned no bytes.
+    #[error(transparent)]
+    Call(#[from] CallError<SlotError>),
+    /// The holder returned a corrupt record.
+    #[error(transparent)]
+    Corrupt(#[from] FragmentFileError),
+    /// The record is intact but is not the slot's fragment of the chunk.
+    #[error("the record has the wrong chunk, coefficient vector or tag")]
+    Forged,
+}
+
+impl Gateway {
+    /// Returns the fragment of `chunk` in `slot`, verified by its tag.
+    pub async fn export_fragment(
+        &self,
+        chunk: &ChunkRef,
+        slot: SlotIndex,
+    ) -> Result<Fragment, ExportError> {
+        let (context, address) = (&self.context, chunk.address);
+        let view = context.cluster.refresh().await?;
+        let volume = view
+            .get_volume(address.volume)
+            .ok_or(ExportError::Unavailable)?;
+        let holder = (volume.slots.get(slot.as_usize()))
+            .filter(|slot| slot.is_available(view.topology()))
+            .and_then(|slot| view.topology().get_node(slot.node))
+            .ok_or(ExportError::Unavailable)?;
+        let request = Read {
+            slot_file: volume.get_slot_file(slot),
+            offset: address.offset,
+            length: get_record_length(&context.profile, address.length as usize) as u64,
+        };
+        let ((), bytes) = (context.rpc)
+            .call(&get_peer(holder), &request, Payload::empty(), READ_TIMEOUT)
+            .await?;
+        let fragment = Fragment::parse_record(context.profile, &bytes)?;
+        let (record, row) = (fragment.record(), volume.matrix.row(slot.as_usize()));
+        let identity = record.identity();
+        let is_authentic = (identity.address, identity.chunk_hash) == (address, chunk.hash)
+            && record.coefficients() == row
+            && context.keys.tag.verify_fragment(
+                &identity.get_tag_context(),
+                row,
+                record.payload(),
+                record.tag(),
+            );
+        is_authentic.then_some(fragment).ok_or(ExportError::Forged)
+    }
+}

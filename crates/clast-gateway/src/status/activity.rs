@@ -1,0 +1,129 @@
+//! The recent read and repair rates, for the status page's plots and the repair's time left.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_planner::Timestamp;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::context::Context;
+use crate::read::Reader;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SAMPLE_COUNT: usize = 360;
+
+/// The rates, per second, in one interval. Reads are this gateway's, and repair is the cluster's.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ActivitySample {
+    time_ms: u64,
+    read_rate: f64,
+    failed_read_rate: f64,
+    read_byte_rate: f64,
+    cross_site_read_byte_rate: f64,
+    /// Quantiles of the time to the first verified bytes, if any read succeeded.
+    latency_p50_seconds: Option<f64>,
+    latency_p99_seconds: Option<f64>,
+    restored_byte_rate: f64,
+    repair_byte_rate: f64,
+    cross_site_repair_byte_rate: f64,
+}
+
+/// The latest samples, oldest first.
+#[derive(Clone, Default)]
+pub(crate) struct ActivityLog(Arc<Mutex<VecDeque<ActivitySample>>>);
+
+impl ActivityLog {
+    /// Creates a log and spawns the task that fills it.
+    pub fn spawn(context: &Arc<Context>, reader: Reader) -> Self {
+        let log = Self::default();
+        context.spawn(log.clone().record_samples(context.clone(), reader));
+        log
+    }
+
+    pub fn list_samples(&self) -> Vec<ActivitySample> {
+        self.0.lock().iter().copied().collect()
+    }
+
+    async fn record_samples(self, context: Arc<Context>, reader: Reader) {
+        let metrics = reader.metrics();
+        let read_totals = || {
+            let repair = context.cluster.get_view().repair_counters();
+            [
+                metrics.requests.get(),
+                metrics.failures.get(),
+                metrics.served_bytes.get(),
+                metrics.cross_site_bytes.get(),
+                repair.restored_bytes,
+                repair.transferred_bytes,
+                repair.cross_site_bytes,
+            ]
+        };
+        let mut totals = read_totals();
+        loop {
+            let start_time = Instant::now();
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let seconds = start_time.elapsed().as_secs_f64();
+            let previous = std::mem::replace(&mut totals, read_totals());
+            let [
+                read_rate,
+                failed_read_rate,
+                read_byte_rate,
+                cross_site_read_byte_rate,
+                restored_byte_rate,
+                repair_byte_rate,
+                cross_site_repair_byte_rate,
+            ] = std::array::from_fn(|index| {
+                totals[index].saturating_sub(previous[index]) as f64 / seconds
+            });
+            let [latency_p50_seconds, latency_p99_seconds] = metrics.take_latencies([0.5, 0.99]);
+            let mut samples = self.0.lock();
+            if samples.len() == MAX_SAMPLE_COUNT {
+                samples.pop_front();
+            }
+            samples.push_back(ActivitySample {
+                time_ms: Timestamp::now().0,
+                read_rate,
+                failed_read_rate,
+                read_byte_rate,
+                cross_site_read_byte_rate,
+                latency_p50_seconds,
+                latency_p99_seconds,
+                restored_byte_rate,
+                repair_byte_rate,
+                cross_site_repair_byte_rate,
+            });
+        }
+    }
+}
+
+/// Divides `missing_bytes` by the mean rate since the first of `samples` with a committed repair.
+pub(super) fn estimate_repair_seconds(
+    samples: &[ActivitySample],
+    missing_bytes: u64,
+) -> Option<u64> {
+    let start = samples
+        .iter()
+        .position(|sample| sample.restored_byte_rate > 0.0)?;
+    let rate_sum: f64 = samples.iter().map(|sample| sample.restored_byte_rate).sum();
+    let mean_rate = rate_sum / (samples.len() - start) as f64;
+    (missing_bytes > 0).then(|| (missing_bytes as f64 / mean_rate).ceil() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimate_ignores_the_idle_time_before_a_repair() {
+        let samples = [0.0, 0.0, 30.0, 0.0, 0.0].map(|restored_byte_rate| ActivitySample {
+            restored_byte_rate,
+            ..Default::default()
+        });
+        assert_eq!(estimate_repair_seconds(&samples, 1000), Some(100));
+        assert_eq!(estimate_repair_seconds(&samples, 0), None);
+        assert_eq!(estimate_repair_seconds(&samples[..2], 1000), None);
+    }
+}

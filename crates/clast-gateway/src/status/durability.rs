@@ -1,0 +1,166 @@
+//! How many more losses each volume is proven to survive.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use clast_codec::Profile;
+use clast_planner::{Slot, Topology, Volume};
+use serde::{Deserialize, Serialize};
+
+const MAX_LISTED_VOLUME_COUNT: usize = 10;
+
+/// The redundancy of the volumes that hold data.
+///
+/// A volume's *loss margin* is the profile's tolerance minus the most slots that are unavailable or
+/// damaged for any one chunk. Below zero the certificate no longer applies, and the rank decides.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DurabilityReport {
+    /// The lowest loss margin.
+    pub min_loss_margin: i64,
+    /// The number of volumes with each loss margin.
+    pub volume_counts_by_margin: BTreeMap<i64, usize>,
+    /// Some volumes below the full margin, lowest margin first.
+    pub weakest_volumes: Vec<VolumeMargin>,
+    /// The number of volumes with a chunk that the usable slots cannot decode.
+    pub unreadable_volume_count: usize,
+    /// The bytes of slot files that are unavailable or damaged.
+    pub missing_bytes: u64,
+}
+
+/// The loss margin of one volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VolumeMargin {
+    /// The number of further losses that the volume is proven to survive.
+    pub loss_margin: i64,
+    /// The volume ID.
+    pub id: u64,
+}
+
+/// Visits every slot, so call it on a blocking thread.
+pub(super) fn assess_durability<'a>(
+    profile: Profile,
+    topology: &Topology,
+    volumes: impl Iterator<Item = &'a Volume>,
+) -> DurabilityReport {
+    let tolerance = profile.tolerance() as i64;
+    let mut report = DurabilityReport {
+        min_loss_margin: tolerance,
+        ..Default::default()
+    };
+    let mut ranks = HashMap::new();
+    for volume in volumes {
+        let data_length = (volume.committed_length).saturating_sub(volume.released.total_length());
+        if data_length == 0 {
+            continue;
+        }
+        let available = Vec::from_iter(
+            (volume.slots.iter().enumerate()).filter(|(_, slot)| slot.is_available(topology)),
+        );
+        report.missing_bytes += (volume.slots.len() - available.len()) as u64 * data_length;
+        report.missing_bytes += (available.iter())
+            .map(|(_, slot)| slot.damaged.total_length())
+            .sum::<u64>();
+
+        let (mut loss_margin, mut is_readable) = (tolerance, true);
+        for usable in iter_usable_sets(&available) {
+            let margin = tolerance - (volume.slots.len() - usable.len()) as i64;
+            loss_margin = loss_margin.min(margin);
+            if margin < 0 && is_readable {
+                let rank = ranks
+                    .entry((Arc::as_ptr(&volume.matrix), usable))
+                    .or_insert_with_key(|(_, slots)| {
+                        volume
+                            .matrix
+                            .select_rows(slots.iter().copied())
+                            .compute_rank()
+                    });
+                is_readable = *rank == profile.symbol_count();
+            }
+        }
+        report.min_loss_margin = report.min_loss_margin.min(loss_margin);
+        *report
+            .volume_counts_by_margin
+            .entry(loss_margin)
+            .or_default() += 1;
+        report.unreadable_volume_count += usize::from(!is_readable);
+        if loss_margin < tolerance {
+            let id = volume.id.0;
+            report
+                .weakest_volumes
+                .push(VolumeMargin { loss_margin, id });
+        }
+    }
+    report.weakest_volumes.sort_unstable();
+    report.weakest_volumes.truncate(MAX_LISTED_VOLUME_COUNT);
+    report
+}
+
+/// Yields the indices of the undamaged slots at offset 0 and wherever a damaged range starts. The
+/// set at any other offset contains one of these.
+fn iter_usable_sets(available: &[(usize, &Slot)]) -> impl Iterator<Item = Vec<usize>> {
+    let damaged = available.iter().flat_map(|(_, slot)| slot.damaged.iter());
+    damaged.map(|range| range.start).chain([0]).map(|offset| {
+        let usable = available
+            .iter()
+            .filter(|(_, slot)| !slot.damaged.contains(offset));
+        usable.map(|&(index, _)| index).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::draw_certified_matrix;
+    use clast_planner::{Generation, Node, NodeId, SiteId, SlotState, VolumeId};
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Returns the loss margin, unreadable volume count and missing bytes of a 100-byte volume with
+    /// 10 damaged bytes at each of `damage_starts`, given as (slot, offset).
+    fn assess_volume(lost_slots: &[usize], damage_starts: &[(usize, u64)]) -> (i64, usize, u64) {
+        let nodes = (0..9).map(NodeId);
+        let topology = nodes
+            .clone()
+            .map(|id| Node::new(id, "", SiteId(0)))
+            .collect();
+        let matrix = draw_certified_matrix(Profile::SMALL, &mut ChaCha8Rng::seed_from_u64(1));
+        let slots = nodes.map(|id| Slot::new(id, Generation(1))).collect();
+        let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots);
+        volume.committed_length = 100;
+        for &slot in lost_slots {
+            volume.slots[slot].state = SlotState::Lost;
+        }
+        for &(slot, start) in damage_starts {
+            volume.slots[slot].damaged.insert(start..start + 10);
+        }
+        let report = assess_durability(Profile::SMALL, &topology, [&volume].into_iter());
+        (
+            report.min_loss_margin,
+            report.unreadable_volume_count,
+            report.missing_bytes,
+        )
+    }
+
+    #[test]
+    fn damaged_ranges_add_up_only_where_they_overlap() {
+        assert_eq!(assess_volume(&[], &[]), (3, 0, 0));
+        assert_eq!(
+            assess_volume(&[0], &[(1, 10), (2, 20), (3, 30)]),
+            (1, 0, 130)
+        );
+        assert_eq!(
+            assess_volume(&[0], &[(1, 10), (2, 19), (3, 30)]),
+            (0, 0, 130)
+        );
+    }
+
+    #[test]
+    fn rank_decides_beyond_the_tolerance() {
+        assert_eq!(assess_volume(&[0, 1, 3, 6], &[]), (-1, 0, 400));
+        assert_eq!(
+            assess_volume(&[0, 1, 3, 6], &[(2, 50), (4, 55)]),
+            (-3, 1, 420)
+        );
+    }
+}

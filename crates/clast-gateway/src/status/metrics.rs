@@ -1,0 +1,193 @@
+//! The metrics that are computed for each scrape: those of the cluster and of its nodes.
+
+use std::fmt;
+use std::time::Duration;
+
+use clast_node::protocol::{GetMetrics, NodeMetrics, NodeReport, OperationCounters};
+use clast_planner::Membership;
+use clast_rpc::Payload;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::{RaftGroupReport, StatusReport, get_site_name};
+use crate::Gateway;
+use crate::context::get_peer;
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Labels = Vec<(&'static str, String)>;
+
+/// A metric's name, type and help text, and the function that gives its value for one subject.
+struct Definition<T>(&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
+    Definition("metadata_available", Gauge, "Whether the cluster group answered", |status| status.is_current.into()),
+    Definition("tolerance", Gauge, "Node losses that a healthy volume survives", |status| status.profile.tolerance() as f64),
+    Definition("loss_margin", Gauge, "Further node losses that the weakest volume survives", |status| status.durability.min_loss_margin as f64),
+    Definition("volumes", Gauge, "Volumes", |status| status.volume_count as f64),
+    Definition("degraded_volumes", Gauge, "Volumes with an unavailable slot", |status| status.degraded_volume_count as f64),
+    Definition("damaged_volumes", Gauge, "Volumes with a damaged range", |status| status.damaged_volume_count as f64),
+    Definition("unreadable_volumes", Gauge, "Volumes below full rank", |status| status.durability.unreadable_volume_count as f64),
+    Definition("missing_bytes", Gauge, "Slot bytes that are unavailable or damaged", |status| status.durability.missing_bytes as f64),
+    Definition("nodes_up", Gauge, "Member nodes that are up", |status| status.nodes_up as f64),
+    Definition("nodes_down", Gauge, "Member nodes that are down", |status| status.nodes_down as f64),
+    Definition("nodes_quarantined", Gauge, "Member nodes in quarantine", |status| status.nodes_quarantined as f64),
+    Definition("spare_nodes", Gauge, "Nodes that accept data, minus the slots of one volume", |status| status.writable_node_count as f64 - status.profile.slot_count() as f64),
+    Definition("repair_restored_bytes", Counter, "Slot bytes that repair committed", |status| status.repair.restored_bytes as f64),
+    Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |status| status.repair.transferred_bytes as f64),
+    Definition("repair_cross_site_bytes", Counter, "Bytes sent between sites in recode chains", |status| status.repair.cross_site_bytes as f64),
+];
+
+struct GroupState {
+    has_leader: bool,
+    quorum_margin: f64,
+}
+
+#[rustfmt::skip]
+const GROUP_METRICS: &[Definition<GroupState>] = &[
+    Definition("raft_has_leader", Gauge, "Whether a leader answered", |group| group.has_leader.into()),
+    Definition("raft_quorum_margin", Gauge, "Voters that are up, minus a majority", |group| group.quorum_margin),
+];
+
+#[rustfmt::skip]
+const READINESS_METRICS: &[Definition<Option<NodeMetrics>>] = &[
+    Definition("ready", Gauge, "Whether the node answered and serves its slots", |node| node.as_ref().is_some_and(|node| node.report.ready).into()),
+];
+
+#[rustfmt::skip]
+const NODE_METRICS: &[Definition<NodeReport>] = &[
+    Definition("capacity_bytes", Gauge, "Size of the file systems", |node| node.capacity_bytes as f64),
+    Definition("free_bytes", Gauge, "Free space", |node| node.free_bytes as f64),
+    Definition("used_bytes", Gauge, "Length of the slot files", |node| node.used_bytes as f64),
+    Definition("lost_slots", Gauge, "Slot files that are missing, stale or on a failed disk", |node| node.lost_slots.len() as f64),
+    Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |node| node.repair_traffic.transferred_bytes as f64),
+    Definition("repair_cross_site_bytes", Counter, "Bytes sent to other sites in recode chains", |node| node.repair_traffic.cross_site_bytes as f64),
+];
+
+#[rustfmt::skip]
+const OPERATION_METRICS: &[Definition<OperationCounters>] = &[
+    Definition("requests", Counter, "Finished requests", |counters| counters.request_count as f64),
+    Definition("request_errors", Counter, "Requests that failed or were refused", |counters| counters.error_count as f64),
+    Definition("request_seconds", Counter, "Time until the response was ready to send", |counters| counters.duration_seconds),
+    Definition("received_bytes", Counter, "Payload bytes of requests", |counters| counters.received_bytes as f64),
+    Definition("sent_bytes", Counter, "Payload bytes of responses", |counters| counters.sent_bytes as f64),
+];
+
+impl Gateway {
+    /// Returns the metrics of this gateway and of the cluster in the OpenMetrics text format.
+    pub async fn encode_metrics(&self) -> String {
+        let status = self.get_status().await;
+        let mut output = String::new();
+        text::encode_registry(&mut output, &self.context.metrics.lock())
+            .expect("writing to a String cannot fail");
+        output + &encode_collector("clast_cluster", status)
+    }
+
+    /// Asks every member node for its metrics, and returns them in the OpenMetrics text format.
+    pub async fn encode_node_metrics(&self) -> String {
+        let topology = self.context.cluster.get_view().topology().clone();
+        let members = topology
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed);
+        let requests = Vec::from_iter(members.map(|node| {
+            let site = get_site_name(&topology, node.site);
+            let (labels, peer) = (
+                vec![("node", node.name.clone()), ("site", site)],
+                get_peer(node),
+            );
+            async move {
+                let call =
+                    self.context
+                        .rpc
+                        .call(&peer, &GetMetrics, Payload::empty(), NODE_TIMEOUT);
+                (labels, call.await.ok().map(|(metrics, _)| metrics))
+            }
+        }));
+        encode_collector(
+            "clast_node",
+            NodeResponses(futures::future::join_all(requests).await),
+        )
+    }
+}
+
+impl Collector for StatusReport {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        encode_families(&mut encoder, CLUSTER_METRICS, [(Vec::new(), self)])?;
+        let states = Vec::from_iter(
+            self.raft_groups
+                .iter()
+                .map(|group| get_group_state(self, group)),
+        );
+        let labels = self
+            .raft_groups
+            .iter()
+            .map(|group| vec![("group", group.name.clone())]);
+        encode_families(&mut encoder, GROUP_METRICS, labels.zip(&states))
+    }
+}
+
+fn get_group_state(status: &StatusReport, group: &RaftGroupReport) -> GroupState {
+    let live_voters = status
+        .nodes
+        .iter()
+        .filter(|node| node.is_up && group.voters.contains(&node.name));
+    GroupState {
+        has_leader: group.leader.is_some(),
+        quorum_margin: live_voters.count() as f64 - (group.voters.len() / 2 + 1) as f64,
+    }
+}
+
+#[derive(Debug)]
+struct NodeResponses(Vec<(Labels, Option<NodeMetrics>)>);
+
+impl Collector for NodeResponses {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let responses = self
+            .0
+            .iter()
+            .map(|(labels, response)| (labels.clone(), response));
+        encode_families(&mut encoder, READINESS_METRICS, responses.clone())?;
+        let nodes = responses.filter_map(|(labels, response)| Some((labels, response.as_ref()?)));
+        let reports = nodes.clone().map(|(labels, node)| (labels, &node.report));
+        encode_families(&mut encoder, NODE_METRICS, reports)?;
+        let operations = nodes.flat_map(|(labels, node)| {
+            node.operations.iter().map(move |(operation, counters)| {
+                (
+                    [&labels[..], &[("operation", operation.to_string())]].concat(),
+                    counters,
+                )
+            })
+        });
+        encode_families(&mut encoder, OPERATION_METRICS, operations)
+    }
+}
+
+fn encode_collector(prefix: &str, collector: impl Collector) -> String {
+    let (mut output, mut registry) = (String::new(), Registry::with_prefix(prefix));
+    registry.register_collector(Box::new(collector));
+    text::encode(&mut output, &registry).expect("writing to a String cannot fail");
+    output
+}
+
+/// Encodes one series for each of `definitions` and each of `subjects`.
+fn encode_families<'a, T: 'a>(
+    encoder: &mut DescriptorEncoder,
+    definitions: &[Definition<T>],
+    subjects: impl IntoIterator<Item = (Labels, &'a T)>,
+) -> fmt::Result {
+    let subjects = Vec::from_iter(subjects);
+    for &Definition(name, metric_type, help, get_value) in definitions {
+        let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;
+        for (labels, subject) in &subjects {
+            let (mut series, value) = (family.encode_family(labels)?, get_value(subject));
+            match metric_type {
+                Counter => series.encode_counter::<NoLabelSet, _, f64>(&value, None)?,
+                _ => series.encode_gauge(&value)?,
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! Whether the data is safe, and what the operator should do. `clast status` and the status page
+//! both show these sentences.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{NodeReport, RaftGroupReport, StatusReport};
+
+const MAX_LISTED_NAME_COUNT: usize = 5;
+const MIN_FREE_SPACE_PERCENT: u64 = 10;
+
+/// The conclusion of a [`StatusReport`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The state of the weakest volume.
+    pub safety: Safety,
+    /// A few words for `safety`.
+    pub headline: String,
+    /// The reason for `safety`.
+    pub explanation: String,
+    /// What to do, most urgent first.
+    pub actions: Vec<String>,
+}
+
+/// The state of the weakest volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Safety {
+    /// Every volume has its full loss margin.
+    Safe,
+    /// Some redundancy is missing.
+    Degraded,
+    /// Redundancy is missing, and at most one more loss is proven harmless.
+    AtRisk,
+    /// The usable slots cannot decode some chunk.
+    Unreadable,
+    /// The `cluster` group did not answer.
+    #[default]
+    Unknown,
+}
+
+impl Verdict {
+    pub(super) fn new(report: &StatusReport, repair_delay: Duration) -> Self {
+        let (safety, explanation) = explain_safety(report);
+        let headline = match safety {
+            Safety::Safe => "The data is safe",
+            Safety::Degraded => "The data is safe, with reduced redundancy",
+            Safety::AtRisk => "The data is at risk",
+            Safety::Unreadable => "Some data is unreadable",
+            Safety::Unknown => "The state of the data is unknown",
+        };
+        let mut actions = Vec::from_iter(advise_on_quorum(report));
+        if matches!(safety, Safety::AtRisk | Safety::Unreadable) {
+            actions.push("Do not stop, wipe or remove any node, even one that is down.".into());
+        }
+        actions.extend(advise_on_nodes(report, repair_delay));
+        actions.extend(advise_on_space(report));
+        Self {
+            safety,
+            headline: headline.into(),
+            explanation,
+            actions,
+        }
+    }
+}
+
+fn explain_safety(report: &StatusReport) -> (Safety, String) {
+    let (margin, tolerance) = (
+        report.durability.min_loss_margin,
+        report.profile.tolerance(),
+    );
+    let (safety, explanation) = match report.durability.unreadable_volume_count {
+        count @ 1.. => (
+            Safety::Unreadable,
+            format!(
+                "Too few slots are usable in {count} of {} volumes.",
+                report.volume_count
+            ),
+        ),
+        _ if margin == tolerance as i64 => (
+            Safety::Safe,
+            format!("Every volume survives the loss of any {margin} of its nodes."),
+        ),
+        _ if margin > 0 => (
+            if margin > 1 {
+                Safety::Degraded
+            } else {
+                Safety::AtRisk
+            },
+            format!("The weakest volume survives the loss of any {margin} more of its nodes."),
+        ),
+        _ => (
+            Safety::AtRisk,
+            "Every volume is readable, but one more node loss may change that.".into(),
+        ),
+    };
+    if report.is_current {
+        return (safety, explanation);
+    }
+    let explanation = format!("The metadata does not answer. Last known state: {explanation}");
+    (Safety::Unknown, explanation)
+}
+
+fn advise_on_quorum(report: &StatusReport) -> Option<String> {
+    let is_leaderless = |group: &&RaftGroupReport| group.leader.is_none();
+    let groups = report.raft_groups.iter().filter(is_leaderless);
+    let names = format_names(groups.map(|group| &group.name))
+        .or_else(|| (!report.is_current).then(|| "cluster".into()))?;
+    Some(format!(
+        "Restore the metadata quorum ({names}): check this gateway's network and restart the \
+         voters. Only if most of them are destroyed, see `clast cluster recover --help`."
+    ))
+}
+
+fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterator<Item = String> {
+    let find_nodes = |predicate: fn(&&NodeReport) -> bool| {
+        format_names(report.nodes.iter().filter(predicate).map(|node| &node.name))
+    };
+    let stopped_gateways = report.gateways.iter().filter(|gateway| !gateway.is_up);
+    let slot_count = report.profile.slot_count();
+    let missing_count = slot_count.saturating_sub(report.writable_node_count);
+    [
+        find_nodes(|node| !node.is_up && node.slot_count > 0).map(|names| {
+            format!(
+                "Restart {names} if possible. Otherwise repair begins {} after a failure, or \
+                 later in a site outage.",
+                humantime::format_duration(repair_delay)
+            )
+        }),
+        (missing_count > 0).then(|| {
+            format!(
+                "Writes need {slot_count} live nodes with free space: restart or add at least \
+                 {missing_count}."
+            )
+        }),
+        find_nodes(|node| node.is_quarantined).map(|names| {
+            format!("Inspect or replace {names}, in quarantine for returning forged data.")
+        }),
+        find_nodes(|node| !node.is_up && node.slot_count == 0).map(|names| {
+            format!("No data depends on {names}. Restart each, or run `clast cluster remove NAME`.")
+        }),
+        format_names(stopped_gateways.map(|gateway| &gateway.name))
+            .map(|names| format!("Restart {names} if clients still use it.")),
+    ]
+    .into_iter()
+    .flatten()
+}
+
+fn advise_on_space(report: &StatusReport) -> Option<String> {
+    let full_nodes = report.nodes.iter().filter(|node| {
+        node.is_up && node.free_bytes < node.capacity_bytes / 100 * MIN_FREE_SPACE_PERCENT
+    });
+    let names = format_names(full_nodes.map(|node| &node.name))?;
+    Some(format!(
+        "Add capacity: less than {MIN_FREE_SPACE_PERCENT}% is free on {names}."
+    ))
+}
+
+/// Lists the first few of `names`, or returns `None` if there are none.
+fn format_names<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let names = Vec::from_iter(names.map(String::as_str));
+    let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
+    match omitted.len() {
+        0 => (!listed.is_empty()).then(|| listed.join(", ")),
+        count => Some(format!("{} and {count} more", listed.join(", "))),
+    }
+}
