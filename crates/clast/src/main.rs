@@ -5,6 +5,7 @@ mod connection;
 mod demo;
 mod dev;
 mod files;
+mod fragment;
 mod operator;
 mod output;
 mod private_file;
@@ -12,6 +13,7 @@ mod profile;
 mod repair_summary;
 mod runtime;
 mod server;
+mod simulate;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -53,6 +55,11 @@ enum Command {
     Gateway(server::GatewayArguments),
     /// Generate load on any S3 endpoint and check every byte
     Bench(bench::BenchArguments),
+    /// Export the fragments of a chunk, and recode or decode them offline
+    #[command(subcommand)]
+    Fragment(fragment::FragmentCommand),
+    /// Simulate years of node churn, and compare repair with blind recoding and Reed-Solomon
+    Simulate(simulate::SimulateArguments),
 }
 
 fn run_command() -> anyhow::Result<()> {
@@ -74,6 +81,8 @@ fn run_command() -> anyhow::Result<()> {
         Command::Node(arguments) => arguments.run(),
         Command::Gateway(arguments) => arguments.run(),
         Command::Bench(arguments) => run_async(arguments.run()),
+        Command::Fragment(command) => command.run(),
+        Command::Simulate(arguments) => arguments.run(),
     }
 }
 

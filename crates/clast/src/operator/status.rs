@@ -1,11 +1,12 @@
 //! `clast status`.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use clast_gateway::status::StatusReport;
+use clast_gateway::status::{StatusReport, Verdict};
 
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, escape_controls};
 
 pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
     arguments.show_report::<StatusReport>("status").await
@@ -13,27 +14,7 @@ pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
 
 impl Report for StatusReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        if !self.is_current {
-            writeln!(
-                output,
-                "The metadata has no quorum. This is the last known state."
-            )?;
-        }
-        match self
-            .profile
-            .tolerance()
-            .checked_sub(self.max_unavailable_slot_count)
-        {
-            Some(margin) => writeln!(
-                output,
-                "Every volume is readable and survives {margin} more node losses.\n"
-            )?,
-            None => writeln!(
-                output,
-                "A volume has {} slots unavailable, which exceeds the certified tolerance.\n",
-                self.max_unavailable_slot_count
-            )?,
-        }
+        self.verdict.write_text(output)?;
         writeln!(
             output,
             "Nodes\t{} up, {} down, {} quarantined",
@@ -54,6 +35,17 @@ impl Report for StatusReport {
             ByteSize(repair.transferred_bytes),
             ByteSize(repair.cross_site_bytes)
         )?;
+        if self.durability.missing_bytes > 0 {
+            write!(
+                output,
+                "Left to restore\t{}",
+                ByteSize(self.durability.missing_bytes)
+            )?;
+            if let Some(duration) = repair.remaining_seconds.map(Duration::from_secs) {
+                write!(output, ", about {}", humantime::format_duration(duration))?;
+            }
+            writeln!(output)?;
+        }
         for group in &self.raft_groups {
             writeln!(
                 output,
@@ -64,5 +56,21 @@ impl Report for StatusReport {
             )?;
         }
         Ok(())
+    }
+}
+
+impl Report for Verdict {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(output, "{}. {}\n", self.headline, self.explanation)?;
+        let suffix = if self.actions.is_empty() {
+            " nothing."
+        } else {
+            ""
+        };
+        writeln!(output, "What to do:{suffix}")?;
+        for (number, action) in (1..).zip(&self.actions) {
+            writeln!(output, "  {number}. {}", escape_controls(action))?;
+        }
+        writeln!(output)
     }
 }

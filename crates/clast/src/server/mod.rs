@@ -43,6 +43,21 @@ struct ServerArguments {
     /// Log level, or a list of MODULE=LEVEL
     #[arg(long, env = "CLAST_LOG", value_name = "FILTER", default_value = "info")]
     log: String,
+    /// Format of the log on standard error
+    #[arg(
+        long,
+        env = "CLAST_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text",
+        ignore_case = true
+    )]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 impl ServerArguments {
@@ -63,11 +78,13 @@ impl ServerArguments {
         }
         let filter = EnvFilter::try_new(format!("{LIBRARY_LOG_FILTER},{}", self.log))
             .with_context(|| format!("invalid log filter {:?}", self.log))?;
-        tracing_subscriber::fmt()
+        let logger = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_ansi(std::io::stderr().is_terminal())
-            .with_writer(std::io::stderr)
-            .init();
+            .with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
         let runtime = match self
             .threads
             .map_or_else(std::thread::available_parallelism, Ok)?

@@ -8,12 +8,12 @@ use serde_json::Value;
 
 use crate::PROGRAM;
 
-fn run_json(cluster: &TestCluster, arguments: &[&str]) -> Value {
+pub fn run_json(cluster: &TestCluster, arguments: &[&str]) -> Value {
     serde_json::from_str(&cluster.run_command(&[arguments, &["--json"]].concat())).unwrap()
 }
 
 #[track_caller]
-fn assert_failure(output: &Output, expected_fragments: &[&str]) {
+pub fn assert_failure(output: &Output, expected_fragments: &[&str]) {
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success());
     assert!(

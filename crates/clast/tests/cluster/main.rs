@@ -5,6 +5,7 @@ mod consensus;
 mod reads;
 mod repair;
 mod restarts;
+mod simulation;
 mod writes;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");

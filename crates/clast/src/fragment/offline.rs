@@ -1,0 +1,126 @@
+//! `clast fragment recode` and `clast fragment decode`.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use clast_codec::Hash;
+use clast_node::fragment::{Fragment, FragmentBasis};
+use serde::Serialize;
+
+use crate::output::{OutputArguments, Report};
+use crate::private_file::write_private_file;
+
+#[derive(Args)]
+pub struct CombineArguments {
+    /// Fragment files of one chunk
+    #[arg(value_name = "FILE", required = true)]
+    input_paths: Vec<PathBuf>,
+    /// File to write
+    #[arg(long = "output", short, value_name = "FILE", help_heading = "Output")]
+    output_path: PathBuf,
+    #[command(flatten)]
+    report: OutputArguments,
+}
+
+#[derive(Serialize)]
+struct CombineReport {
+    input_count: usize,
+    rank: usize,
+    chunk_hash: Hash,
+    chunk_length: u32,
+    /// The row of a recoded fragment in hexadecimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coefficients: Option<String>,
+}
+
+impl CombineArguments {
+    pub fn recode_fragment(self) -> anyhow::Result<()> {
+        let basis = self.load_basis()?;
+        let fragment = basis.recode_fragment(&mut rand::rng());
+        self.write_output(&fragment.encode_file())?;
+        self.print_report(&basis, Some(hex::encode(fragment.record().coefficients())))
+    }
+
+    pub fn decode_chunk(self) -> anyhow::Result<()> {
+        let basis = self.load_basis()?;
+        self.write_output(&basis.decode_chunk()?)?;
+        self.print_report(&basis, None)
+    }
+
+    fn load_basis(&self) -> anyhow::Result<FragmentBasis> {
+        let mut basis = FragmentBasis::new(load_fragment(&self.input_paths[0])?);
+        for path in &self.input_paths[1..] {
+            basis
+                .insert_fragment(load_fragment(path)?)
+                .with_context(|| format!("cannot use {}", path.display()))?;
+        }
+        Ok(basis)
+    }
+
+    fn write_output(&self, contents: &[u8]) -> anyhow::Result<()> {
+        let name = self.output_path.display();
+        let Ok(existing) = self.output_path.canonicalize() else {
+            ensure!(
+                !self.output_path.is_symlink(),
+                "--output {name} is not a regular file"
+            );
+            return write_private_file(&self.output_path, contents);
+        };
+        let is_input = |path: &PathBuf| path.canonicalize().is_ok_and(|path| path == existing);
+        ensure!(existing.is_file(), "--output {name} is not a regular file");
+        ensure!(
+            !self.input_paths.iter().any(is_input),
+            "--output {name} is also an input"
+        );
+        write_private_file(&existing, contents)
+    }
+
+    fn print_report(
+        &self,
+        basis: &FragmentBasis,
+        coefficients: Option<String>,
+    ) -> anyhow::Result<()> {
+        let identity = basis.records()[0].identity();
+        self.report.print_report(&CombineReport {
+            input_count: self.input_paths.len(),
+            rank: basis.records().len(),
+            chunk_hash: identity.chunk_hash,
+            chunk_length: identity.address.length,
+            coefficients,
+        })
+    }
+}
+
+fn load_fragment(path: &Path) -> anyhow::Result<Fragment> {
+    let read_file = || {
+        let mut contents = Vec::new();
+        // The parser refuses a file that this limit cuts short.
+        File::open(path)?
+            .take(Fragment::MAX_FILE_LENGTH)
+            .read_to_end(&mut contents)?;
+        anyhow::Ok(Fragment::parse_file(&contents.into())?)
+    };
+    read_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl Report for CombineReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(
+            output,
+            "Inputs\t{} fragments of rank {}",
+            self.input_count, self.rank
+        )?;
+        writeln!(output, "Chunk hash\t{}", self.chunk_hash)?;
+        match &self.coefficients {
+            Some(coefficients) => writeln!(output, "New coefficients\t{coefficients}"),
+            None => writeln!(
+                output,
+                "Decoded\t{} bytes, which match the chunk hash",
+                self.chunk_length
+            ),
+        }
+    }
+}
