@@ -22,6 +22,7 @@ use crate::object::Objects;
 use crate::read::CircuitBreakers;
 use crate::read::Reader;
 use crate::status::ActivityLog;
+use crate::waveform::SectionCache;
 use crate::write::Writer;
 
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
@@ -49,6 +50,7 @@ pub struct Gateway {
     pub(crate) activity: ActivityLog,
     reader: Reader,
     objects: Objects,
+    pub(crate) index_sections: SectionCache,
 }
 
 impl Gateway {
@@ -68,6 +70,7 @@ impl Gateway {
             context,
             reader,
             objects,
+            index_sections: SectionCache::new(),
         }))
     }
 

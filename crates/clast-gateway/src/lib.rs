@@ -17,6 +17,7 @@ pub mod object;
 pub mod read;
 mod repair;
 pub mod status;
+pub mod waveform;
 pub mod write;
 
 pub use access_keys::{AccessKeyError, AccessKeyPair};

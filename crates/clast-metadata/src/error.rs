@@ -64,6 +64,12 @@ pub enum Rejection {
     /// The holders would violate I3, or one of them cannot accept slots.
     #[error("invalid placement: {0}")]
     InvalidPlacement(String),
+    /// A search has more results than its caller accepts.
+    #[error("more than {max_row_count} rows match")]
+    TooManyRows {
+        /// The caller's limit.
+        max_row_count: usize,
+    },
     /// The multipart upload is unknown or closed.
     #[error("the multipart upload does not exist or is closed")]
     NoSuchUpload,

@@ -18,6 +18,7 @@ mod watcher;
 use std::sync::Arc;
 
 pub use catalog::chunk_ref::ChunkRef;
+pub use catalog::secondary::{Exclusion, ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::types::*;
 use clast_codec::Profile;
 use clast_raft::Machines;

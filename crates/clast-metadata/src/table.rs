@@ -53,6 +53,7 @@ implement_key! {
     u8 => |value| [*value];
     u32 => |value| value.to_be_bytes();
     u64 => |value| value.to_be_bytes();
+    i64 => |value| (value ^ i64::MIN).to_be_bytes();
     [u8] => |value| value;
     NodeId => |id| id.0.to_be_bytes();
     GatewayId => |id| id.0.to_be_bytes();
@@ -172,14 +173,17 @@ impl<V: Serialize + DeserializeOwned> Table<V> {
         Ok(self.scan_encoded(view, self.encode_key(start)?.max(prefix), end))
     }
 
-    /// Iterates over the rows from `start` up to, but excluding, `end`.
-    pub(crate) fn scan_range(
+    /// Iterates over the keys and rows from `start` to the end of the table.
+    pub(crate) fn scan_entries(
         &self,
         view: &ReadView,
         start: impl Key,
-        end: impl Key,
-    ) -> Outcome<impl Iterator<Item = Outcome<V>>> {
-        Ok(self.scan_encoded(view, self.encode_key(start)?, self.encode_key(end)?))
+    ) -> Outcome<impl Iterator<Item = Outcome<(Vec<u8>, V)>>> {
+        let rows = view.scan_range(&self.encode_key(start)?, Some(&[self.prefix + 1]));
+        Ok(rows.map(|row| {
+            let (key, value) = row?;
+            Ok((key[1..].to_vec(), self.decode_value(&value)?))
+        }))
     }
 
     fn scan_encoded(

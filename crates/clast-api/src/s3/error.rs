@@ -105,7 +105,7 @@ where
             Self::Body(error) => error.to_error_code(),
             Self::LengthMismatch { .. } => S3ErrorCode::IncompleteBody,
             Self::IdleTimeout => S3ErrorCode::RequestTimeout,
-            Self::TooLarge { .. } => S3ErrorCode::EntityTooLarge,
+            Self::TooLarge { .. } | Self::IndexTooLarge(_) => S3ErrorCode::EntityTooLarge,
             Self::Write(error) => error.to_error_code(),
         }
     }
@@ -122,7 +122,7 @@ impl ToErrorCode for ObjectError {
             Self::InvalidPart { .. } => S3ErrorCode::InvalidPart,
             Self::InvalidPartOrder => S3ErrorCode::InvalidPartOrder,
             Self::PartTooSmall { .. } => S3ErrorCode::EntityTooSmall,
-            Self::ObjectTooLarge { .. } => S3ErrorCode::EntityTooLarge,
+            Self::ObjectTooLarge { .. } | Self::IndexTooLarge(_) => S3ErrorCode::EntityTooLarge,
             Self::InvalidKey { .. } => S3ErrorCode::KeyTooLongError,
             Self::Unauthentic => S3ErrorCode::InternalError,
         }

@@ -1,5 +1,6 @@
 //! A cache of authenticated manifests, bounded by their memory.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use clast_metadata::Manifest;
@@ -41,23 +42,31 @@ impl Equivalent<(String, String)> for BorrowedName<'_> {
     }
 }
 
+/// Creates a cache for entries that are usually small but can take megabytes.
+pub(crate) fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    capacity_bytes: u64,
+    weighter: W,
+) -> Cache<K, V, W> {
+    let options = OptionsBuilder::new()
+        .shards(SHARD_COUNT)
+        .weight_capacity(capacity_bytes)
+        .estimated_items_capacity((capacity_bytes / (2 * ENTRY_OVERHEAD_BYTES)) as usize)
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(
+        options,
+        weighter,
+        DefaultHashBuilder::default(),
+        DefaultLifecycle::default(),
+    )
+}
+
 /// Manifests by bucket and key.
 pub(super) struct ManifestCache(Cache<(String, String), Arc<Manifest>, ManifestWeighter>);
 
 impl ManifestCache {
     pub(super) fn new() -> Self {
-        let options = OptionsBuilder::new()
-            .shards(SHARD_COUNT)
-            .weight_capacity(CAPACITY_BYTES)
-            .estimated_items_capacity((CAPACITY_BYTES / (2 * ENTRY_OVERHEAD_BYTES)) as usize)
-            .build()
-            .expect("both capacities are set");
-        Self(Cache::with_options(
-            options,
-            ManifestWeighter,
-            DefaultHashBuilder::default(),
-            DefaultLifecycle::default(),
-        ))
+        Self(create_cache(CAPACITY_BYTES, ManifestWeighter))
     }
 
     pub(super) fn get(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {

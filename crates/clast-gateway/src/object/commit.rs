@@ -12,6 +12,7 @@ use clast_planner::Timestamp;
 
 use super::comparison::Fingerprint;
 use super::{ObjectError, Objects, mac, validate_key};
+use crate::waveform::ingest::StoredIndex;
 use crate::write::Content;
 
 /// An object that may be acknowledged.
@@ -32,6 +33,7 @@ pub(super) struct Draft<'name> {
     pub(super) crc64: u64,
     pub(super) etag: String,
     pub(super) attributes: ObjectAttributes,
+    pub(super) index: StoredIndex,
 }
 
 /// How the chunks of a draft were written.
@@ -64,6 +66,7 @@ impl Objects {
             crc64: content.crc64,
             etag,
             attributes,
+            index: content.index,
         };
         let started_at = content.started_at;
         self.commit_draft(draft, Origin::Request { started_at })
@@ -83,16 +86,18 @@ impl Objects {
             Origin::Request { started_at } => (draft.chunks.clone(), Some(started_at)),
             Origin::Upload { .. } => (Vec::new(), None),
         };
-        let relocation = self.relocate_degraded_chunks(&mut draft.chunks, acknowledged_since);
+        owned_chunks.extend(draft.index.iter_chunks());
+        let relocation = self.relocate_draft(&mut draft, acknowledged_since);
         owned_chunks.extend(relocation.await?);
 
         let (bucket, key) = (draft.bucket, draft.key);
+        let secondary_rows = std::mem::take(&mut draft.index.rows);
         let manifest = self.build_manifest(draft);
         let proposed = manifest.clone();
         let insert = ManifestInsert {
             manifest,
             owned_chunks: owned_chunks.into(),
-            secondary_rows: Vec::new(),
+            secondary_rows,
         };
         let metadata = &self.context.metadata;
         let winner = match origin {
@@ -145,7 +150,7 @@ impl Objects {
             chunks: draft.chunks.into(),
             created_at: Timestamp::now(),
             attributes: draft.attributes,
-            attachments: Vec::new(),
+            attachments: draft.index.attachments,
             mac: [0; 32],
         };
         mac::sign_manifest(&self.context.keys.manifest_mac, &mut manifest);

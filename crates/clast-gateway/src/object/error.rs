@@ -53,6 +53,9 @@ pub enum ObjectError {
         /// The size of the object.
         size: u64,
     },
+    /// The time index of the object would exceed a limit.
+    #[error(transparent)]
+    IndexTooLarge(#[from] clast_mseed::IndexLimitError),
     /// The key is empty or longer than [`MAX_KEY_LENGTH`].
     #[error("the key has {length} bytes, but must have between 1 and {MAX_KEY_LENGTH}")]
     InvalidKey {

@@ -162,8 +162,14 @@ impl MacInput {
 
     fn add_attachments(&mut self, attachments: &[Attachment]) {
         self.add_length(attachments.len());
-        for Attachment { name, chunks } in attachments {
+        for Attachment {
+            name,
+            inline,
+            chunks,
+        } in attachments
+        {
             self.add_bytes(name);
+            self.add_bytes(inline);
             self.add_chunks(chunks);
         }
     }

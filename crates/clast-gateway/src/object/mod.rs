@@ -20,6 +20,7 @@ use clast_metadata::{ListRequest, Listing, Manifest, ObjectSummary};
 use futures::Stream;
 
 use self::cache::ManifestCache;
+pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;
 pub use self::error::ObjectError;
 pub use self::multipart::{

@@ -15,6 +15,7 @@ use crc_fast::{CrcAlgorithm, checksum_combine};
 use super::commit::{Draft, Origin};
 use super::comparison::Fingerprint;
 use super::{Committed, ObjectError, Objects, mac, validate_key};
+use crate::waveform::ingest::{assemble_index, store_index};
 use crate::write::{Content, run_job};
 
 /// The highest part number, as in S3.
@@ -91,7 +92,7 @@ impl Objects {
             etag,
             checksum,
             chunks: content.chunks.into(),
-            attachments: Vec::new(),
+            attachments: content.index.attachments,
             created_at: Timestamp::now(),
             mac: [0; 32],
         };
@@ -148,6 +149,7 @@ impl Objects {
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
+        let index = assemble_index(&self.reader, parts).await?;
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,
@@ -159,6 +161,7 @@ impl Objects {
             crc64: assembly.crc64,
             etag,
             attributes,
+            index: store_index(&self.writer, index, assembly.size).await?,
         };
         let parts = parts.iter().map(|part| (part.number, part.id)).collect();
         self.commit_draft(draft, Origin::Upload { upload, parts })

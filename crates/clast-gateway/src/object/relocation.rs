@@ -11,6 +11,7 @@ use clast_node::record::ChunkKind;
 use clast_planner::{Volume, VolumeId};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::commit::Draft;
 use super::{ObjectError, Objects};
 use crate::write::probe_nodes;
 
@@ -23,10 +24,29 @@ const MAX_CONCURRENT_COPIES: usize = 8;
 const MAX_CHECK_COUNT: usize = 5;
 
 impl Objects {
+    /// Applies [`Self::relocate_degraded_chunks`] to the content and attachments of `draft`.
+    pub(super) async fn relocate_draft(
+        &self,
+        draft: &mut Draft<'_>,
+        acknowledged_since: Option<Instant>,
+    ) -> Result<Vec<ChunkRef>, ObjectError> {
+        let chunks = &mut draft.chunks;
+        chunks.extend(draft.index.iter_chunks());
+        let copies = self
+            .relocate_degraded_chunks(chunks, acknowledged_since)
+            .await;
+        for attachment in draft.index.attachments.iter_mut().rev() {
+            attachment.chunks = chunks
+                .split_off(chunks.len() - attachment.chunks.len())
+                .into();
+        }
+        copies
+    }
+
     /// Replaces the entries of `chunks` that are on degraded volumes, and returns the copies.
     ///
     /// `acknowledged_since` is a time after which every holder acknowledged an append, if known.
-    pub(super) async fn relocate_degraded_chunks(
+    async fn relocate_degraded_chunks(
         &self,
         chunks: &mut [ChunkRef],
         acknowledged_since: Option<Instant>,

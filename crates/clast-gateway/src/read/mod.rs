@@ -37,7 +37,7 @@ use crate::context::Context;
 const MEMORY_PER_CORE: usize = 48 << 20;
 const MIN_MEMORY: usize = 256 << 20;
 /// The gateway's own reads are admitted under this name, which no access key can have.
-const INTERNAL_ACCESS_KEY: &str = "(internal)";
+pub(crate) const INTERNAL_ACCESS_KEY: &str = "(internal)";
 
 /// The verified bytes of a range, in order. It ends after the first error.
 pub type ReadStream = Pin<Box<dyn Stream<Item = Result<Bytes, ReadError>> + Send + Sync>>;
@@ -106,9 +106,18 @@ impl Reader {
     /// Returns the verified bytes of one chunk.
     pub async fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, ReadError> {
         let range = 0..u64::from(chunk.address.length);
-        let stream = self
-            .read_range(Arc::new([*chunk]), range, INTERNAL_ACCESS_KEY)
-            .await?;
+        self.read_bytes(Arc::new([*chunk]), range, INTERNAL_ACCESS_KEY)
+            .await
+    }
+
+    /// Like [`Self::read_range`], but collects the bytes in one buffer.
+    pub(crate) async fn read_bytes(
+        &self,
+        chunks: Arc<[ChunkRef]>,
+        range: Range<u64>,
+        access_key: &str,
+    ) -> Result<Bytes, ReadError> {
+        let stream = self.read_range(chunks, range, access_key).await?;
         Ok(stream.try_collect::<Vec<_>>().await?.concat().into())
     }
 }

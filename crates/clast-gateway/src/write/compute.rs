@@ -22,7 +22,7 @@ pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 
 }
 
 /// Starts `task` at once. Dropping the returned future cancels it.
-pub(super) fn start_task<F>(task: F) -> impl Future<Output = F::Output>
+pub(crate) fn start_task<F>(task: F) -> impl Future<Output = F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use clast_metadata::ChunkRef;
+use clast_mseed::{IndexLimitError, Indexer};
 use clast_node::record::ChunkKind;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
@@ -15,6 +16,7 @@ use super::body::{Body, IDLE_TIMEOUT};
 use super::compute::{run_job, start_task};
 use super::memory::ChunkData;
 use super::{WriteError, Writer};
+use crate::waveform::ingest::{StoredIndex, store_index};
 
 /// The largest body of one request, as in S3.
 pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
@@ -28,6 +30,17 @@ pub trait ContentObserver: Send + 'static {
     fn observe(&mut self, bytes: &[u8]);
 }
 
+impl ContentObserver for (Digest, Indexer) {
+    fn observe(&mut self, bytes: &[u8]) {
+        /// The CRC brings a slice into the CPU cache, where the indexer then finds its headers.
+        const SLICE_LENGTH: usize = 256 << 10;
+        for slice in bytes.chunks(SLICE_LENGTH) {
+            self.0.update(slice);
+            self.1.push(slice);
+        }
+    }
+}
+
 /// Bytes that are durable and committed, but not yet named by a manifest or part.
 #[derive(Debug)]
 pub struct Content {
@@ -37,6 +50,8 @@ pub struct Content {
     pub size: u64,
     /// The CRC-64/NVME of the bytes.
     pub crc64: u64,
+    /// The time index of the bytes.
+    pub(crate) index: StoredIndex,
     /// Every holder of `chunks` has acknowledged an append since this time.
     pub(crate) started_at: Instant,
 }
@@ -64,6 +79,9 @@ pub enum ReceiveError<E> {
         /// The declared length.
         size: u64,
     },
+    /// The time index of the body would exceed a limit.
+    #[error(transparent)]
+    IndexTooLarge(#[from] IndexLimitError),
     /// The cluster did not accept a chunk.
     #[error(transparent)]
     Write(#[from] WriteError),
@@ -84,6 +102,7 @@ impl Writer {
         let chunk_size = self.context.profile.chunk_size();
         let (store_sender, stores) = mpsc::channel(MAX_UNCOMMITTED_BYTES.div_ceil(chunk_size));
         let (data_sender, data_receiver) = mpsc::channel(1);
+        let (index_sender, index_receiver) = mpsc::channel(1);
         let receive_chunks = async move {
             let stream = pin!(stream);
             let mut body = Body::new(stream, size);
@@ -94,20 +113,33 @@ impl Writer {
                     writer.store_chunk(ChunkKind::FileData, stored_data).await
                 });
                 // A receiver is dropped early only by an error that also cancels this future.
+                let _ = index_sender.send(data.clone()).await;
                 let _ = data_sender.send(data).await;
                 let _ = store_sender.send(store).await;
             }
             body.finish().await
         };
-        let ((), chunks, (crc64, observer)) = tokio::try_join!(
+        // The index is stored while the last chunks are in flight, and shares their commit.
+        let build_index = async {
+            let (digest, indexer) = observe_chunks(
+                index_receiver,
+                (Digest::new(CrcAlgorithm::Crc64Nvme), Indexer::default()),
+            )
+            .await;
+            let index = run_job(|| indexer.finish()).await?;
+            Ok((digest.finalize(), store_index(self, index, size).await?))
+        };
+        let ((), chunks, observer, (crc64, index)) = tokio::try_join!(
             receive_chunks,
             async { Ok(collect_chunks(stores).await?) },
             async { Ok(observe_chunks(data_receiver, observer).await) },
+            build_index,
         )?;
         let content = Content {
             chunks,
             size,
             crc64,
+            index,
             started_at,
         };
         Ok((content, observer))
@@ -130,20 +162,18 @@ async fn collect_chunks(
     Ok(chunks)
 }
 
-/// Returns the CRC-64/NVME of `chunks`, and `observer` after it has seen them.
+/// Returns `observer` after it has seen `chunks`.
 async fn observe_chunks<O: ContentObserver>(
     mut chunks: mpsc::Receiver<ChunkData>,
     mut observer: O,
-) -> (u64, O) {
-    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+) -> O {
     while let Some(data) = chunks.recv().await {
-        (digest, observer) = run_job(move || {
-            digest.update(&data.bytes);
+        observer = run_job(move || {
             observer.observe(&data.bytes);
             drop(data);
-            (digest, observer)
+            observer
         })
         .await;
     }
-    (digest.finalize(), observer)
+    observer
 }

@@ -22,11 +22,12 @@ mod volume_task;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use clast_metadata::ChunkRef;
 use clast_node::record::ChunkKind;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use self::compute::run_job;
+pub(crate) use self::compute::{run_job, start_task};
 pub(crate) use self::content::split_into_chunks;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
 use self::memory::{ChunkData, MemoryBudget, Reservation};
@@ -95,6 +96,17 @@ impl Writer {
     /// Waits for the memory that storing a chunk of `length` bytes takes.
     pub(crate) async fn reserve_memory(&self, length: usize) -> Result<Reservation, WriteError> {
         self.memory.reserve(length).await
+    }
+
+    /// Stores `bytes` as chunks of kind [`ChunkKind::Attachment`].
+    pub(crate) async fn store_attachment(&self, bytes: Bytes) -> Result<Vec<ChunkRef>, WriteError> {
+        let mut chunks = Vec::new();
+        for slice in bytes.chunks(self.context.profile.chunk_size()) {
+            let reservation = self.reserve_memory(slice.len()).await?;
+            let data = reservation.attach_bytes(bytes.slice_ref(slice));
+            chunks.push(self.store_chunk(ChunkKind::Attachment, data).await?);
+        }
+        Ok(chunks)
     }
 
     /// Returns once `data` is durable on all holders of a volume, below its committed length.

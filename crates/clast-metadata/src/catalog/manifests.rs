@@ -1,19 +1,16 @@
 //! Write-once manifests and their secondary rows.
 
-use bytes::Bytes;
 use clast_codec::Profile;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::release::{ChunkSet, queue_unreferenced};
-use super::schema::{MANIFESTS, SECONDARY_ROWS, SUMMARIES};
+use super::schema::{MANIFESTS, SUMMARIES};
+use super::secondary::insert_rows;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
-use crate::{
-    ChunkRef, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, ObjectSummary,
-    SecondaryRow,
-};
+use crate::{ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary};
 
 /// Checks that `chunks` are within the limits and hold `size` bytes.
 pub(super) fn check_content(chunks: &[ChunkRef], size: u64, profile: Profile) -> Outcome<()> {
@@ -59,9 +56,7 @@ pub(super) fn insert_if_absent(
     };
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
-    for row in &insert.secondary_rows {
-        SECONDARY_ROWS.put(transaction, &row.key[..], row)?;
-    }
+    insert_rows(transaction, insert)?;
     Ok(manifest.clone())
 }
 
@@ -90,29 +85,5 @@ impl Query for GetManifest {
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<Manifest>> {
         MANIFESTS.get(view, (self.bucket, self.key))
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ScanSecondaryRows {
-    pub start: Bytes,
-    pub end: Bytes,
-    pub limit: usize,
-}
-
-impl Query for ScanSecondaryRows {
-    type Response = Vec<SecondaryRow>;
-
-    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<SecondaryRow>> {
-        // A short page means the end of the range, so the limit cannot be capped silently.
-        let limit = self.limit;
-        ensure_argument!(
-            limit <= MAX_PAGE_LENGTH,
-            "limit {limit} exceeds {MAX_PAGE_LENGTH}"
-        );
-        SECONDARY_ROWS
-            .scan_range(view, &self.start[..], &self.end[..])?
-            .take(limit)
-            .collect()
     }
 }

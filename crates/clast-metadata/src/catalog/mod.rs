@@ -7,12 +7,14 @@ pub(crate) mod listing;
 pub(crate) mod manifests;
 pub(crate) mod release;
 mod schema;
+pub(crate) mod secondary;
 pub(crate) mod types;
 pub(crate) mod uploads;
 
 use listing::{ListObjects, ListUploads};
-use manifests::{GetManifest, ScanSecondaryRows};
+use manifests::GetManifest;
 use release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
+use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
 
@@ -25,11 +27,13 @@ crate::request::define_machine! {
         CompleteUpload,
         AbortUpload,
         RemoveUnreferencedChunks,
+        SetExclusion,
     },
     CatalogQuery {
         GetManifest,
         ListObjects,
-        ScanSecondaryRows,
+        FindSecondaryRows,
+        GetExclusion,
         GetUpload,
         ListParts,
         ListUploads,

@@ -5,14 +5,14 @@ use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
 
 use crate::table::{Key, Table};
-use crate::{Manifest, ObjectSummary, Part, SecondaryRow, UniqueId, Upload, UploadRef};
+use crate::{Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef};
 
 /// By bucket and key.
 pub(super) const MANIFESTS: Table<Manifest> = Table::new(1);
 /// By bucket and key. Separate from the manifests, so that a listing reads no chunk references.
 pub(super) const SUMMARIES: Table<ObjectSummary> = Table::new(2);
-/// By the row's own key.
-pub(super) const SECONDARY_ROWS: Table<SecondaryRow> = Table::new(3);
+/// By bucket, names, level, interval start, object key and row index.
+pub(super) const SECONDARY_ROWS: Table<ObjectRow> = Table::new(3);
 /// By upload.
 pub(super) const OPEN_UPLOADS: Table<Upload> = Table::new(4);
 /// By upload. Never deleted, so that a late duplicate cannot reopen an upload.
@@ -25,6 +25,8 @@ pub(super) const PART_HISTORY: Table<PartDecision> = Table::new(7);
 pub(super) const UPLOAD_CHUNK_COUNTS: Table<usize> = Table::new(8);
 /// Chunks that await release, by address.
 pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
+/// By bucket and key.
+pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

@@ -9,13 +9,16 @@ use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
-use crate::{ChunkRef, UniqueId};
+use crate::{ChunkRef, SecondaryRow, UniqueId};
 
 /// The most data chunks in one manifest, which keeps it within one log entry.
 pub const MAX_CHUNK_COUNT: usize = 65_536;
 
 /// The most entries in one page of a listing or scan.
 pub const MAX_PAGE_LENGTH: usize = 1000;
+
+/// The most inline attachment bytes of a manifest or part. 10,000 parts must fit in one message.
+pub const MAX_INLINE_LENGTH: usize = 4096;
 
 /// An S3 checksum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,14 +40,27 @@ pub struct ObjectAttributes {
     pub checksum: Option<Checksum>,
 }
 
-/// Derived data that is stored in volumes beside an object, such as a time index.
+/// Derived data that is stored beside an object, such as a time index.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     /// The kind of data.
     pub name: String,
-    /// The data.
+    /// The data, if it is too short to be worth a chunk.
+    pub inline: Bytes,
+    /// The data, unless it is inline.
     #[serde(with = "packed")]
     pub chunks: Arc<[ChunkRef]>,
+}
+
+impl Attachment {
+    /// Returns the length of the data.
+    pub fn get_size(&self) -> u64 {
+        let lengths = self
+            .chunks
+            .iter()
+            .map(|chunk| u64::from(chunk.address.length));
+        self.inline.len() as u64 + lengths.sum::<u64>()
+    }
 }
 
 /// The immutable description of an object.
@@ -76,15 +92,6 @@ pub struct Manifest {
     /// A gateway's MAC over the other fields.
     #[serde(with = "serde_bytes")]
     pub mac: [u8; 32],
-}
-
-/// A row of an ordered index that is inserted atomically with a manifest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SecondaryRow {
-    /// Must be unique among the rows of all manifests.
-    pub key: Bytes,
-    /// Opaque to the catalog.
-    pub value: Bytes,
 }
 
 /// A manifest to insert if its key is absent.

@@ -1,14 +1,12 @@
 //! Calls to the catalog shards.
 
-use std::ops::Range;
-
 use clast_planner::ChunkAddress;
 use clast_raft::GroupId;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::catalog::listing::{ListObjects, ListUploads, merge_entries};
-use crate::catalog::manifests::{GetManifest, ScanSecondaryRows};
+use crate::catalog::manifests::GetManifest;
 use crate::catalog::release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
 use crate::catalog::uploads::{
     AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart,
@@ -16,8 +14,8 @@ use crate::catalog::uploads::{
 use crate::catalog::{CatalogCommand, CatalogQuery};
 use crate::request::{Command, Query};
 use crate::{
-    ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing, SecondaryRow,
-    UniqueId, Upload, UploadRef, UploadState,
+    ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing, UniqueId,
+    Upload, UploadRef, UploadState,
 };
 
 impl<T: Transport> MetadataClient<T> {
@@ -32,7 +30,7 @@ impl<T: Transport> MetadataClient<T> {
         self.compute_shard(&upload.bucket, &upload.key)
     }
 
-    async fn propose_to_shard<C: Command + Into<CatalogCommand>>(
+    pub(super) async fn propose_to_shard<C: Command + Into<CatalogCommand>>(
         &self,
         shard: u32,
         command: C,
@@ -46,7 +44,7 @@ impl<T: Transport> MetadataClient<T> {
         )
     }
 
-    async fn query_shard<Q: Query + Into<CatalogQuery>>(
+    pub(super) async fn query_shard<Q: Query + Into<CatalogQuery>>(
         &self,
         shard: u32,
         query: Q,
@@ -91,24 +89,6 @@ impl<T: Transport> MetadataClient<T> {
             request: request.clone(),
         };
         Ok(merge_entries(request, self.query_all_shards(query).await?))
-    }
-
-    /// Returns the first `limit` secondary rows in `keys`. `limit` is at most
-    /// [`MAX_PAGE_LENGTH`](crate::MAX_PAGE_LENGTH).
-    pub async fn scan_secondary_rows(
-        &self,
-        keys: Range<Vec<u8>>,
-        limit: usize,
-    ) -> Result<Vec<SecondaryRow>> {
-        let query = ScanSecondaryRows {
-            start: keys.start.into(),
-            end: keys.end.into(),
-            limit,
-        };
-        let mut rows = self.query_all_shards(query).await?;
-        rows.sort_by(|left, right| left.key.cmp(&right.key));
-        rows.truncate(limit);
-        Ok(rows)
     }
 
     /// Opens a multipart upload. Its ID must not be used before this call has succeeded.

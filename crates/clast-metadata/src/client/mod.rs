@@ -2,6 +2,7 @@
 
 mod catalog;
 mod cluster;
+mod secondary;
 mod volumes;
 
 use std::sync::Arc;

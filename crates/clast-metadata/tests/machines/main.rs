@@ -6,6 +6,7 @@ mod listing;
 mod manifests;
 mod membership;
 mod repair;
+mod secondary;
 mod transport;
 mod uploads;
 mod volumes;

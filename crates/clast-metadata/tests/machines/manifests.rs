@@ -1,4 +1,4 @@
-//! Write-once manifests and secondary rows.
+//! Write-once manifests.
 
 use bytes::Bytes;
 use clast_metadata::*;
@@ -12,6 +12,7 @@ async fn first_insert_wins_and_only_chunks_owned_by_a_loser_are_released() {
     assert_eq!(client.get_manifest(BUCKET, "key").await.unwrap(), None);
     let mut winner = build_insert(BUCKET, "key", build_chunks([1, 2]));
     winner.manifest.attachments = vec![Attachment {
+        inline: Bytes::new(),
         name: "index".to_owned(),
         chunks: build_chunks([3]),
     }];
@@ -42,7 +43,8 @@ async fn invalid_insert_stores_nothing() {
     wrong_size.manifest.size = 2;
     let mut oversized_row = build_insert(BUCKET, "key", build_chunks([1]));
     oversized_row.secondary_rows = vec![SecondaryRow {
-        key: vec![0; 70_000].into(),
+        names: [(); 4].map(|()| "n".repeat(70_000)),
+        interval: 0..=0,
         value: Bytes::new(),
     }];
     for insert in [
@@ -59,27 +61,4 @@ async fn invalid_insert_stores_nothing() {
         fixture.client.get_manifest(BUCKET, "key").await.unwrap(),
         None
     );
-}
-
-#[tokio::test]
-async fn secondary_rows_of_winners_are_merged_across_shards() {
-    let fixture = Fixture::start().await;
-    for index in 0..20_u8 {
-        let mut insert = build_insert(BUCKET, &format!("key-{}", index / 2), build_chunks([]));
-        insert.secondary_rows = vec![SecondaryRow {
-            key: vec![index].into(),
-            value: Bytes::new(),
-        }];
-        fixture.client.insert_manifest(insert).await.unwrap();
-    }
-    let scan_keys = async |start, end, limit| {
-        let rows = fixture
-            .client
-            .scan_secondary_rows(vec![start]..vec![end], limit)
-            .await;
-        Vec::from_iter(rows.unwrap().iter().map(|row| row.key[0]))
-    };
-    assert_eq!(scan_keys(2, 12, 100).await, [2, 4, 6, 8, 10]);
-    assert_eq!(scan_keys(1, 255, 3).await, [2, 4, 6]);
-    assert!(scan_keys(12, 2, 100).await.is_empty());
 }

@@ -1,0 +1,142 @@
+//! Reads the attachment that holds a file's time index.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use clast_metadata::{Attachment, Manifest, SecondaryRow};
+use clast_mseed::{Directory, FormatError, PREAMBLE_LENGTH, Quality, SeriesIndex};
+use clast_rpc::encoding::encode;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use crate::object::ObjectError;
+use crate::read::{INTERNAL_ACCESS_KEY, ReadError, Reader};
+
+pub(super) const ATTACHMENT_NAME: &str = "time-index";
+
+const CACHE_CAPACITY_BYTES: u64 = 64 << 20;
+/// An estimate of the fixed memory of a cache entry.
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+/// The value of a catalog row. The variant is the format version.
+#[derive(Serialize, Deserialize)]
+pub(super) enum RowValue {
+    V1 {
+        quality: Quality,
+        /// The series' section of the stored index.
+        section: Range<u64>,
+        /// Present if the row's interval is a single span.
+        sample_rate: Option<f64>,
+    },
+}
+
+impl From<FormatError> for ObjectError {
+    fn from(error: FormatError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+pub(super) fn find_index(attachments: &[Attachment]) -> Option<&Attachment> {
+    attachments
+        .iter()
+        .find(|attachment| attachment.name == ATTACHMENT_NAME)
+}
+
+pub(super) async fn read_attachment(
+    reader: &Reader,
+    attachment: &Attachment,
+    range: Range<u64>,
+    access_key: &str,
+) -> Result<Bytes, ReadError> {
+    match attachment
+        .inline
+        .get(range.start as usize..range.end as usize)
+    {
+        Some(bytes) => Ok(attachment.inline.slice_ref(bytes)),
+        None => {
+            reader
+                .read_bytes(attachment.chunks.clone(), range, access_key)
+                .await
+        }
+    }
+}
+
+/// Returns the directory of the time index of `manifest`, if it has one.
+pub(super) async fn load_directory(
+    reader: &Reader,
+    manifest: &Manifest,
+) -> Result<Option<Directory>, ObjectError> {
+    let Some(attachment) = find_index(&manifest.attachments) else {
+        return Ok(None);
+    };
+    let read_prefix = |length| read_attachment(reader, attachment, 0..length, INTERNAL_ACCESS_KEY);
+    let length = Directory::decode_length(&read_prefix(PREAMBLE_LENGTH as u64).await?)?;
+    Ok(Some(Directory::decode(&read_prefix(length).await?)?))
+}
+
+/// Returns the secondary rows that belong to `manifest`, which depend only on its attachments.
+pub async fn load_index_rows(
+    reader: &Reader,
+    manifest: &Manifest,
+) -> Result<Vec<SecondaryRow>, ObjectError> {
+    let directory = load_directory(reader, manifest).await?;
+    Ok(directory.as_ref().map(derive_rows).unwrap_or_default())
+}
+
+pub(super) fn derive_rows(directory: &Directory) -> Vec<SecondaryRow> {
+    let rows = directory.entries.iter().flat_map(|(entry, section)| {
+        entry.extents.iter().map(|extent| SecondaryRow {
+            names: entry.id.channel.0.clone(),
+            interval: extent.interval.start.0..=extent.interval.end.0,
+            value: Bytes::from(encode(&RowValue::V1 {
+                quality: entry.id.quality,
+                section: section.clone(),
+                sample_rate: extent.sample_rate,
+            })),
+        })
+    });
+    rows.collect()
+}
+
+/// A manifest's MAC and the offset of a section.
+type SectionKey = ([u8; 32], u64);
+
+#[derive(Clone)]
+struct SectionWeighter;
+
+impl Weighter<SectionKey, Arc<SeriesIndex>> for SectionWeighter {
+    fn weight(&self, _: &SectionKey, series: &Arc<SeriesIndex>) -> u64 {
+        CACHE_ENTRY_OVERHEAD_BYTES
+            + (size_of_val(&*series.blocks) + size_of_val(&*series.spans)) as u64
+    }
+}
+
+/// Decoded sections of stored indices, which are immutable.
+pub(crate) struct SectionCache(Cache<SectionKey, Arc<SeriesIndex>, SectionWeighter>);
+
+impl SectionCache {
+    pub(crate) fn new() -> Self {
+        Self(crate::object::create_cache(
+            CACHE_CAPACITY_BYTES,
+            SectionWeighter,
+        ))
+    }
+
+    pub(super) async fn load_section(
+        &self,
+        reader: &Reader,
+        manifest: &Manifest,
+        section: Range<u64>,
+        access_key: &str,
+    ) -> Result<Arc<SeriesIndex>, ObjectError> {
+        let key = (manifest.mac, section.start);
+        let load = async {
+            let attachment = find_index(&manifest.attachments).ok_or(ObjectError::Unauthentic)?;
+            let bytes = read_attachment(reader, attachment, section, access_key).await?;
+            Ok(Arc::new(SeriesIndex::decode(&bytes)?))
+        };
+        self.0.get_or_insert_async(&key, load).await
+    }
+}

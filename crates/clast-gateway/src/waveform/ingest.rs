@@ -1,0 +1,113 @@
+//! Builds and stores the time index of an upload.
+//!
+//! Each body, whether a file or a part, is indexed as it arrives. A completion combines the indices
+//! of its parts, and reads back only the records that part boundaries split.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part, SecondaryRow};
+use clast_mseed::{Directory, FileIndex, index_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::attachment::{ATTACHMENT_NAME, derive_rows, find_index, read_attachment};
+use crate::object::ObjectError;
+use crate::read::{INTERNAL_ACCESS_KEY, Reader};
+use crate::write::{WriteError, Writer, run_job};
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// A committed time index. It is empty for content in which nothing resembles miniSEED.
+#[derive(Debug, Default)]
+pub(crate) struct StoredIndex {
+    pub attachments: Vec<Attachment>,
+    pub rows: Vec<SecondaryRow>,
+}
+
+impl StoredIndex {
+    pub(crate) fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
+        self.attachments
+            .iter()
+            .flat_map(|attachment| attachment.chunks.iter().copied())
+    }
+}
+
+/// Stores the `index` of `size` bytes of content.
+pub(crate) async fn store_index(
+    writer: &Writer,
+    index: FileIndex,
+    size: u64,
+) -> Result<StoredIndex, WriteError> {
+    if index == FileIndex::from_unrecognized(size) {
+        return Ok(StoredIndex::default());
+    }
+    let (bytes, rows) = run_job(move || {
+        let bytes = Bytes::from(index.encode());
+        let rows = derive_rows(&Directory::decode(&bytes).expect("an encoded index decodes"));
+        (bytes, rows)
+    })
+    .await;
+    let (inline, chunks) = match bytes.len() {
+        ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
+        _ => (Bytes::new(), writer.store_attachment(bytes).await?),
+    };
+    let attachment = Attachment {
+        name: ATTACHMENT_NAME.to_owned(),
+        inline,
+        chunks: chunks.into(),
+    };
+    Ok(StoredIndex {
+        attachments: vec![attachment],
+        rows,
+    })
+}
+
+/// Returns the index of the concatenation of `parts`.
+pub(crate) async fn assemble_index(
+    reader: &Reader,
+    parts: &[Part],
+) -> Result<FileIndex, ObjectError> {
+    let loads = Vec::from_iter(parts.iter().map(|part| load_part_index(reader, part)));
+    let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_READS);
+    let (mut indices, mut entry_count) = (Vec::new(), 0);
+    while let Some((size, index)) = loads.try_next().await? {
+        index.accumulate_entries(&mut entry_count)?;
+        indices.push((size, index));
+    }
+    let chunks: Arc<[_]> = parts
+        .iter()
+        .flat_map(|part| part.chunks.iter().copied())
+        .collect();
+    let seams = stream::iter(FileIndex::find_seams(&indices))
+        .map(|range| index_seam(reader, chunks.clone(), range))
+        .buffered(MAX_CONCURRENT_READS)
+        .try_collect()
+        .await?;
+    Ok(run_job(move || FileIndex::assemble(indices, seams)).await?)
+}
+
+async fn load_part_index(reader: &Reader, part: &Part) -> Result<(u64, FileIndex), ObjectError> {
+    let Some(attachment) = find_index(&part.attachments) else {
+        return Ok((part.size, FileIndex::from_unrecognized(part.size)));
+    };
+    let bytes = read_attachment(
+        reader,
+        attachment,
+        0..attachment.get_size(),
+        INTERNAL_ACCESS_KEY,
+    )
+    .await?;
+    Ok((part.size, FileIndex::decode(&bytes)?))
+}
+
+async fn index_seam(
+    reader: &Reader,
+    chunks: Arc<[ChunkRef]>,
+    range: Range<u64>,
+) -> Result<(Range<u64>, FileIndex), ObjectError> {
+    let bytes = reader
+        .read_bytes(chunks, range.clone(), INTERNAL_ACCESS_KEY)
+        .await?;
+    Ok((range, run_job(move || index_bytes(&bytes)).await?))
+}

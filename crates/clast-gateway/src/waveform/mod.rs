@@ -1,0 +1,88 @@
+//! Waveforms by channel and time.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `ingest` | Builds and stores the index of an upload |
+//! | `attachment` | Reads a stored index, and derives its catalog rows |
+//! | `search` | Finds the files that a query touches |
+//! | `plan`, `records` | Choose the blocks to read, and merge their records |
+//! | `availability` | Lists the times that have samples |
+//!
+//! A file's rows are inserted with its manifest, and a search is a linearizable read of every
+//! catalog shard. Every failure after that fails the query, so no answer omits an acknowledged file.
+
+mod attachment;
+mod availability;
+pub(crate) mod ingest;
+mod plan;
+mod records;
+mod report;
+mod search;
+
+use clast_metadata::{MetadataError, Rejection};
+use clast_mseed::{Channel, ConversionError, Time};
+
+pub(crate) use self::attachment::SectionCache;
+pub use self::attachment::load_index_rows;
+pub use self::availability::AvailableSpans;
+pub use self::plan::RecordOptions;
+pub use self::records::RecordStream;
+pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
+pub use self::search::{Search, Selector};
+use crate::object::ObjectError;
+use crate::read::ReadError;
+
+/// Why a query has no complete answer.
+#[derive(Debug, thiserror::Error)]
+pub enum WaveformError {
+    /// The query exceeds a limit.
+    #[error("the query selects more than {limit} {unit}; request fewer channels or a shorter time")]
+    TooLarge {
+        /// The limit.
+        limit: u64,
+        /// What the limit counts.
+        unit: &'static str,
+    },
+    /// A selected miniSEED 3 record has no version 2 form.
+    #[error(
+        "the miniSEED 3 record of {channel} at {start} cannot be converted to version 2: {cause}; \
+         request format=original to get the records as they are stored"
+    )]
+    Unconvertible {
+        /// The record's channel.
+        channel: Box<Channel>,
+        /// The record's start time.
+        start: Time,
+        /// What version 2 cannot represent.
+        cause: Box<ConversionError>,
+    },
+    /// The catalog, an index or a file cannot be read now.
+    #[error(transparent)]
+    Unavailable(#[from] ObjectError),
+}
+
+impl WaveformError {
+    fn check_limit(value: u64, limit: u64, unit: &'static str) -> Result<(), Self> {
+        (value <= limit)
+            .then_some(())
+            .ok_or(Self::TooLarge { limit, unit })
+    }
+}
+
+impl From<MetadataError> for WaveformError {
+    fn from(error: MetadataError) -> Self {
+        match error {
+            MetadataError::Rejected(Rejection::TooManyRows { max_row_count }) => Self::TooLarge {
+                limit: max_row_count as u64,
+                unit: "combinations of request line, channel and file",
+            },
+            error => Self::Unavailable(error.into()),
+        }
+    }
+}
+
+impl From<ReadError> for WaveformError {
+    fn from(error: ReadError) -> Self {
+        Self::Unavailable(error.into())
+    }
+}

@@ -1,0 +1,131 @@
+//! What `stat` says about a file's time index, and the exclusion of a file from queries.
+
+use clast_metadata::Manifest;
+use clast_mseed::{Directory, DirectoryEntry, FileIndex, SkippedRange};
+use serde::{Deserialize, Serialize};
+
+use super::attachment::load_directory;
+use crate::Gateway;
+use crate::object::ObjectError;
+
+/// The summary of a file's time index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexReport {
+    /// Whether the file is hidden from time queries.
+    pub excluded: bool,
+    /// The number of valid miniSEED records.
+    pub record_count: u64,
+    /// Their total length.
+    pub indexed_bytes: u64,
+    /// The length of the rest of the file.
+    pub skipped_bytes: u64,
+    /// The length of the stored index, without its catalog rows.
+    pub index_size: u64,
+    /// One entry for each channel and quality.
+    pub channels: Vec<ChannelReport>,
+    /// The first ranges that were not indexed.
+    pub skipped: Vec<SkippedReport>,
+}
+
+/// The samples of one channel and quality in a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelReport {
+    /// `NET.STA.LOC.CHA`.
+    pub channel: String,
+    /// R, D, Q or M.
+    pub quality: char,
+    /// The time of the first sample.
+    pub start: String,
+    /// The time of the last sample.
+    pub end: String,
+}
+
+/// Bytes that were not indexed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkippedReport {
+    /// The offset in the file.
+    pub offset: u64,
+    /// The number of bytes.
+    pub length: u64,
+    /// What was found at `offset`.
+    pub reason: String,
+}
+
+/// Hides a file from time queries, or shows it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExclusionCommand {
+    /// The bucket name.
+    pub bucket: String,
+    /// The object key.
+    pub key: String,
+    /// Whether the file is hidden.
+    pub excluded: bool,
+}
+
+impl Gateway {
+    /// Summarizes the time index of `manifest`.
+    pub async fn describe_index(&self, manifest: &Manifest) -> Result<IndexReport, ObjectError> {
+        let directory = load_directory(self.reader(), manifest).await?;
+        let Directory { summary, entries } = directory.unwrap_or_else(|| Directory {
+            summary: FileIndex::from_unrecognized(manifest.size).summary,
+            entries: Vec::new(),
+        });
+        let exclusion = self
+            .context
+            .metadata
+            .get_exclusion(&manifest.bucket, &manifest.key);
+        Ok(IndexReport {
+            excluded: !entries.is_empty() && exclusion.await?.is_excluded,
+            record_count: summary.record_count,
+            indexed_bytes: summary.record_bytes,
+            skipped_bytes: manifest.size - summary.record_bytes,
+            index_size: manifest
+                .attachments
+                .iter()
+                .map(|attachment| attachment.get_size())
+                .sum(),
+            channels: entries
+                .iter()
+                .filter_map(|(entry, _)| describe_series(entry))
+                .collect(),
+            skipped: summary.skipped.iter().map(describe_skipped_range).collect(),
+        })
+    }
+
+    /// Applies `command`, whose key must exist.
+    pub async fn set_exclusion(&self, command: &ExclusionCommand) -> Result<(), ObjectError> {
+        let ExclusionCommand {
+            bucket,
+            key,
+            excluded,
+        } = command;
+        self.context
+            .metadata
+            .set_exclusion(bucket, key, *excluded)
+            .await?;
+        tracing::info!(
+            bucket,
+            key,
+            excluded,
+            "set a file's exclusion from time queries"
+        );
+        Ok(())
+    }
+}
+
+fn describe_series(entry: &DirectoryEntry) -> Option<ChannelReport> {
+    Some(ChannelReport {
+        channel: entry.id.channel.to_string(),
+        quality: entry.id.quality.to_code(),
+        start: entry.extents.first()?.interval.start.to_string(),
+        end: entry.extents.last()?.interval.end.to_string(),
+    })
+}
+
+fn describe_skipped_range(SkippedRange { range, reason }: &SkippedRange) -> SkippedReport {
+    SkippedReport {
+        offset: range.start,
+        length: range.end - range.start,
+        reason: reason.to_string(),
+    }
+}

@@ -1,0 +1,164 @@
+//! Finds the files that a query touches.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_metadata::{Manifest, ObjectRow, RowSelector};
+use clast_mseed::{Channel, Interval, Quality, SeriesIndex, Span, Time};
+use clast_planner::Timestamp;
+use clast_rpc::encoding::decode;
+
+use super::WaveformError;
+use super::attachment::RowValue;
+use crate::Gateway;
+use crate::object::ObjectError;
+
+const MAX_ROW_COUNT: usize = 200_000;
+/// The most spans that one query may hold in memory.
+pub(super) const MAX_SPAN_COUNT: u64 = 1_000_000;
+/// The index sections that one query loads at once.
+pub(super) const MAX_CONCURRENT_LOADS: usize = 16;
+
+/// Channels and a time window.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Selector {
+    /// Upper-case patterns, with `*` and `?`, for the network, station, location and channel.
+    pub patterns: [Vec<String>; 4],
+    /// The requested times.
+    pub window: Interval,
+}
+
+/// What a query selects, and on whose behalf.
+#[derive(Clone, Debug)]
+pub struct Search {
+    /// The access key whose memory share the reads use.
+    pub access_key: String,
+    /// Patterns of the buckets that the caller may read.
+    pub buckets: Vec<String>,
+    /// The query selects the union of these.
+    pub selectors: Vec<Selector>,
+    /// The accepted quality codes, from `RDQM`.
+    pub quality_codes: String,
+}
+
+/// One catalog row: a period of one series in one file.
+pub(super) struct Source {
+    pub bucket: String,
+    pub key: String,
+    pub created_at: Timestamp,
+    pub quality: Quality,
+    pub section: Range<u64>,
+    pub extent: Interval,
+    /// Present if `extent` is a single span.
+    pub sample_rate: Option<f64>,
+}
+
+impl Source {
+    fn from_row(
+        ObjectRow {
+            bucket,
+            key,
+            created_at,
+            row,
+        }: ObjectRow,
+    ) -> Result<(Channel, Self), ObjectError> {
+        let RowValue::V1 {
+            quality,
+            section,
+            sample_rate,
+        } = decode(&row.value).map_err(|error| {
+            ObjectError::Unavailable(format!("invalid time index row: {error}"))
+        })?;
+        let extent = Interval {
+            start: Time(*row.interval.start()),
+            end: Time(*row.interval.end()),
+        };
+        Ok((
+            Channel(row.names),
+            Self {
+                bucket,
+                key,
+                created_at,
+                quality,
+                section,
+                extent,
+                sample_rate,
+            },
+        ))
+    }
+
+    /// Identifies the series and file, which can have several extents.
+    pub fn get_series_key(&self) -> (&str, &str, Quality) {
+        (&self.bucket, &self.key, self.quality)
+    }
+}
+
+/// The part of a query that concerns one channel.
+#[derive(Default)]
+pub(super) struct ChannelMatch {
+    /// Ascending and disjoint.
+    pub windows: Vec<Interval>,
+    /// Distinct, and sorted by [`Source::get_series_key`].
+    pub sources: Vec<Source>,
+}
+
+impl ChannelMatch {
+    /// Returns the parts of `span` that are in the windows.
+    pub fn clip_span(&self, span: Span) -> impl Iterator<Item = Span> {
+        span.interval
+            .intersect_all(&self.windows)
+            .map(move |interval| Span { interval, ..span })
+    }
+}
+
+impl Gateway {
+    pub(super) async fn find_channels(
+        &self,
+        search: &Search,
+    ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
+            patterns: selector.patterns.clone(),
+            interval: selector.window.start.0..=selector.window.end.0,
+        }));
+        let rows =
+            self.context
+                .metadata
+                .find_secondary_rows(&search.buckets, &selectors, MAX_ROW_COUNT);
+        let mut channels = BTreeMap::<_, ChannelMatch>::new();
+        for (selector_index, row) in rows.await? {
+            let (channel, source) = Source::from_row(row)?;
+            if search.quality_codes.contains(source.quality.to_code()) {
+                let found = channels.entry(channel).or_default();
+                found.windows.push(search.selectors[selector_index].window);
+                found.sources.push(source);
+            }
+        }
+        let compare_sources = |left: &Source, right: &Source| {
+            (left.get_series_key(), left.extent).cmp(&(right.get_series_key(), right.extent))
+        };
+        for ChannelMatch { windows, sources } in channels.values_mut() {
+            *windows = Interval::compute_union(std::mem::take(windows));
+            sources.sort_by(compare_sources);
+            sources.dedup_by(|left, right| compare_sources(left, right).is_eq());
+        }
+        Ok(channels)
+    }
+
+    pub(super) async fn load_series(
+        &self,
+        source: &Source,
+        access_key: &str,
+    ) -> Result<(Arc<Manifest>, Arc<SeriesIndex>), ObjectError> {
+        let manifest = self
+            .objects()
+            .get_manifest(&source.bucket, &source.key)
+            .await?;
+        let manifest = manifest.ok_or(ObjectError::Unauthentic)?;
+        let series = self
+            .index_sections
+            .load_section(self.reader(), &manifest, source.section.clone(), access_key)
+            .await?;
+        Ok((manifest, series))
+    }
+}

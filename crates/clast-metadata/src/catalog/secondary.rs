@@ -1,0 +1,337 @@
+//! Secondary rows: finds objects by a tuple of names and an interval.
+//!
+//! Rows sort by bucket, names, *level* and interval start. An interval of level `l` is shorter than
+//! `4^l`, so those that overlap a query start within one key range per level. A scan seeks from one
+//! such range to the next, and past names that no pattern can match. Its cost therefore depends on
+//! the number of matching names and rows, and not on the rows of other times.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use bytes::Bytes;
+use clast_codec::Profile;
+use clast_planner::Timestamp;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+use wildmatch::WildMatch;
+
+use super::schema::{EXCLUSIONS, SECONDARY_ROWS};
+use crate::error::Outcome;
+use crate::request::{Command, Query};
+use crate::table::{Key, StringPrefix};
+use crate::{MAX_PAGE_LENGTH, ManifestInsert, Rejection};
+
+/// The rows that one page examines, whether or not they match.
+const MAX_EXAMINED_ROW_COUNT: usize = 4 * MAX_PAGE_LENGTH;
+
+/// A row of an interval index, inserted atomically with a manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecondaryRow {
+    /// The names by which the row is found.
+    pub names: [String; 4],
+    /// The interval by which the row is found.
+    pub interval: RangeInclusive<i64>,
+    /// Opaque to the catalog.
+    pub value: Bytes,
+}
+
+/// A secondary row with its object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRow {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The object's key.
+    pub key: String,
+    /// When the object was stored.
+    pub created_at: Timestamp,
+    /// The row.
+    pub row: SecondaryRow,
+}
+
+/// Selects secondary rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSelector {
+    /// Each name must match one of its patterns, in which `*` and `?` are wildcards.
+    pub patterns: [Vec<String>; 4],
+    /// The row's interval must overlap this one.
+    pub interval: RangeInclusive<i64>,
+}
+
+/// Whether the secondary rows of an object are hidden from searches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// Whether the rows are hidden.
+    pub is_excluded: bool,
+    /// Compare-and-swap token; increases with every change.
+    pub revision: u64,
+}
+
+impl ObjectRow {
+    /// Returns the bucket followed by the names.
+    fn get_path(&self) -> [&str; 5] {
+        let [first, second, third, fourth] = &self.row.names;
+        [&self.bucket, first, second, third, fourth]
+    }
+
+    fn get_level(&self) -> u8 {
+        let length = self.row.interval.end().abs_diff(*self.row.interval.start());
+        (u64::BITS - length.leading_zeros()).div_ceil(2) as u8
+    }
+}
+
+impl Key for [&str] {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        self.iter().for_each(|name| name.append_to(bytes));
+    }
+}
+
+pub(super) fn insert_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
+    let manifest = &insert.manifest;
+    for (index, row) in (0_u32..).zip(&insert.secondary_rows) {
+        let stored = ObjectRow {
+            bucket: manifest.bucket.clone(),
+            key: manifest.key.clone(),
+            created_at: manifest.created_at,
+            row: row.clone(),
+        };
+        let position = (
+            stored.get_level(),
+            (row.interval.start(), (&manifest.key, index)),
+        );
+        SECONDARY_ROWS.put(transaction, (&stored.get_path()[..], position), &stored)?;
+    }
+    Ok(())
+}
+
+struct Pattern<'a> {
+    /// The text before the first wildcard.
+    prefix: &'a str,
+    /// `None` if the pattern has no wildcard.
+    matcher: Option<WildMatch>,
+}
+
+impl<'a> Pattern<'a> {
+    fn new(text: &'a str) -> Self {
+        match text.split_once(['*', '?']) {
+            Some((prefix, _)) => Self {
+                prefix,
+                matcher: Some(WildMatch::new(text)),
+            },
+            None => Self {
+                prefix: text,
+                matcher: None,
+            },
+        }
+    }
+
+    fn matches(&self, name: &str) -> bool {
+        self.matcher
+            .as_ref()
+            .map_or(name == self.prefix, |matcher| matcher.matches(name))
+    }
+}
+
+enum Step {
+    Accept,
+    Ignore,
+    /// Continue at this key, or stop if no later row can match.
+    Seek(Option<Vec<u8>>),
+}
+
+struct Scan<'a> {
+    /// The patterns of each component of a path.
+    patterns: Vec<Vec<Pattern<'a>>>,
+    interval: &'a RangeInclusive<i64>,
+}
+
+impl<'a> Scan<'a> {
+    fn new(buckets: &'a [String], selector: &'a RowSelector) -> Self {
+        let lists = std::iter::once(buckets).chain(selector.patterns.iter().map(Vec::as_slice));
+        let patterns = lists.map(|list| list.iter().map(|text| Pattern::new(text)).collect());
+        Self {
+            patterns: patterns.collect(),
+            interval: &selector.interval,
+        }
+    }
+
+    fn examine_row(&self, row: &ObjectRow) -> Step {
+        let path = row.get_path();
+        let mut components = path.iter().zip(&self.patterns);
+        if let Some(depth) =
+            components.position(|(name, list)| !list.iter().any(|pattern| pattern.matches(name)))
+        {
+            return Step::Seek(self.find_key_after(&path[..=depth]));
+        }
+        let get_min_start = |level: u8| {
+            self.interval
+                .start()
+                .saturating_sub_unsigned(4_u64.saturating_pow(level.into()))
+        };
+        let seek_to_level = |level| {
+            Step::Seek(Some(
+                (&path[..], (level, get_min_start(level))).to_key_bytes(),
+            ))
+        };
+        let (level, interval) = (row.get_level(), &row.row.interval);
+        if *interval.start() < get_min_start(level) {
+            seek_to_level(level)
+        } else if interval.start() > self.interval.end() {
+            seek_to_level(level + 1)
+        } else if interval.end() < self.interval.start() {
+            Step::Ignore
+        } else {
+            Step::Accept
+        }
+    }
+
+    /// Returns a lower bound of the matching keys that follow all keys under `path`.
+    fn find_key_after(&self, path: &[&str]) -> Option<Vec<u8>> {
+        let (&name, parent) = path.split_last()?;
+        let mut patterns = self.patterns[parent.len()].iter();
+        if patterns.any(|pattern| pattern.matcher.is_some() && name.starts_with(pattern.prefix)) {
+            return Some((parent, (StringPrefix(name), 1_u8)).to_key_bytes());
+        }
+        self.find_first_key(parent, Some(name))
+            .or_else(|| self.find_key_after(parent))
+    }
+
+    /// Returns a lower bound of the keys under `parent` that match a pattern above `after`.
+    fn find_first_key(&self, parent: &[&str], after: Option<&str>) -> Option<Vec<u8>> {
+        let Some(patterns) = self.patterns.get(parent.len()) else {
+            return Some(parent.to_key_bytes());
+        };
+        let candidates = patterns
+            .iter()
+            .filter(|pattern| Some(pattern.prefix) > after);
+        let first = candidates.min_by_key(|pattern| (pattern.prefix, pattern.matcher.is_none()))?;
+        match first.matcher {
+            Some(_) => Some((parent, StringPrefix(first.prefix)).to_key_bytes()),
+            None => self.find_first_key(&[parent, &[first.prefix]].concat(), None),
+        }
+    }
+}
+
+/// Where a search continues.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    selector_index: usize,
+    key: Option<Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindSecondaryRows {
+    /// Patterns of bucket names.
+    pub buckets: Vec<String>,
+    pub selectors: Vec<RowSelector>,
+    pub cursor: Cursor,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RowPage {
+    /// Each row with the index of its selector.
+    pub rows: Vec<(usize, ObjectRow)>,
+    pub next_cursor: Option<Cursor>,
+    examined_count: usize,
+}
+
+impl RowPage {
+    /// Adds the rows of `scan` from `cursor` on. Breaks with the next key if the page is full.
+    fn add_rows(
+        &mut self,
+        view: &ReadView,
+        scan: &Scan<'_>,
+        cursor: Cursor,
+    ) -> Outcome<ControlFlow<Vec<u8>>> {
+        let mut next_key = cursor
+            .key
+            .map(Vec::from)
+            .or_else(|| scan.find_first_key(&[], None));
+        while let Some(start) = next_key.take() {
+            for entry in SECONDARY_ROWS.scan_entries(view, &start[..])? {
+                let (key, row) = entry?;
+                if self.examined_count == MAX_EXAMINED_ROW_COUNT {
+                    return Ok(ControlFlow::Break(key));
+                }
+                self.examined_count += 1;
+                match scan.examine_row(&row) {
+                    Step::Accept if !get_exclusion(view, &row.bucket, &row.key)?.is_excluded => {
+                        self.rows.push((cursor.selector_index, row));
+                    }
+                    Step::Accept | Step::Ignore => {}
+                    Step::Seek(key) => {
+                        next_key = key;
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+impl Query for FindSecondaryRows {
+    type Response = RowPage;
+
+    fn execute(mut self, view: &ReadView, _: &Identity) -> Outcome<RowPage> {
+        let mut page = RowPage::default();
+        for (selector_index, selector) in self
+            .selectors
+            .iter()
+            .enumerate()
+            .skip(self.cursor.selector_index)
+        {
+            let cursor = Cursor {
+                selector_index,
+                key: self.cursor.key.take(),
+            };
+            if let ControlFlow::Break(key) =
+                page.add_rows(view, &Scan::new(&self.buckets, selector), cursor)?
+            {
+                page.next_cursor = Some(Cursor {
+                    selector_index,
+                    key: Some(key.into()),
+                });
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
+
+fn get_exclusion(view: &ReadView, bucket: &str, key: &str) -> Outcome<Exclusion> {
+    Ok(EXCLUSIONS.get(view, (bucket, key))?.unwrap_or_default())
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetExclusion {
+    pub bucket: String,
+    pub key: String,
+}
+
+impl Query for GetExclusion {
+    type Response = Exclusion;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Exclusion> {
+        get_exclusion(view, &self.bucket, &self.key)
+    }
+}
+
+/// Stores `exclusion` if its revision directly follows the stored one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetExclusion {
+    pub bucket: String,
+    pub key: String,
+    pub exclusion: Exclusion,
+}
+
+impl Command for SetExclusion {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let current = get_exclusion(transaction, &self.bucket, &self.key)?;
+        if current != self.exclusion && current.revision + 1 != self.exclusion.revision {
+            return Err(Rejection::Conflict.into());
+        }
+        EXCLUSIONS.put(transaction, (self.bucket, self.key), &self.exclusion)
+    }
+}

@@ -1,0 +1,230 @@
+//! Converts miniSEED 3 records to version 2 without changing a sample value.
+//!
+//! Start times are rounded to microseconds, and extra headers are dropped.
+
+use chrono::{Datelike, Timelike};
+
+use crate::header::{Fields, compute_nominal_rate};
+use crate::{Channel, Header, HeaderError, parse_header, steim};
+
+const TEXT: u8 = 0;
+const INT16: u8 = 1;
+const INT32: u8 = 3;
+const FLOAT32: u8 = 4;
+const FLOAT64: u8 = 5;
+const STEIM1: u8 = 10;
+const STEIM2: u8 = 11;
+
+const MAX_SAMPLE_COUNT: usize = u16::MAX as usize;
+/// The samples in each piece of a split record. With its header, a piece nearly fills a power of two.
+const SPLIT_SAMPLE_COUNT: usize = (32 << 10) - 128;
+const MIN_RECORD_LENGTH: usize = 256;
+
+/// Why a record has no version 2 form.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ConversionError {
+    /// The input is not a complete record.
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    /// A code does not fit in its field.
+    #[error("the codes {0} exceed the lengths 2, 5, 2 and 3")]
+    CodeTooLong(Channel),
+    /// The payload's layout is unknown.
+    #[error("data encoding {0} has no known version 2 form")]
+    UnsupportedEncoding(u8),
+    /// The rate is outside the range of a 32-bit float.
+    #[error("sample rate {0:e} is out of range")]
+    RateOutOfRange(f64),
+    /// The payload is too short or fails its integrity check.
+    #[error("the payload does not hold the {0} samples that the header declares")]
+    InvalidPayload(u32),
+}
+
+/// Returns one or more version 2 records with the samples of `record`.
+pub fn convert_to_version2(record: &[u8]) -> Result<Vec<u8>, ConversionError> {
+    let header = parse_header(record)?;
+    if header.version == 2 {
+        return Ok(record.to_vec());
+    }
+    let bytes = header
+        .length
+        .and_then(|length| record.get(..length))
+        .ok_or(HeaderError::Incomplete)?;
+    let payload_length = Fields {
+        bytes,
+        is_big_endian: false,
+    }
+    .read_u32(36)?;
+    let payload = &bytes[bytes.len() - payload_length as usize..];
+    let mut writer = RecordWriter::new(header, bytes[3], bytes[15])?;
+    let sample_count = header.sample_count as usize;
+    let invalid_payload = ConversionError::InvalidPayload(header.sample_count);
+    let (width, samples) = match writer.encoding {
+        STEIM1 | STEIM2 if sample_count <= MAX_SAMPLE_COUNT => {
+            return Ok(writer.build_record(0, sample_count, payload));
+        }
+        STEIM1 | STEIM2 => {
+            let samples = steim::decode_samples(payload, writer.encoding == STEIM2, sample_count);
+            writer.encoding = INT32;
+            (
+                4,
+                samples
+                    .ok_or(invalid_payload)?
+                    .into_iter()
+                    .flat_map(i32::to_be_bytes)
+                    .collect(),
+            )
+        }
+        encoding => {
+            let width = get_sample_width(encoding)?;
+            let mut samples = payload
+                .get(..sample_count * width)
+                .ok_or(invalid_payload)?
+                .to_vec();
+            samples.chunks_mut(width).for_each(<[u8]>::reverse);
+            (width, samples)
+        }
+    };
+    let pieces = samples.chunks(SPLIT_SAMPLE_COUNT * width).enumerate();
+    let records = pieces.map(|(index, piece)| {
+        writer.build_record(index * SPLIT_SAMPLE_COUNT, piece.len() / width, piece)
+    });
+    Ok(Vec::from_iter(records).concat())
+}
+
+fn get_sample_width(encoding: u8) -> Result<usize, ConversionError> {
+    match encoding {
+        TEXT => Ok(1),
+        INT16 => Ok(2),
+        INT32 | FLOAT32 => Ok(4),
+        FLOAT64 => Ok(8),
+        _ => Err(ConversionError::UnsupportedEncoding(encoding)),
+    }
+}
+
+/// Writes big-endian version 2 records for one version 3 header.
+struct RecordWriter<'a> {
+    header: Header<'a>,
+    /// The sequence number, quality and codes.
+    text_fields: String,
+    flags: u8,
+    encoding: u8,
+}
+
+impl<'a> RecordWriter<'a> {
+    fn new(header: Header<'a>, flags: u8, encoding: u8) -> Result<Self, ConversionError> {
+        let codes = header.get_channel();
+        let [network, station, location, channel] = &codes.0;
+        let quality = header.quality.to_code();
+        let text_fields = format!("000000{quality} {station:5}{location:2}{channel:3}{network:2}");
+        if text_fields.len() != 20 {
+            return Err(ConversionError::CodeTooLong(codes));
+        }
+        if header.sample_rate != 0.0 && !(header.sample_rate as f32).is_normal() {
+            return Err(ConversionError::RateOutOfRange(header.sample_rate));
+        }
+        Ok(Self {
+            header,
+            text_fields,
+            flags,
+            encoding,
+        })
+    }
+
+    fn build_record(
+        &self,
+        first_sample_index: usize,
+        sample_count: usize,
+        payload: &[u8],
+    ) -> Vec<u8> {
+        let rate = self.header.sample_rate;
+        let (factor, multiplier) = approximate_rate(rate);
+        let nominal_error = (compute_nominal_rate(factor, multiplier) - rate).abs();
+        let needs_blockette_100 = (f64::from(rate as f32) - rate).abs() < nominal_error;
+        let data_offset = if needs_blockette_100 { 128 } else { 64 };
+        let length = (data_offset + payload.len())
+            .next_power_of_two()
+            .max(MIN_RECORD_LENGTH);
+        let leading_samples = Header {
+            sample_count: first_sample_index as u32 + 1,
+            ..self.header
+        };
+        let start = leading_samples.get_span().interval.end.round_to_date_time();
+        let microsecond = start.nanosecond() / 1000;
+        let [is_calibration, is_time_questionable, is_clock_locked] =
+            [0, 1, 2].map(|bit| (self.flags >> bit) & 1);
+
+        let mut record = Vec::with_capacity(length);
+        record.extend(self.text_fields.as_bytes());
+        append_words(&mut record, [start.year() as u16, start.ordinal() as u16]);
+        record.extend([
+            start.hour() as u8,
+            start.minute() as u8,
+            start.second() as u8,
+            0,
+        ]);
+        append_words(
+            &mut record,
+            [(microsecond / 100) as u16, sample_count as u16],
+        );
+        append_words(&mut record, [factor as u16, multiplier as u16]);
+        record.extend([
+            is_calibration,
+            is_clock_locked << 5,
+            is_time_questionable << 7,
+        ]);
+        // The blockette count and a time correction of 0.
+        record.extend([2 + u8::from(needs_blockette_100), 0, 0, 0, 0]);
+        append_words(&mut record, [data_offset as u16, 48]);
+        append_words(&mut record, [1000, 56]);
+        record.extend([self.encoding, 1, length.ilog2() as u8, 0]);
+        append_words(
+            &mut record,
+            [1001, if needs_blockette_100 { 64 } else { 0 }],
+        );
+        record.extend([0, (microsecond % 100) as u8, 0, 0]);
+        if needs_blockette_100 {
+            append_words(&mut record, [100, 0]);
+            record.extend((rate as f32).to_be_bytes());
+        }
+        record.resize(data_offset, 0);
+        record.extend(payload);
+        record.resize(length, 0);
+        record
+    }
+}
+
+fn append_words(record: &mut Vec<u8>, words: [u16; 2]) {
+    record.extend(words.map(u16::to_be_bytes).as_flattened());
+}
+
+/// Returns a factor and multiplier close to `rate`, from its continued fraction.
+fn approximate_rate(rate: f64) -> (i16, i16) {
+    const LIMIT: f64 = i16::MAX as f64;
+    if rate == 0.0 {
+        return (0, 0);
+    }
+    // A period is written like a rate, with both signs reversed.
+    let (value, sign) = if rate >= 1.0 {
+        (rate, 1)
+    } else {
+        (rate.recip(), -1)
+    };
+    if value > LIMIT {
+        let multiplier = (value / LIMIT).ceil();
+        return (
+            sign * (value / multiplier).round() as i16,
+            sign * multiplier as i16,
+        );
+    }
+    let (mut previous, mut current, mut remainder) = ((1.0, 0.0), (value.floor(), 1.0), value);
+    loop {
+        remainder = remainder.fract().recip();
+        let term = remainder.floor();
+        let next = (term * current.0 + previous.0, term * current.1 + previous.1);
+        if next.0 > LIMIT {
+            return (sign * current.0 as i16, -sign * current.1 as i16);
+        }
+        (previous, current) = (current, next);
+    }
+}

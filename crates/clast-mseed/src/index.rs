@@ -1,0 +1,244 @@
+//! The time index of one file, and its assembly from the indices of parts.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, Interval, MAX_RECORD_LENGTH, Quality, SkipReason, Span, Time, join_spans};
+
+/// Keeps a file's catalog rows within one log entry.
+const MAX_SERIES_COUNT: usize = 20_000;
+/// Bounds the memory of an index. It exceeds the number of 512-byte records in 2 GB.
+const MAX_ENTRY_COUNT: usize = 4_000_000;
+/// Further skipped ranges are counted but not listed.
+const MAX_SKIPPED_RANGE_COUNT: usize = 100;
+
+/// A file's index would exceed a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the miniSEED file has more than {MAX_SERIES_COUNT} channels or needs more than \
+     {MAX_ENTRY_COUNT} time index entries; split it into several files"
+)]
+pub struct IndexLimitError;
+
+pub(crate) fn check_limits(series_count: usize, entry_count: usize) -> Result<(), IndexLimitError> {
+    let is_within_limits = series_count <= MAX_SERIES_COUNT && entry_count <= MAX_ENTRY_COUNT;
+    is_within_limits.then_some(()).ok_or(IndexLimitError)
+}
+
+/// Identifies a series: the records of one channel and quality that have samples.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SeriesId {
+    /// The codes.
+    pub channel: Channel,
+    /// The quality.
+    pub quality: Quality,
+}
+
+/// A byte range that starts and ends with a record of one series.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    /// The offset in the file.
+    pub offset: u64,
+    /// The length of the range, which may include other series and skipped bytes.
+    pub length: u32,
+    /// The total length of the series' own records.
+    pub record_bytes: u32,
+    pub(crate) first_second: i64,
+    pub(crate) last_second: i64,
+}
+
+impl Block {
+    /// Returns the byte range in the file.
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.wrapping_add(self.length.into())
+    }
+
+    /// Returns an interval that contains every sample of the series in the block.
+    pub fn get_interval(&self) -> Interval {
+        Interval {
+            start: Time::from_seconds(self.first_second),
+            end: Time::from_seconds(self.last_second).add_nanoseconds(999_999_999),
+        }
+    }
+}
+
+/// The index of one series in one file.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SeriesIndex {
+    /// The locations of the records, by ascending offset.
+    pub blocks: Vec<Block>,
+    /// The times of the samples, by ascending start.
+    pub spans: Vec<Span>,
+}
+
+impl SeriesIndex {
+    /// Returns the blocks that may have samples in `windows`, which are ascending and disjoint.
+    pub fn find_blocks(&self, windows: &[Interval]) -> Vec<Block> {
+        let Some((first, last)) = windows.first().zip(windows.last()) else {
+            return Vec::new();
+        };
+        let (start, end) = (first.start.to_seconds(), last.end.to_seconds());
+        (self.blocks.iter().copied())
+            .filter(|block| block.last_second >= start && block.first_second <= end)
+            .filter(|block| block.get_interval().intersect_all(windows).next().is_some())
+            .collect()
+    }
+}
+
+/// Bytes that were not indexed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedRange {
+    /// The byte range in the file.
+    pub range: Range<u64>,
+    /// What was found at the start of the range.
+    pub reason: SkipReason,
+}
+
+/// What was indexed and what was not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The number of valid records.
+    pub record_count: u64,
+    /// Their total length.
+    pub record_bytes: u64,
+    /// From the start of the first valid record to the end of the last.
+    pub record_range: Option<Range<u64>>,
+    /// The first ranges outside the valid records.
+    pub skipped: Vec<SkippedRange>,
+}
+
+impl Summary {
+    pub(crate) fn add_skipped_range(&mut self, range: Range<u64>, reason: SkipReason) {
+        let has_capacity = self.skipped.len() < MAX_SKIPPED_RANGE_COUNT;
+        match self.skipped.last_mut() {
+            Some(last) if last.range.end == range.start && last.reason == reason => {
+                last.range.end = range.end
+            }
+            _ if has_capacity && !range.is_empty() => {
+                self.skipped.push(SkippedRange { range, reason })
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn extend_record_range(&mut self, range: Range<u64>) {
+        self.record_range.get_or_insert(range.clone()).end = range.end;
+    }
+}
+
+/// The index of a file, or of any byte range that was scanned as if it were one.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FileIndex {
+    /// What was indexed.
+    pub summary: Summary,
+    /// The index of each series.
+    pub series: BTreeMap<SeriesId, SeriesIndex>,
+}
+
+impl FileIndex {
+    /// Returns the index of `size` bytes in which nothing resembles miniSEED.
+    pub fn from_unrecognized(size: u64) -> Self {
+        let mut index = Self::default();
+        index
+            .summary
+            .add_skipped_range(0..size, SkipReason::Unrecognized);
+        index
+    }
+
+    /// Returns the *seams* of a file that was indexed in `parts`, each given with its size: the
+    /// ranges that may hold a record that a part boundary splits.
+    pub fn find_seams(parts: &[(u64, Self)]) -> Vec<Range<u64>> {
+        const MAX_DISTANCE: u64 = MAX_RECORD_LENGTH as u64;
+        let mut seams: Vec<Range<u64>> = Vec::new();
+        let mut boundary = 0;
+        for [(left_size, left), (right_size, right)] in parts.array_windows() {
+            boundary += left_size;
+            let [left_records, right_records] =
+                [left, right].map(|index| index.summary.record_range.as_ref());
+            let tail_length = left_size - left_records.map_or(0, |range| range.end);
+            let head_length = right_records.map_or(*right_size, |range| range.start);
+            let is_unrecognized = tail_length >= MAX_DISTANCE
+                && *left == Self::from_unrecognized(*left_size)
+                && right_records.is_none();
+            if tail_length > 0 && !is_unrecognized {
+                let start = boundary - tail_length.min(MAX_DISTANCE);
+                let end = boundary + head_length.min(MAX_DISTANCE);
+                match seams.last_mut() {
+                    Some(previous) if previous.end > start => previous.end = end,
+                    _ => seams.push(start..end),
+                }
+            }
+        }
+        seams
+    }
+
+    /// Combines the indices of `parts` with those of the ranges from [`Self::find_seams`].
+    pub fn assemble(
+        parts: Vec<(u64, Self)>,
+        seams: Vec<(Range<u64>, Self)>,
+    ) -> Result<Self, IndexLimitError> {
+        let mut file = Self::default();
+        let mut seams = seams.into_iter().peekable();
+        let (mut offset, mut seam_end) = (0, 0);
+        for (size, part) in parts {
+            let seam = seams.next_if(|(range, _)| range.start < offset + size);
+            let seam_start = seam.as_ref().map_or(u64::MAX, |(range, _)| range.start);
+            file.append_index(part, offset, seam_end..seam_start);
+            if let Some((range, index)) = seam {
+                seam_end = range.end;
+                file.append_index(index, range.start, range);
+            }
+            offset += size;
+        }
+        file.normalize()
+    }
+
+    /// Appends the index of the bytes at `offset`. Its skipped ranges count only within `scope`.
+    fn append_index(&mut self, other: Self, offset: u64, scope: Range<u64>) {
+        let summary = &mut self.summary;
+        summary.record_count += other.summary.record_count;
+        summary.record_bytes += other.summary.record_bytes;
+        if let Some(range) = other.summary.record_range {
+            summary.extend_record_range(offset + range.start..offset + range.end);
+        }
+        for SkippedRange { range, reason } in other.summary.skipped {
+            let range = scope.start.max(offset + range.start)..scope.end.min(offset + range.end);
+            summary.add_skipped_range(range, reason);
+        }
+        for (id, SeriesIndex { blocks, spans }) in other.series {
+            let series = self.series.entry(id).or_default();
+            let shift_block = |block: Block| Block {
+                offset: offset + block.offset,
+                ..block
+            };
+            series.blocks.extend(blocks.into_iter().map(shift_block));
+            series.spans.extend(spans);
+        }
+    }
+
+    /// Returns the number of blocks and spans.
+    fn count_entries(&self) -> usize {
+        self.series
+            .values()
+            .map(|series| series.blocks.len() + series.spans.len())
+            .sum()
+    }
+
+    /// Adds this part's entries to `entry_count`, and fails once a file of all parts would.
+    pub fn accumulate_entries(&self, entry_count: &mut usize) -> Result<(), IndexLimitError> {
+        *entry_count += self.count_entries();
+        check_limits(self.series.len(), *entry_count)
+    }
+
+    /// Sorts and joins the spans, and checks the limits.
+    pub(crate) fn normalize(mut self) -> Result<Self, IndexLimitError> {
+        for series in self.series.values_mut() {
+            let spans = join_spans(series.spans.drain(..).map(|span| (span, ())).collect());
+            series.spans = spans.into_iter().map(|(span, ())| span).collect();
+        }
+        check_limits(self.series.len(), self.count_entries())?;
+        Ok(self)
+    }
+}

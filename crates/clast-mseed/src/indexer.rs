@@ -1,0 +1,194 @@
+//! Builds the index of a byte stream that arrives in slices of any length.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::index::check_limits;
+use crate::scanner::{Boundary, Item, scan_item};
+use crate::{Block, FileIndex, Header, IndexLimitError, Record, SeriesId, SeriesIndex, Summary};
+
+/// A block ends once it has this many bytes of its own series: half a default symbol.
+const TARGET_BLOCK_BYTES: u32 = 64 << 10;
+/// A block ends before a longer run of other bytes, which a query then does not fetch.
+const MAX_BLOCK_GAP: u64 = 256 << 10;
+const MAX_BLOCK_LENGTH: u64 = 2 << 20;
+
+/// The least input that is copied to complete an item that began in an earlier slice.
+const MIN_COPY_LENGTH: usize = 8 << 10;
+
+/// Indexes a byte stream. The result does not depend on how the stream is sliced.
+#[derive(Default)]
+pub struct Indexer {
+    builder: Builder,
+    /// The start of an item that needs more input.
+    pending: Vec<u8>,
+}
+
+impl Indexer {
+    /// Processes the next `bytes` of the stream.
+    pub fn push(&mut self, bytes: &[u8]) {
+        let mut copied_length = 0;
+        while self.pending.len() > copied_length {
+            if copied_length == bytes.len() {
+                return;
+            }
+            let end = bytes
+                .len()
+                .min(copied_length + self.pending.len().max(MIN_COPY_LENGTH));
+            self.pending.extend(&bytes[copied_length..end]);
+            copied_length = end;
+            let consumed_length = self.builder.scan_bytes(&self.pending, false);
+            self.pending.drain(..consumed_length);
+        }
+        let bytes = &bytes[copied_length - self.pending.len()..];
+        let consumed_length = self.builder.scan_bytes(bytes, false);
+        bytes[consumed_length..].clone_into(&mut self.pending);
+    }
+
+    /// Ends the stream and returns its index.
+    pub fn finish(mut self) -> Result<FileIndex, IndexLimitError> {
+        self.builder.scan_bytes(&self.pending, true);
+        let Builder {
+            summary,
+            mut series,
+            series_by_id,
+            entry_count,
+            ..
+        } = self.builder;
+        check_limits(series.len(), entry_count)?;
+        let take_series = |(id, index)| (id, std::mem::take(&mut series[index]));
+        let series = series_by_id.into_iter().map(take_series).collect();
+        FileIndex { summary, series }.normalize()
+    }
+}
+
+/// Indexes `bytes` as a whole file.
+pub fn index_bytes(bytes: &[u8]) -> Result<FileIndex, IndexLimitError> {
+    let mut indexer = Indexer::default();
+    indexer.push(bytes);
+    indexer.finish()
+}
+
+#[derive(Default)]
+struct Builder {
+    offset: u64,
+    previous_length: usize,
+    summary: Summary,
+    entry_count: usize,
+    series: Vec<SeriesIndex>,
+    series_by_id: BTreeMap<SeriesId, usize>,
+    /// By version, quality and undecoded codes, so that a record costs no allocation.
+    series_by_key: HashMap<Vec<u8>, usize>,
+    current_key: Vec<u8>,
+    current_series: usize,
+}
+
+impl Builder {
+    /// Adds the items at the start of `bytes` that are decided, and returns their length.
+    fn scan_bytes(&mut self, bytes: &[u8], is_end: bool) -> usize {
+        let mut position = 0;
+        while check_limits(self.series.len(), self.entry_count).is_ok() {
+            let previous_length = self.previous_length;
+            let boundary = if is_end {
+                Boundary::InputEnd { previous_length }
+            } else {
+                Boundary::Open
+            };
+            let Some(item) = scan_item(&bytes[position..], boundary) else {
+                return position;
+            };
+            let length = self.add_item(item);
+            position += length;
+            self.offset += length as u64;
+        }
+        bytes.len()
+    }
+
+    fn add_item(&mut self, item: Item<'_>) -> usize {
+        let (length, reason) = match item {
+            Item::Record(record) => {
+                self.add_record(&record);
+                return record.bytes.len();
+            }
+            Item::Rejected { length, reason } => (length, reason),
+            Item::Filler { length, reason } => match self.summary.skipped.last() {
+                Some(last) if last.range.end == self.offset => (length, last.reason),
+                _ => (length, reason),
+            },
+        };
+        self.summary
+            .add_skipped_range(self.offset..self.offset + length as u64, reason);
+        length
+    }
+
+    fn add_record(&mut self, Record { header, bytes }: &Record<'_>) {
+        let (offset, length) = (self.offset, bytes.len() as u32);
+        self.previous_length = bytes.len();
+        self.summary.record_count += 1;
+        self.summary.record_bytes += u64::from(length);
+        self.summary
+            .extend_record_range(offset..offset + u64::from(length));
+        if header.sample_count == 0 {
+            return;
+        }
+        self.select_series(header);
+        let SeriesIndex { blocks, spans } = &mut self.series[self.current_series];
+        let previous_count = blocks.len() + spans.len();
+        let span = header.get_span();
+        match spans.last_mut() {
+            Some(last) if last.is_continued_by(&span) => last.interval.end = span.interval.end,
+            _ => spans.push(span),
+        }
+        let block = Block {
+            offset,
+            length,
+            record_bytes: length,
+            first_second: span.interval.start.to_seconds(),
+            last_second: span.interval.end.to_seconds(),
+        };
+        append_block(blocks, block);
+        self.entry_count += blocks.len() + spans.len() - previous_count;
+    }
+
+    /// Makes the series of `header` current, and creates it if it is new.
+    fn select_series(&mut self, header: &Header<'_>) {
+        let (key, prefix) = (&mut self.current_key, [header.version, header.quality.0]);
+        if key.split_first_chunk() == Some((&prefix, header.source)) {
+            return;
+        }
+        key.clear();
+        key.extend(prefix);
+        key.extend(header.source);
+        if let Some(&index) = self.series_by_key.get(key) {
+            self.current_series = index;
+            return;
+        }
+        let id = SeriesId {
+            channel: header.get_channel(),
+            quality: header.quality,
+        };
+        self.current_series = *self.series_by_id.entry(id).or_insert_with(|| {
+            self.series.push(SeriesIndex::default());
+            self.series.len() - 1
+        });
+        // Padding and letter case give one series any number of keys.
+        if self.series_by_key.len() < 2 * self.series.len() {
+            self.series_by_key.insert(key.clone(), self.current_series);
+        }
+    }
+}
+
+fn append_block(blocks: &mut Vec<Block>, next: Block) {
+    match blocks.last_mut() {
+        Some(last)
+            if last.record_bytes < TARGET_BLOCK_BYTES
+                && next.offset - last.get_range().end <= MAX_BLOCK_GAP
+                && next.get_range().end - last.offset <= MAX_BLOCK_LENGTH =>
+        {
+            last.length = (next.get_range().end - last.offset) as u32;
+            last.record_bytes += next.record_bytes;
+            last.first_second = last.first_second.min(next.first_second);
+            last.last_second = last.last_second.max(next.last_second);
+        }
+        _ => blocks.push(next),
+    }
+}

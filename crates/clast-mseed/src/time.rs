@@ -1,0 +1,131 @@
+//! UTC times and closed intervals.
+
+use std::fmt;
+use std::str::FromStr;
+
+use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike};
+use serde::{Deserialize, Serialize};
+
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+
+/// Nanoseconds since 1970, without leap seconds. Arithmetic saturates, in 1677 and 2262.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Time(pub i64);
+
+impl Time {
+    /// Converts whole seconds since 1970.
+    pub fn from_seconds(seconds: i64) -> Self {
+        Self(seconds.saturating_mul(NANOSECONDS_PER_SECOND))
+    }
+
+    /// Returns the seconds since 1970, rounded down.
+    pub fn to_seconds(self) -> i64 {
+        self.0.div_euclid(NANOSECONDS_PER_SECOND)
+    }
+
+    /// Adds `seconds`, rounded to the nearest nanosecond.
+    pub fn add_seconds(self, seconds: f64) -> Self {
+        self.add_nanoseconds((seconds * 1e9 + 0.5_f64.copysign(seconds)) as i64)
+    }
+
+    pub(crate) fn add_nanoseconds(self, nanoseconds: i64) -> Self {
+        Self(self.0.saturating_add(nanoseconds))
+    }
+
+    /// Rounds to the nearest microsecond, the resolution of miniSEED 2 and the FDSN services.
+    pub(crate) fn round_to_date_time(self) -> NaiveDateTime {
+        let rounded = self.0.saturating_add(500).div_euclid(1000);
+        DateTime::from_timestamp_nanos(rounded.saturating_mul(1000)).naive_utc()
+    }
+}
+
+/// The text is not an ISO 8601 time.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid time {0:?}: expected YYYY-MM-DD[Thh:mm[:ss[.ffffff]]], in UTC")]
+pub struct InvalidTime(String);
+
+impl FromStr for Time {
+    type Err = InvalidTime;
+
+    fn from_str(text: &str) -> Result<Self, InvalidTime> {
+        let normalized = text.trim().to_ascii_uppercase().replacen(' ', "T", 1);
+        let utc = normalized.strip_suffix('Z').unwrap_or(&normalized);
+        let parsed = NaiveDateTime::parse_from_str(utc, "%Y-%m-%dT%H:%M:%S%.f")
+            .or_else(|_| NaiveDateTime::parse_from_str(utc, "%Y-%m-%dT%H:%M"))
+            .or_else(|_| NaiveDate::parse_from_str(utc, "%Y-%m-%d").map(NaiveDateTime::from))
+            .or_else(|_| DateTime::parse_from_rfc3339(&normalized).map(|time| time.naive_utc()));
+        // A year with fewer digits may be a day or a month.
+        let time = parsed.ok().filter(|_| utc.find('-') == Some(4));
+        let time = time.ok_or_else(|| InvalidTime(text.to_owned()))?.and_utc();
+        Ok(Self::from_seconds(time.timestamp()).add_nanoseconds(time.nanosecond().into()))
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = self.round_to_date_time();
+        let (date, hour, minute, second) = (time.date(), time.hour(), time.minute(), time.second());
+        let microsecond = time.nanosecond() / 1000;
+        write!(
+            formatter,
+            "{date}T{hour:02}:{minute:02}:{second:02}.{microsecond:06}Z"
+        )
+    }
+}
+
+/// The times from `start` to `end`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Interval {
+    /// The first time.
+    pub start: Time,
+    /// The last time.
+    pub end: Time,
+}
+
+impl Interval {
+    /// Every representable time.
+    pub const ALL: Self = Self {
+        start: Time(i64::MIN),
+        end: Time(i64::MAX),
+    };
+
+    /// Returns the times that are in both intervals, if there are any.
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        let (start, end) = (self.start.max(other.start), self.end.min(other.end));
+        (start <= end).then_some(Self { start, end })
+    }
+
+    /// Iterates over the intersections with `sorted`, whose intervals are ascending and disjoint.
+    pub fn intersect_all(self, sorted: &[Self]) -> impl Iterator<Item = Self> {
+        let first_index = sorted.partition_point(|other| other.end < self.start);
+        sorted[first_index..]
+            .iter()
+            .map_while(move |&other| self.intersect(other))
+    }
+
+    /// Returns the smallest interval that contains both intervals.
+    pub fn extend_to(self, other: Self) -> Self {
+        Self {
+            start: self.start.min(other.start),
+            end: self.end.max(other.end),
+        }
+    }
+
+    /// Returns the union of `intervals` as ascending, disjoint intervals.
+    pub fn compute_union(mut intervals: Vec<Self>) -> Vec<Self> {
+        intervals.sort_unstable();
+        intervals.dedup_by(|next, previous| {
+            let overlaps = next.start <= previous.end;
+            if overlaps {
+                *previous = previous.extend_to(*next);
+            }
+            overlaps
+        });
+        intervals
+    }
+
+    /// Returns the seconds from `start` to `end`.
+    pub fn get_duration(self) -> f64 {
+        self.end.0.saturating_sub(self.start.0) as f64 / 1e9
+    }
+}

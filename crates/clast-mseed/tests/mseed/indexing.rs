@@ -1,0 +1,203 @@
+//! The index finds every valid record, however the file is damaged, sliced or split into parts.
+
+use clast_mseed::{
+    Directory, FileIndex, IndexLimitError, Indexer, Interval, SkipReason, Time,
+    convert_to_version2, index_bytes, iter_records, parse_header,
+};
+use rand::Rng;
+
+use crate::generator::*;
+
+/// Returns the sorted records in `window`, reading only the blocks that `index` selects.
+fn query_index<'a>(index: &FileIndex, file: &'a [u8], window: Interval) -> Vec<&'a [u8]> {
+    let mut selected = Vec::new();
+    for (id, series) in &index.series {
+        for block in series.find_blocks(&[window]) {
+            let bytes = &file[block.offset as usize..][..block.length as usize];
+            let mut records = Vec::from_iter(iter_records(bytes));
+            records.retain(|record| record.header.get_channel() == id.channel);
+            let record_bytes: usize = records.iter().map(|record| record.bytes.len()).sum();
+            assert_eq!(record_bytes, block.record_bytes as usize);
+            selected.extend(records.iter().map(|record| record.bytes));
+        }
+    }
+    filter_records(selected, window)
+}
+
+fn filter_records(mut records: Vec<&[u8]>, window: Interval) -> Vec<&[u8]> {
+    records.retain(|record| {
+        window
+            .intersect(parse_header(record).unwrap().get_span().interval)
+            .is_some()
+    });
+    records.sort_unstable();
+    records
+}
+
+fn index_parts(parts: &[&[u8]]) -> Vec<(u64, FileIndex)> {
+    parts
+        .iter()
+        .map(|part| (part.len() as u64, index_bytes(part).unwrap()))
+        .collect()
+}
+
+fn assemble_parts(parts: &[&[u8]]) -> FileIndex {
+    let (file, indices) = (parts.concat(), index_parts(parts));
+    let seams = FileIndex::find_seams(&indices).into_iter().map(|range| {
+        let index = index_bytes(&file[range.start as usize..range.end as usize]);
+        (range, index.unwrap())
+    });
+    FileIndex::assemble(indices, seams.collect()).unwrap()
+}
+
+#[test]
+fn queries_equal_a_linear_search_for_whole_and_multipart_files() {
+    for (seed, mut rng) in iter_generators(200) {
+        let records = generate_records(&mut rng);
+        let file = concatenate_with_damage(&records, &mut rng);
+        let max_part_length = [300, 5000, 200_000][seed as usize % 3];
+        let parts = split_randomly(&file, max_part_length, &mut rng);
+        let start = Time::from_seconds(EPOCH_SECONDS + rng.random_range(0..5000));
+        let end = start.add_seconds(rng.random_range(0.0..2000.0));
+        let (whole, assembled) = (index_bytes(&file).unwrap(), assemble_parts(&parts));
+        for (left, right) in whole.series.values().zip(assembled.series.values()) {
+            assert_eq!(left.spans, right.spans, "seed {seed}");
+        }
+        for index in [whole, assembled] {
+            assert_eq!(
+                FileIndex::decode(&index.encode()).as_ref(),
+                Ok(&index),
+                "seed {seed}"
+            );
+            let skipped = index.summary.skipped.iter();
+            let skipped_bytes: u64 = skipped
+                .map(|skipped| skipped.range.end - skipped.range.start)
+                .sum();
+            assert_eq!(
+                skipped_bytes + index.summary.record_bytes,
+                file.len() as u64,
+                "seed {seed}"
+            );
+            for window in [Interval::ALL, Interval { start, end }] {
+                let expected = filter_records(records.iter().map(Vec::as_slice).collect(), window);
+                assert!(
+                    query_index(&index, &file, window) == expected,
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn mutated_files_index_alike_in_any_slices_and_never_panic() {
+    for (seed, mut rng) in iter_generators(200) {
+        let mut records = generate_records(&mut rng);
+        for record in &mut records {
+            for _ in 0..rng.random_range(0..3) {
+                record[rng.random_range(0..64)] = rng.random::<u8>() >> rng.random_range(0..8);
+            }
+            let _ = convert_to_version2(record);
+        }
+        let file = concatenate_with_damage(&records, &mut rng);
+        let mut indexer = Indexer::default();
+        for slice in split_randomly(&file, [50, 30_000][seed as usize % 2], &mut rng) {
+            indexer.push(slice);
+        }
+        let index = indexer.finish().unwrap();
+        assert_eq!(index, index_bytes(&file).unwrap(), "seed {seed}");
+        let mut encoded = index.encode();
+        let offset = rng.random_range(0..encoded.len());
+        encoded[offset] = rng.random();
+        let _ = FileIndex::decode(&encoded);
+    }
+}
+
+#[test]
+fn aligned_parts_and_other_formats_have_no_seams() {
+    let file = Vec::from_iter((0..8).flat_map(|index| build_version2("A", 100 * index)));
+    let find_seams = |file: &[u8], length| {
+        FileIndex::find_seams(&index_parts(&Vec::from_iter(file.chunks(length))))
+    };
+    assert_eq!(find_seams(&file, 1024), []);
+    assert_eq!(find_seams(&vec![b'x'; 11 << 20], 5 << 20), []);
+    assert_eq!(find_seams(&file, 1500), [1024..1536, 2560..3072]);
+}
+
+#[test]
+fn records_without_a_length_field_survive_any_part_boundary() {
+    let mut records = [0, 100, 200, 300].map(|second| build_version2("A", second));
+    records.iter_mut().for_each(|record| record[46..48].fill(0));
+    let file = records.concat();
+    for boundary in 560..file.len() {
+        let index = assemble_parts(&[&file[..boundary], &file[boundary..]]);
+        assert!(
+            query_index(&index, &file, Interval::ALL) == records,
+            "boundary {boundary}"
+        );
+    }
+}
+
+#[test]
+fn summary_gives_the_reason_for_each_skipped_range() {
+    let record = build_version2("A", 0);
+    let alter_byte = |mut bytes: Vec<u8>, offset: usize| {
+        bytes[offset] = 99;
+        bytes
+    };
+    let version3 = build_version3("A", 0, 1.0, &[1; 50]);
+    for (damage, reason) in [
+        (vec![b'x'; 77], SkipReason::Unrecognized),
+        (
+            format!("{:128}", "000001V").into_bytes(),
+            SkipReason::ControlRecords,
+        ),
+        (record[..300].to_vec(), SkipReason::Truncated),
+        (alter_byte(record.clone(), 54), SkipReason::InvalidHeader),
+        (
+            alter_byte(version3.clone(), 40),
+            SkipReason::UnsupportedIdentifier,
+        ),
+        (alter_byte(version3, 100), SkipReason::ChecksumMismatch),
+    ] {
+        let summary = index_bytes(&[&record[..], &damage, &record].concat())
+            .unwrap()
+            .summary;
+        let range = 512..512 + damage.len() as u64;
+        assert_eq!(
+            summary.skipped,
+            [clast_mseed::SkippedRange { range, reason }]
+        );
+        assert_eq!(summary.record_count, 2);
+    }
+}
+
+#[test]
+fn index_of_a_multiplexed_day_file_is_below_a_thousandth_of_it() {
+    let records =
+        (0..864 * 12).map(|index| build_version2(&format!("S{}", index % 12), index / 12 * 100));
+    let file = Vec::from_iter(records).concat();
+    assert!(index_bytes(&file).unwrap().encode().len() * 1000 < file.len());
+}
+
+#[test]
+fn record_with_a_distant_date_gets_its_own_extent() {
+    let file = [0, 100, 500, 9_000_000]
+        .map(|second| build_version2("A", second))
+        .concat();
+    let directory = Directory::decode(&index_bytes(&file).unwrap().encode()).unwrap();
+    let extents = directory.entries[0].0.extents.iter();
+    let extents =
+        Vec::from_iter(extents.map(|extent| (extent.interval.get_duration(), extent.sample_rate)));
+    assert_eq!(extents, [(599.0, None), (99.0, Some(1.0))]);
+}
+
+#[test]
+fn too_many_channels_are_refused() {
+    let records = Vec::from_iter((0..20_001).map(|index| build_version2(&index.to_string(), 0)));
+    assert_eq!(
+        index_bytes(&records[1..].concat()).unwrap().series.len(),
+        20_000
+    );
+    assert_eq!(index_bytes(&records.concat()), Err(IndexLimitError));
+}
