@@ -113,12 +113,11 @@ impl Summary {
     pub(crate) fn add_skipped_range(&mut self, range: Range<u64>, reason: SkipReason) {
         let has_capacity = self.skipped.len() < MAX_SKIPPED_RANGE_COUNT;
         match self.skipped.last_mut() {
+            _ if range.is_empty() => {}
             Some(last) if last.range.end == range.start && last.reason == reason => {
                 last.range.end = range.end
             }
-            _ if has_capacity && !range.is_empty() => {
-                self.skipped.push(SkippedRange { range, reason })
-            }
+            _ if has_capacity => self.skipped.push(SkippedRange { range, reason }),
             _ => {}
         }
     }

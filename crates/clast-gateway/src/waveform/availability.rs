@@ -10,12 +10,25 @@ use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT, Source};
 use super::{Search, WaveformError};
 use crate::Gateway;
 
-/// The spans of each file, cut to the query's windows, with their quality and upload time.
-pub type AvailableSpans = BTreeMap<Channel, Vec<(Quality, Span, Timestamp)>>;
+/// Samples without a gap in one file, cut to a query's window.
+#[derive(Clone, Copy, Debug)]
+pub struct AvailableSpan {
+    /// The times and the sample rate.
+    pub span: Span,
+    /// The quality of the records.
+    pub quality: Quality,
+    /// When the file was stored.
+    pub created_at: Timestamp,
+    /// Whether the file's bucket can be read without credentials.
+    pub is_open: bool,
+}
 
 impl Gateway {
     /// Returns the spans that `search` selects.
-    pub async fn find_spans(&self, search: &Search) -> Result<AvailableSpans, WaveformError> {
+    pub async fn find_spans(
+        &self,
+        search: &Search,
+    ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
         let channels = self.find_channels(search).await?;
         let loads = channels.iter().flat_map(|(channel, found)| {
             found.sources.iter().map(move |source| async move {
@@ -24,13 +37,18 @@ impl Gateway {
             })
         });
         let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
-        let (mut available, mut span_count) = (AvailableSpans::new(), 0);
+        let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let view = self.context.cluster.get_view();
         while let Some((channel, source, spans)) = loads.try_next().await? {
             span_count += spans.len() as u64;
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
-            let spans = spans
-                .into_iter()
-                .map(|span| (source.quality, span, source.created_at));
+            let bucket = view.get_bucket(&source.bucket);
+            let spans = spans.into_iter().map(|span| AvailableSpan {
+                span,
+                quality: source.quality,
+                created_at: source.created_at,
+                is_open: bucket.is_some_and(|bucket| bucket.anonymous_read),
+            });
             available.entry(channel.clone()).or_default().extend(spans);
         }
         Ok(available)

@@ -24,7 +24,7 @@ use clast_mseed::{Channel, ConversionError, Time};
 
 pub(crate) use self::attachment::SectionCache;
 pub use self::attachment::load_index_rows;
-pub use self::availability::AvailableSpans;
+pub use self::availability::AvailableSpan;
 pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};

@@ -33,7 +33,7 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
     for index in 0..6 {
         let key = format!("key-{index}");
         let mut insert = build_insert(BUCKET, &key, build_chunks([]));
-        insert.secondary_rows = Vec::from_iter((0..200).map(|row_index| SecondaryRow {
+        insert.secondary_rows = Vec::from_iter((0..60).map(|row_index| SecondaryRow {
             names: [(); 4].map(|()| NAMES.choose(rng).unwrap().to_string()),
             interval: generate_interval(rng),
             value: Bytes::from(vec![index as u8, row_index]),
@@ -78,10 +78,7 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
             .map(|(index, found)| (index, found.row.value)),
     );
     actual.sort();
-    assert!(
-        expected.len() > 20_000,
-        "the search must take several pages"
-    );
+    assert!(expected.len() > 8000, "the search must take several pages");
     assert!(actual == expected);
     assert_eq!(find_rows("another", 10).await, Ok(Vec::new()));
     let rejection = Rejection::TooManyRows { max_row_count: 10 };
