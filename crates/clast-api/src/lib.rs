@@ -6,6 +6,7 @@ mod query;
 mod router;
 mod s3;
 mod server;
+mod tls;
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use clast_gateway::Gateway;
 use tokio_util::sync::CancellationToken;
 
 use crate::router::{Endpoint, Router};
+pub use crate::tls::{TlsError, TlsFiles};
 
 /// The settings of the HTTP front ends.
 #[derive(Clone, Debug)]
@@ -23,6 +25,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// The address of the admin endpoint.
     pub admin_listen: SocketAddr,
+    /// The certificate of both endpoints. Without one they serve plain HTTP.
+    pub tls: Option<TlsFiles>,
     /// The region that buckets report. Requests may be signed for any region.
     pub region: String,
 }
@@ -38,6 +42,9 @@ pub enum ServeError {
         /// The error of the operating system.
         source: io::Error,
     },
+    /// The HTTPS certificate is unusable.
+    #[error(transparent)]
+    Tls(#[from] TlsError),
     /// The gateway lost its session.
     #[error("another process has registered with this gateway's bundle")]
     Superseded,
@@ -54,12 +61,13 @@ pub async fn serve(
     };
     let s3_listener = bind_address(config.listen)?;
     let admin_listener = bind_address(config.admin_listen)?;
-    tracing::info!(%config.listen, %config.admin_listen, "serving HTTP");
+    let tls = config.tls.map(TlsFiles::create_acceptor).transpose()?;
+    tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
 
     let router = Arc::new(Router::new(gateway.clone(), config.region));
     let servers = futures::future::join(
-        server::serve_endpoint(s3_listener, Endpoint::S3, &router, &shutdown),
-        server::serve_endpoint(admin_listener, Endpoint::Admin, &router, &shutdown),
+        server::serve_endpoint(s3_listener, Endpoint::S3, &tls, &router, &shutdown),
+        server::serve_endpoint(admin_listener, Endpoint::Admin, &tls, &router, &shutdown),
     );
     tokio::select! {
         _ = servers => Ok(()),

@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use s3s::{Body, HttpRequest, HttpResponse};
 
 use crate::admin;
+use crate::admin::response::create_text_response;
 use crate::metrics::HttpMetrics;
 use crate::s3::SignedService;
 
@@ -78,9 +79,11 @@ impl Router {
 
     async fn handle_admin_request(&self, peer: IpAddr, request: HttpRequest) -> HttpResponse {
         match request.uri().path() {
-            "/health" => admin::check_health(&self.gateway).await,
-            "/metrics" if peer.to_canonical().is_loopback() => admin::encode_metrics(&self.gateway),
-            "/metrics" => admin::create_text_response(
+            "/health" => admin::status::check_health(&self.gateway).await,
+            "/metrics" if peer.to_canonical().is_loopback() => {
+                admin::status::encode_metrics(&self.gateway)
+            }
+            "/metrics" => create_text_response(
                 StatusCode::FORBIDDEN,
                 format!(
                     "/metrics answers loopback clients only; sign a request for {}metrics",
@@ -90,10 +93,7 @@ impl Router {
             path if path.starts_with(admin::PATH_PREFIX) => {
                 self.signed_service.handle_request(request).await
             }
-            _ => admin::create_text_response(
-                StatusCode::NOT_FOUND,
-                "the admin endpoint has no such path",
-            ),
+            _ => create_text_response(StatusCode::NOT_FOUND, "the admin endpoint has no such path"),
         }
     }
 }

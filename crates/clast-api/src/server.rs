@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +11,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -28,6 +29,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The kernel closes a connection whose client accepts no response bytes for this long.
 const SEND_TIMEOUT_MS: u32 = 120_000;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -46,6 +48,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn serve_endpoint(
     listener: TcpListener,
     endpoint: Endpoint,
+    tls: &Option<TlsAcceptor>,
     router: &Arc<Router>,
     shutdown: &CancellationToken,
 ) {
@@ -57,8 +60,9 @@ pub(crate) async fn serve_endpoint(
     {
         // A child token has its own lock, which every poll of the connection takes.
         let (router, shutdown) = (router.clone(), shutdown.child_token());
+        let tls = tls.clone();
         connections.spawn(async move {
-            if let Err(error) = serve_connection(stream, endpoint, router, shutdown).await {
+            if let Err(error) = serve_connection(stream, tls, endpoint, router, shutdown).await {
                 tracing::debug!(%error, "an HTTP connection failed");
             }
             drop(permit);
@@ -94,10 +98,9 @@ async fn accept_connection(
     }
 }
 
-/// Serves one connection. An error in a response body closes it before `Content-Length` bytes
-/// were sent, so a failed read never looks complete.
 async fn serve_connection(
-    mut stream: TcpStream,
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
     endpoint: Endpoint,
     router: Arc<Router>,
     shutdown: CancellationToken,
@@ -105,6 +108,22 @@ async fn serve_connection(
     stream.set_nodelay(true)?;
     set_tcp_user_timeout(&stream, SEND_TIMEOUT_MS)?;
     let peer = stream.peer_addr()?.ip();
+    let Some(acceptor) = tls else {
+        return serve_requests(stream, peer, endpoint, router, shutdown).await;
+    };
+    let stream = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    serve_requests(stream, peer, endpoint, router, shutdown).await
+}
+
+/// Serves one connection. An error in a response body closes it before `Content-Length` bytes
+/// were sent, so a failed read never looks complete.
+async fn serve_requests(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: IpAddr,
+    endpoint: Endpoint,
+    router: Arc<Router>,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
     let service = service_fn(move |request| {
         let router = router.clone();
         async move { Ok::<_, Infallible>(router.handle_request(endpoint, peer, request).await) }
@@ -135,7 +154,7 @@ async fn serve_connection(
 
 /// Reads the rest of a refused upload. Closing a socket with unread input resets the connection,
 /// and the client would see the reset instead of the error response.
-async fn discard_input(mut stream: TcpStream) -> io::Result<()> {
+async fn discard_input(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
     stream.shutdown().await?;
     timeout(
         LINGER_TIMEOUT,

@@ -12,6 +12,9 @@ pub struct ClusterFile {
     pub access_key: String,
     pub secret_key: String,
     pub region: String,
+    /// PEM file of the CA of the HTTPS endpoints, unless the operating system trusts it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_bundle: Option<PathBuf>,
     pub gateways: Vec<GatewayEntry>,
     #[serde(default)]
     pub nodes: Vec<NodeEntry>,
@@ -65,6 +68,7 @@ impl ClusterFile {
     pub fn get_client_config(&self, endpoint: &str) -> ClientConfig {
         ClientConfig {
             region: self.region.clone(),
+            ca_bundle: self.ca_bundle.clone(),
             ..ClientConfig::new(endpoint, &self.access_key, &self.secret_key)
         }
     }

@@ -1,6 +1,7 @@
 //! Buckets. They are never deleted, so a bucket in the local view certainly exists.
 
 use clast_metadata::{Bucket, MetadataError};
+use serde::{Deserialize, Serialize};
 
 use crate::gateway::Gateway;
 
@@ -18,6 +19,16 @@ pub enum CreateBucketError {
     Metadata(#[from] MetadataError),
 }
 
+/// The command that allows or forbids reads of a bucket without credentials.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetAnonymousRead {
+    /// The name of the bucket.
+    pub bucket: String,
+    /// Whether anyone may get and list its objects.
+    pub anonymous_read: bool,
+}
+
 impl Gateway {
     /// Creates the bucket `name` unless it exists.
     pub async fn create_bucket(&self, name: &str) -> Result<Bucket, CreateBucketError> {
@@ -31,6 +42,18 @@ impl Gateway {
     pub async fn find_bucket(&self, name: &str) -> Result<Option<Bucket>, MetadataError> {
         self.find_in_view(|view| view.get_bucket(name).cloned())
             .await
+    }
+
+    /// Commits `command` and applies it to this gateway.
+    pub async fn set_anonymous_read(
+        &self,
+        command: &SetAnonymousRead,
+    ) -> Result<(), MetadataError> {
+        let metadata = &self.context.metadata;
+        metadata
+            .set_anonymous_read(&command.bucket, command.anonymous_read)
+            .await?;
+        self.context.cluster.refresh().await.map(drop)
     }
 
     /// Lists all buckets in name order. The result is linearizable.

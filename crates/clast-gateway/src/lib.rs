@@ -21,7 +21,7 @@ pub mod waveform;
 pub mod write;
 
 pub use access_keys::{AccessKeyError, AccessKeyPair};
-pub use buckets::CreateBucketError;
+pub use buckets::{CreateBucketError, SetAnonymousRead};
 pub use config::GatewayConfig;
 pub use export::ExportError;
 pub use gateway::{Gateway, StartError};

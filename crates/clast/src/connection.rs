@@ -16,7 +16,7 @@ pub struct ConnectionArguments {
     /// [default: AWS_ENDPOINT_URL]
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     endpoint: Vec<String>,
-    /// PEM file of the certificates to trust for HTTPS [default: those of the operating system]
+    /// PEM file of the certificates to trust for HTTPS, unless the cluster file has `ca_bundle` [default: those of the operating system]
     #[arg(long, env = "AWS_CA_BUNDLE", value_name = "FILE")]
     ca_bundle: Option<PathBuf>,
 }
@@ -48,7 +48,7 @@ impl ConnectionArguments {
             None => self.read_environment()?,
         };
         for config in &mut configs {
-            config.ca_bundle.clone_from(&self.ca_bundle);
+            config.ca_bundle = config.ca_bundle.take().or_else(|| self.ca_bundle.clone());
         }
         Ok(configs)
     }

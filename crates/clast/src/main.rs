@@ -1,6 +1,7 @@
 //! The `clast` program: servers, development cluster, and client and operator commands.
 
 mod bench;
+mod cluster;
 mod connection;
 mod demo;
 mod dev;
@@ -49,6 +50,9 @@ enum Command {
     /// Inspect volumes
     #[command(subcommand)]
     Volume(operator::VolumeCommand),
+    /// Create a cluster, and manage its credentials and members
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
     /// Run a storage node
     Node(server::NodeArguments),
     /// Run a gateway
@@ -78,6 +82,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Bucket(command) => run_async(command.run()),
         Command::Status(arguments) => run_async(operator::show_status(arguments)),
         Command::Volume(command) => run_async(command.run()),
+        Command::Cluster(command) => run_async(command.run()),
         Command::Node(arguments) => arguments.run(),
         Command::Gateway(arguments) => arguments.run(),
         Command::Bench(arguments) => run_async(arguments.run()),

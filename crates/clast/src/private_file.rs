@@ -1,6 +1,8 @@
 //! Atomic writes of files that only their owner may read.
 
+use std::fs::DirBuilder;
 use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::Context;
@@ -19,4 +21,13 @@ pub fn write_private_file(
         std::io::Result::Ok(())
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Creates the directory `path` and its parents with mode 0700, unless they exist.
+pub fn create_private_directory(path: &Path) -> anyhow::Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -13,6 +13,7 @@ use rustix::process::Signal;
 use tokio::net::TcpStream;
 use toml::Value;
 
+use super::https;
 use super::options::UpOptions;
 use super::process::{ChildProcess, ProcessHandle};
 use super::readiness::{check_cluster, wait_until_ready};
@@ -63,6 +64,9 @@ impl DevCluster {
         };
         cluster.check_fixed_options(options)?;
         let settings = options.override_settings(cluster.state.settings.clone());
+        if settings.https {
+            https::create_certificate(directory)?;
+        }
         let current_port = cluster
             .state
             .iter_role(Role::Gateway)
@@ -342,6 +346,15 @@ impl DevCluster {
                 "peer_cache",
                 convert_path(self.get_data_directory(member).with_extension("peers")),
             ));
+            if self.state.settings.https {
+                let files = [
+                    ("tls_certificate", https::CERTIFICATE_FILE),
+                    ("tls_key", https::KEY_FILE),
+                ];
+                entries.extend(
+                    files.map(|(key, file)| (key, convert_path(self.directory.join(file)))),
+                );
+            }
             self.state.settings.gateway.clone()
         } else {
             entries.push((
@@ -361,10 +374,13 @@ impl DevCluster {
 
     /// Returns the contents of `cluster.json`.
     pub fn build_cluster_file(&self) -> ClusterFile {
+        let is_https = self.state.settings.https;
+        let scheme = if is_https { "https" } else { "http" };
         let mut file = ClusterFile {
             access_key: self.state.admin_key.access_key.clone(),
             secret_key: self.state.admin_key.secret_key.clone(),
             region: "us-east-1".to_owned(),
+            ca_bundle: is_https.then(|| self.directory.join(https::CA_FILE)),
             gateways: Vec::new(),
             nodes: Vec::new(),
         };
@@ -381,8 +397,8 @@ impl DevCluster {
                     name,
                     site,
                     pid,
-                    endpoint: format!("http://{address}"),
-                    admin_endpoint: format!("http://{admin_address}"),
+                    endpoint: format!("{scheme}://{address}"),
+                    admin_endpoint: format!("{scheme}://{admin_address}"),
                 }),
                 None => file.nodes.push(NodeEntry {
                     name,

@@ -1,6 +1,7 @@
 //! `clast dev`: a cluster of processes on this machine.
 
 mod cluster;
+mod https;
 mod options;
 mod process;
 mod readiness;
@@ -128,6 +129,9 @@ fn print_usage(cluster: &DevCluster) {
             "  {}: S3 at {}, admin at {}",
             gateway.name, gateway.endpoint, gateway.admin_endpoint
         );
+    }
+    if let Some(ca_bundle) = &file.ca_bundle {
+        println!("\nHTTPS clients must trust {}.", ca_bundle.display());
     }
     println!(
         "\nS3 clients need the access_key and secret_key in {}. To use the CLI:",

@@ -51,6 +51,9 @@ pub struct UpOptions {
     /// Encrypt internal connections, as a cluster on several machines does
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub encrypt_loopback: Option<bool>,
+    /// Serve both endpoints over HTTPS; cluster.json gives the CA file as `ca_bundle`
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub https: Option<bool>,
 }
 
 /// The configuration keys that all nodes, and all gateways, of a cluster share.
@@ -58,11 +61,14 @@ pub struct UpOptions {
 pub struct Settings {
     pub node: Table,
     pub gateway: Table,
+    #[serde(default)]
+    pub https: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            https: false,
             node: toml::toml! {
                 threads = 1
                 voter_replacement_delay = "10s"
@@ -86,6 +92,7 @@ impl UpOptions {
             "encrypt_loopback",
             self.encrypt_loopback,
         );
+        settings.https = self.https.unwrap_or(settings.https);
         let gateway = &mut settings.gateway;
         set_option(gateway, "encrypt_loopback", self.encrypt_loopback);
         set_option(gateway, "cache_size", self.cache_size.map(|size| size.0));

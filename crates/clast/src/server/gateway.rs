@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use clast_api::ApiConfig;
+use clast_api::{ApiConfig, TlsFiles};
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig};
 use clast_planner::repair::RepairMode;
 use clast_rpc::Bundle;
@@ -24,6 +24,12 @@ pub struct GatewayArguments {
     /// Address of the admin endpoint
     #[arg(long, env = "CLAST_ADMIN_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9100", value_parser = resolve_address)]
     admin_listen: SocketAddr,
+    /// PEM certificate chain; both endpoints then serve HTTPS only. A renewed file is used without a restart
+    #[arg(long, env = "CLAST_TLS_CERTIFICATE", value_name = "FILE")]
+    tls_certificate: Option<PathBuf>,
+    /// PEM private key of the certificate
+    #[arg(long, env = "CLAST_TLS_KEY", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
     /// S3 region that the gateway reports
     #[arg(long, env = "CLAST_REGION", default_value = "us-east-1")]
     region: String,
@@ -105,6 +111,7 @@ impl GatewayArguments {
         let api_config = ApiConfig {
             listen: self.listen,
             admin_listen: self.admin_listen,
+            tls: check_tls_files(self.tls_certificate, self.tls_key)?,
             region: self.region,
         };
         self.server.run_server(async |shutdown| {
@@ -120,6 +127,26 @@ impl GatewayArguments {
             Ok(result?)
         })
     }
+}
+
+/// Reports an unusable certificate before the gateway waits for the cluster.
+fn check_tls_files(
+    certificate: Option<PathBuf>,
+    private_key: Option<PathBuf>,
+) -> anyhow::Result<Option<TlsFiles>> {
+    ensure!(
+        certificate.is_some() == private_key.is_some(),
+        "tls_certificate and tls_key must be set together"
+    );
+    let Some((certificate, private_key)) = certificate.zip(private_key) else {
+        return Ok(None);
+    };
+    let files = TlsFiles {
+        certificate,
+        private_key,
+    };
+    files.load_key()?;
+    Ok(Some(files))
 }
 
 fn load_access_key(path: &Path) -> anyhow::Result<AccessKeyPair> {

@@ -1,0 +1,77 @@
+//! The admin API: JSON reports (GET) and commands (POST).
+//!
+//! It is a custom route of the S3 service, so its requests are signed like S3 requests.
+
+mod access;
+mod objects;
+mod request;
+pub(crate) mod response;
+pub(crate) mod status;
+mod volumes;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use clast_gateway::Gateway;
+use http::{Extensions, HeaderMap, Method, Uri};
+use s3s::route::S3Route;
+use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, s3_error};
+
+use self::request::AdminRequest;
+use self::response::{create_error_response, encode_report};
+use crate::s3::auth::Requirement;
+
+pub(crate) const PATH_PREFIX: &str = "/clast-admin/v1/";
+
+/// Dispatches the routes whose handlers call [`AdminRequest::authorize_bucket`] themselves.
+async fn route_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    match (request.method(), &request.split_path()[..]) {
+        ("GET", ["stat"]) => objects::describe_object(request).await,
+        _ => route_administrator_request(request).await,
+    }
+}
+
+/// Dispatches the routes that need an administrator key.
+async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    request.authorize(Requirement::Admin).await?;
+    match (request.method(), &request.split_path()[..]) {
+        ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
+        ("GET", ["metrics"]) => Ok(status::encode_metrics(request.gateway)),
+        ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
+        ("GET", ["volumes"]) => volumes::list_volumes(request).await,
+        ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,
+        (method, segments) => Err(s3_error!(
+            NoSuchResource,
+            "the admin API has no resource {:?} for method {method}",
+            segments.join("/")
+        )),
+    }
+}
+
+pub(crate) struct AdminApi {
+    gateway: Arc<Gateway>,
+}
+
+impl AdminApi {
+    pub(crate) fn new(gateway: Arc<Gateway>) -> Self {
+        Self { gateway }
+    }
+}
+
+#[async_trait]
+impl S3Route for AdminApi {
+    fn is_match(&self, _: &Method, uri: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
+        uri.path().starts_with(PATH_PREFIX)
+    }
+
+    async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        let result =
+            async { route_request(&AdminRequest::receive(&self.gateway, request).await?).await };
+        let response = result.await.unwrap_or_else(create_error_response);
+        let (parts, body) = response.into_parts();
+        Ok(S3Response {
+            status: Some(parts.status),
+            ..S3Response::with_headers(body, parts.headers)
+        })
+    }
+}

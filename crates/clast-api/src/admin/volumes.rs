@@ -1,0 +1,26 @@
+//! Volume reports.
+
+use clast_planner::VolumeId;
+use s3s::{HttpResponse, S3Result, s3_error};
+
+use super::{AdminRequest, encode_report};
+use crate::s3::error::MapS3Error;
+
+pub(super) async fn list_volumes(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    encode_report(&request.gateway.list_volumes().await.map_s3_error()?)
+}
+
+pub(super) async fn describe_volume(
+    request: &AdminRequest<'_>,
+    id: &str,
+) -> S3Result<HttpResponse> {
+    let id = id
+        .parse()
+        .map_err(|_| s3_error!(InvalidArgument, "the volume ID {id:?} is not a number"))?;
+    let report = request
+        .gateway
+        .find_volume(VolumeId(id))
+        .await
+        .map_s3_error()?;
+    encode_report(&report.ok_or_else(|| s3_error!(NoSuchResource, "volume {id} does not exist"))?)
+}

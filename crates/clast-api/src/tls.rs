@@ -1,0 +1,87 @@
+//! HTTPS for both endpoints.
+//!
+//! The files are read again periodically, so a renewed certificate needs no restart.
+
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio_rustls::TlsAcceptor;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The PEM files of a gateway's HTTPS certificate.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The certificate chain, leaf first.
+    pub certificate: PathBuf,
+    /// The private key.
+    pub private_key: PathBuf,
+}
+
+/// A certificate or key file is unusable.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot load {}: {reason}", path.display())]
+pub struct TlsError {
+    path: PathBuf,
+    reason: String,
+}
+
+impl TlsFiles {
+    /// Loads the files, and reloads them for as long as the acceptor exists.
+    pub(crate) fn create_acceptor(self) -> Result<TlsAcceptor, TlsError> {
+        let resolver = Arc::new(CurrentCertificate(RwLock::new(self.load_key()?)));
+        let weak_resolver = Arc::downgrade(&resolver);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RELOAD_INTERVAL).await;
+                let Some(resolver) = weak_resolver.upgrade() else {
+                    return;
+                };
+                match self.load_key() {
+                    Ok(key) => *resolver.0.write().expect("no holder panics") = key,
+                    Err(error) => tracing::warn!(%error, "keeping the previous HTTPS certificate"),
+                }
+            }
+        });
+        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default protocol versions")
+            .with_no_client_auth()
+            .with_cert_resolver(resolver);
+        config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
+        Ok(TlsAcceptor::from(Arc::new(config)))
+    }
+
+    /// Reads both files and checks that the key belongs to the certificate.
+    pub fn load_key(&self) -> Result<Arc<CertifiedKey>, TlsError> {
+        let create_error = |path: &PathBuf, reason: String| TlsError {
+            path: path.clone(),
+            reason,
+        };
+        let chain = CertificateDer::pem_file_iter(&self.certificate)
+            .and_then(Iterator::collect)
+            .map_err(|error| create_error(&self.certificate, error.to_string()))?;
+        // A PEM error can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_file(&self.private_key)
+            .map_err(|_| create_error(&self.private_key, "no readable PEM private key".into()))?;
+        CertifiedKey::from_der(chain, key, &default_provider())
+            .map(Arc::new)
+            .map_err(|error| create_error(&self.certificate, error.to_string()))
+    }
+}
+
+#[derive(Debug)]
+struct CurrentCertificate(RwLock<Arc<CertifiedKey>>);
+
+impl ResolvesServerCert for CurrentCertificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().ok()?.clone())
+    }
+}
