@@ -2,6 +2,7 @@
 
 mod admin;
 mod metrics;
+mod monitoring;
 mod query;
 mod router;
 mod s3;

@@ -11,10 +11,10 @@ use http_body::Body as _;
 use hyper::body::Incoming;
 use s3s::{Body, HttpRequest, HttpResponse};
 
-use crate::admin;
 use crate::admin::response::create_text_response;
 use crate::metrics::HttpMetrics;
 use crate::s3::SignedService;
+use crate::{admin, monitoring};
 
 /// The listener on which a request arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,20 +80,21 @@ impl Router {
     async fn handle_admin_request(&self, peer: IpAddr, request: HttpRequest) -> HttpResponse {
         match request.uri().path() {
             "/health" => admin::status::check_health(&self.gateway).await,
-            "/metrics" if peer.to_canonical().is_loopback() => {
-                admin::status::encode_metrics(&self.gateway)
-            }
-            "/metrics" => create_text_response(
-                StatusCode::FORBIDDEN,
-                format!(
-                    "/metrics answers loopback clients only; sign a request for {}metrics",
-                    admin::PATH_PREFIX
-                ),
-            ),
             path if path.starts_with(admin::PATH_PREFIX) => {
                 self.signed_service.handle_request(request).await
             }
-            _ => create_text_response(StatusCode::NOT_FOUND, "the admin endpoint has no such path"),
+            _ if !peer.to_canonical().is_loopback() => create_text_response(
+                StatusCode::FORBIDDEN,
+                "this path answers loopback clients only",
+            ),
+            path => monitoring::get_resource(&self.gateway, path)
+                .await
+                .unwrap_or_else(|| {
+                    create_text_response(
+                        StatusCode::NOT_FOUND,
+                        "the admin endpoint has no such path",
+                    )
+                }),
         }
     }
 }

@@ -1,0 +1,45 @@
+//! The status page and the Prometheus endpoints. The caller authenticates the requests.
+
+use clast_gateway::Gateway;
+use http::HeaderValue;
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use s3s::{Body, HttpResponse};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The page may load only its own files, and may not parse any string as markup.
+const PAGE_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// Returns the resource at `path`, if there is one.
+pub(crate) async fn get_resource(gateway: &Gateway, path: &str) -> Option<HttpResponse> {
+    let (content_type, body): (_, String) = match path {
+        "/" => (
+            "text/html; charset=utf-8",
+            include_str!("status.html").into(),
+        ),
+        "/status.css" => ("text/css; charset=utf-8", include_str!("status.css").into()),
+        "/status.js" => (
+            "text/javascript; charset=utf-8",
+            include_str!("status.js").into(),
+        ),
+        "/status.json" => {
+            let status = gateway.get_status().await;
+            let document =
+                serde_json::json!({ "status": status, "activity": gateway.list_activity() });
+            ("application/json", document.to_string())
+        }
+        "/metrics" => (OPEN_METRICS, gateway.encode_metrics().await),
+        "/metrics/nodes" => (OPEN_METRICS, gateway.encode_node_metrics().await),
+        _ => return None,
+    };
+    let headers = [
+        (CONTENT_TYPE, content_type),
+        (CONTENT_SECURITY_POLICY, PAGE_POLICY),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-store"),
+    ];
+    let mut response = HttpResponse::new(Body::from(body));
+    (response.headers_mut())
+        .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    Some(response)
+}
