@@ -161,12 +161,20 @@ fn get_peer_identity(stream: &TlsStream<TcpStream>) -> io::Result<Identity> {
 }
 
 fn apply_negotiated_protocol(stream: TlsStream<TcpStream>) -> io::Result<Socket> {
-    match stream.get_ref().1.alpn_protocol() {
+    #[cfg(feature = "fault-injection")]
+    let peer = get_peer_identity(&stream)?;
+    let socket: io::Result<Socket> = match stream.get_ref().1.alpn_protocol() {
         Some(ENCRYPTED_PROTOCOL) => Ok(Socket::from_encrypted(stream)),
         Some(PLAIN_PROTOCOL) => Ok(Socket::from_plain(match stream {
             TlsStream::Client(stream) => stream.into_inner().0,
             TlsStream::Server(stream) => stream.into_inner().0,
         })),
         _ => Err(io::Error::other("peer offered no protocol version")),
-    }
+    };
+    #[cfg(feature = "fault-injection")]
+    let socket = socket.map(|mut socket| {
+        socket.reader.set_peer(peer);
+        socket
+    });
+    socket
 }

@@ -12,6 +12,8 @@ mod client;
 mod credentials;
 pub mod encoding;
 mod error;
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod frame;
 mod handshake;
 mod method;

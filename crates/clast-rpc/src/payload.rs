@@ -42,6 +42,10 @@ impl FileRange {
     /// Samples the page cache. The last byte shows that the range exists; the middle byte is on a
     /// page that a read of the adjacent range would not have loaded.
     fn is_cached(&self) -> bool {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("cold_page_cache") {
+            return false;
+        }
         [self.length / 2, self.length - 1]
             .into_iter()
             .all(|position| {

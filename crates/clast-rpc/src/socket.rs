@@ -18,7 +18,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use crate::{
-    frame::{FrameReader, OutgoingFrame},
+    frame::OutgoingFrame,
     payload::{FileRange, Segment},
 };
 
@@ -26,7 +26,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The kernel closes a connection whose peer acknowledges or accepts nothing for this long. That
 /// also bounds the retransmission backoff which a healed partition leaves behind.
-const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
@@ -37,7 +37,11 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) type SocketReader = FrameReader<Either<OwnedReadHalf, ReadHalf<TlsStream<TcpStream>>>>;
+pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<TlsStream<TcpStream>>>;
+#[cfg(feature = "fault-injection")]
+pub(crate) type SocketReader = crate::faults::FaultyReader;
+#[cfg(not(feature = "fault-injection"))]
+pub(crate) type SocketReader = crate::frame::FrameReader<ByteSource>;
 
 pub(crate) struct Socket {
     pub reader: SocketReader,
@@ -48,7 +52,7 @@ impl Socket {
     pub fn from_plain(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
         Self {
-            reader: FrameReader::new(Either::Left(reader)),
+            reader: SocketReader::new(Either::Left(reader)),
             writer: SocketWriter::Plain(writer),
         }
     }
@@ -56,7 +60,7 @@ impl Socket {
     pub fn from_encrypted(stream: TlsStream<TcpStream>) -> Self {
         let (reader, writer) = tokio::io::split(stream);
         Self {
-            reader: FrameReader::new(Either::Right(reader)),
+            reader: SocketReader::new(Either::Right(reader)),
             writer: SocketWriter::Encrypted(writer),
         }
     }

@@ -7,6 +7,8 @@ mod cache;
 mod commit;
 mod comparison;
 mod error;
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod mac;
 mod manifest_copy;
 mod multipart;
@@ -108,6 +110,8 @@ impl Objects {
             return Ok(Some(manifest));
         }
         let manifest = self.context.metadata.get_manifest(bucket, key).await?;
+        #[cfg(feature = "fault-injection")]
+        let manifest = faults::cache_absence(key, manifest);
         let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
         manifest.map(accept_manifest).transpose()
     }

@@ -88,6 +88,10 @@ impl<'a> FragmentSet<'a> {
     /// Verifies and keeps `symbol` if it is needed.
     fn insert_symbol(&mut self, index: usize, symbol: Bytes) -> Result<(), VerificationError> {
         if let Ok(position) = self.indices.binary_search(&index) {
+            #[cfg(feature = "fault-injection")]
+            if clast_faults::is_fault_set("bug_skip_read_verification") {
+                self.symbol_hashes[index] = hash_symbol(&symbol);
+            }
             if hash_symbol(&symbol) != self.symbol_hashes[index] {
                 return Err(VerificationError);
             }

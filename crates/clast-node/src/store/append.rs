@@ -200,6 +200,11 @@ impl SlotFile {
                 .map_err(|error| self.handle_error(error))?;
             position += new_bytes.len() as u64;
         }
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("bug_acknowledge_before_sync") {
+            self.publish_length(end);
+            return Ok(());
+        }
         self.sync_file(&file)?;
         self.publish_length(end);
         Ok(())

@@ -200,6 +200,8 @@ impl Host {
                 {
                     self.peers.mark_cluster_seen();
                 }
+                #[cfg(feature = "fault-injection")]
+                replica.resume_unfenced().await;
                 self.add_replica(replica);
             }
         }

@@ -4,6 +4,8 @@
 //! disk may be an old copy. It starts again under a new ID when a leader enlists it, or under an
 //! earlier ID after a cold start has fenced it.
 
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod instance;
 mod network;
 mod read_barrier;

@@ -1,0 +1,15 @@
+//! A planted bug of the `fault-injection` build, which shows that the history checker can fail.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+
+static ABSENT_KEYS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+/// With the fault `bug_stale_not_found`, keeps reporting a `key` as absent once it has been.
+pub(super) fn cache_absence<T>(key: &str, manifest: Option<T>) -> Option<T> {
+    if manifest.is_none() && clast_faults::is_fault_set("bug_stale_not_found") {
+        ABSENT_KEYS.lock().insert(key.to_owned());
+    }
+    manifest.filter(|_| !ABSENT_KEYS.lock().contains(key))
+}
