@@ -2,6 +2,7 @@
 
 mod content;
 mod fault_files;
+pub mod faults;
 pub mod load;
 pub mod process;
 mod test_cluster;

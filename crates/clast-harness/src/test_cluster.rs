@@ -31,18 +31,34 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 pub struct TestCluster {
     program: PathBuf,
     directory: TempDir,
+    variables: Vec<(&'static str, PathBuf)>,
 }
 
 impl TestCluster {
+    /// Creates the directory of a cluster that is not started yet.
+    pub(crate) fn new(program: impl Into<PathBuf>) -> Self {
+        Self {
+            program: std::env::var_os("CLAST_PROGRAM")
+                .map_or_else(|| program.into(), PathBuf::from),
+            directory: TempDir::with_prefix("clast-test-")
+                .expect("cannot create the cluster directory"),
+            variables: Vec::new(),
+        }
+    }
+
+    /// Sets an environment variable of later commands and of the servers that they start.
+    pub(crate) fn set_variable(&mut self, name: &'static str, path: &Path) {
+        self.variables.push((name, path.to_owned()));
+    }
+
+    pub(crate) fn program(&self) -> &Path {
+        &self.program
+    }
+
     /// Runs `program dev up` with `options`: by default 60 nodes in 6 sites, 2 gateways and the default profile.
     /// The variable `CLAST_PROGRAM` overrides `program`, for a test binary that runs on another machine.
     pub fn start(program: impl Into<PathBuf>, options: &[&str]) -> Self {
-        let directory =
-            TempDir::with_prefix("clast-test-").expect("cannot create the cluster directory");
-        let cluster = Self {
-            program: std::env::var_os("CLAST_PROGRAM").map_or(program.into(), PathBuf::from),
-            directory,
-        };
+        let cluster = Self::new(program);
         cluster.run_dev("up", &[&["--port", "0"], options].concat());
         cluster
     }
@@ -84,6 +100,7 @@ impl TestCluster {
     pub fn try_command(&self, arguments: &[&str]) -> Output {
         Command::new(&self.program)
             .args(arguments)
+            .envs(self.variables.clone())
             .env("CLAST_CLUSTER", self.directory().join("cluster.json"))
             .output()
             .expect("cannot start the CLI")

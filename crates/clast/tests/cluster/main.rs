@@ -2,6 +2,8 @@
 
 mod cli;
 mod consensus;
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod reads;
 mod repair;
 mod restarts;

@@ -1,0 +1,213 @@
+//! The checks of a whole cluster, between rounds and at the end of a schedule.
+
+use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::checker::{Violation, ViolationKind};
+use super::reports::{Status, Volume};
+use super::storage::check_matrix;
+use super::testbed::Testbed;
+use super::workload::TestFile;
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+const READ_CONCURRENCY: usize = 8;
+
+impl Testbed {
+    /// Waits until every gateway reports full health and a new write is acknowledged.
+    pub async fn wait_until_healthy(&mut self) -> Result<(), Violation> {
+        let workload = self.workload.clone();
+        workload
+            .history
+            .wait_until(ViolationKind::NoRecovery, RECOVERY_TIMEOUT, async || {
+                self.check_health().await
+            })
+            .await?;
+        self.damaged.clear();
+        self.wait_for_write(ViolationKind::NoRecovery).await
+    }
+
+    /// Waits for the acknowledgement of a write that starts after this call.
+    pub async fn wait_for_write(&self, kind: ViolationKind) -> Result<(), Violation> {
+        let history = &self.workload.history;
+        let start_time = history.get_time();
+        let check_progress = async || {
+            ensure!(
+                history.lock_checker().last_write_start > start_time,
+                "no write was acknowledged"
+            );
+            Ok(())
+        };
+        history
+            .wait_until(kind, PROGRESS_TIMEOUT, check_progress)
+            .await
+    }
+
+    async fn check_health(&mut self) -> anyhow::Result<()> {
+        self.check_processes()?;
+        for client in &self.workload.clients {
+            let status: Status = client.get_report("status", &[]).await?;
+            ensure!(status.is_current, "the cluster group does not answer");
+            ViolationKind::Misbehaviour
+                .require_that(status.nodes.len() == self.nodes.len(), || {
+                    format!("the members are {:?}", status.nodes)
+                })?;
+            for member in status.nodes.iter().chain(&status.gateways) {
+                ensure!(member.is_up, "{} is down", member.name);
+                ensure!(!member.is_quarantined, "{} is in quarantine", member.name);
+            }
+            for group in &status.raft_groups {
+                let voter_count = BTreeSet::from_iter(&group.voters).len();
+                ensure!(
+                    group.leader.is_some() && voter_count == status.profile.voter_count(),
+                    "{group:?} is incomplete"
+                );
+            }
+            let counts = [
+                status.degraded_volume_count,
+                status.damaged_volume_count,
+                status.repair.active_transfer_count,
+            ];
+            ensure!(
+                counts == [0; 3],
+                "the degraded volumes, damaged volumes and transfers number {counts:?}"
+            );
+        }
+        for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
+            volume
+                .check_placement(self.profile)
+                .map_err(|error| describe_invalid_volume(&volume, error))?;
+        }
+        Ok(())
+    }
+
+    /// Checks that every server runs, that none has panicked, and that only damaged nodes lost slots.
+    fn check_processes(&mut self) -> anyhow::Result<()> {
+        let names = self.list_processes();
+        let running = self.find_running(&names);
+        for name in names {
+            let log = std::fs::read_to_string(self.get_log_path(&name))?;
+            let end = log.rfind('\n').unwrap_or(0);
+            let start = self.log_offsets.insert(name.clone(), end).unwrap_or(0);
+            for line in log[start..end].lines() {
+                let describe_line = || format!("{name} logged: {line}");
+                ViolationKind::Misbehaviour
+                    .require_that(!line.contains("panicked"), describe_line)?;
+                ViolationKind::LostSlot.require_that(
+                    !line.contains("slot file is lost") || self.damaged.contains(&name),
+                    describe_line,
+                )?;
+            }
+            ViolationKind::Misbehaviour.require_that(running.contains_key(&name), || {
+                format!("{name} exited: {}", log.lines().last().unwrap_or_default())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Reads each of `files` in full, through one of `gateways` in turn.
+    pub async fn read_files(
+        &self,
+        files: &[TestFile],
+        gateways: &[usize],
+    ) -> Result<(), Violation> {
+        let workload = &self.workload;
+        let reads = files
+            .iter()
+            .zip(gateways.iter().cycle())
+            .map(|(file, &gateway)| {
+                workload.history.wait_until(
+                    ViolationKind::LostFile,
+                    READ_TIMEOUT,
+                    async move || {
+                        ensure!(
+                            workload.read_file(gateway, file, 0..file.length).await,
+                            "gateway {gateway} cannot read {}",
+                            file.key
+                        );
+                        Ok(())
+                    },
+                )
+            });
+        stream::iter(reads)
+            .buffer_unordered(READ_CONCURRENCY)
+            .try_collect()
+            .await
+    }
+
+    /// Lists every key through every gateway, reads every file, and checks every matrix and slot file.
+    pub async fn check_final_state(&mut self) -> anyhow::Result<()> {
+        let workload = self.workload.clone();
+        let gateways = Vec::from_iter(0..self.gateways.len());
+        for &gateway in &gateways {
+            let list_files = async || {
+                ensure!(
+                    workload.list_files(gateway, "").await,
+                    "gateway {gateway} cannot list the bucket"
+                );
+                Ok(())
+            };
+            workload
+                .history
+                .wait_until(ViolationKind::NoRecovery, READ_TIMEOUT, list_files)
+                .await?;
+        }
+        self.read_files(&workload.list_visible_files(), &gateways)
+            .await?;
+        // A slot may move, or a range may be released, between the report and the reading of the files.
+        Ok(workload
+            .history
+            .wait_until(ViolationKind::InvalidSlotFile, READ_TIMEOUT, async || {
+                self.check_storage().await
+            })
+            .await?)
+    }
+
+    async fn check_storage(&mut self) -> anyhow::Result<()> {
+        let acknowledged_keys: Vec<_> = {
+            let checker = self.workload.history.lock_checker();
+            checker
+                .keys
+                .iter()
+                .filter(|(_, state)| state.is_acknowledged)
+                .map(|(key, _)| key.clone())
+                .collect()
+        };
+        let repair = self.fetch_report::<Status>("status").await?.repair;
+        let volumes: Vec<Volume> = self.fetch_report("volumes").await?;
+        let (mut copied_keys, mut matrices) = (BTreeSet::new(), HashSet::new());
+        for volume in &volumes {
+            volume
+                .check_slot_files(self.cluster.directory(), self.profile, &mut copied_keys)
+                .with_context(|| format!("volume {}", volume.id))?;
+        }
+        for key in acknowledged_keys {
+            ensure!(
+                copied_keys.contains(key.as_bytes()),
+                "no volume has a copy of the manifest of {key}"
+            );
+        }
+        for volume in &volumes {
+            let matrix = volume.build_matrix(self.profile);
+            if matrices.insert(matrix.compute_hash()) {
+                check_matrix(self.profile, &matrix)
+                    .map_err(|error| describe_invalid_volume(volume, error))?;
+            }
+        }
+        self.counts
+            .add_observations("volumes checked", volumes.len());
+        self.counts.add_observations(
+            "slots recoded",
+            repair.fresh_slot_count + repair.exact_slot_count,
+        );
+        Ok(())
+    }
+}
+
+fn describe_invalid_volume(volume: &Volume, error: anyhow::Error) -> Violation {
+    ViolationKind::InvalidVolume.with_message(format!("volume {}: {error:#}", volume.id))
+}

@@ -1,0 +1,316 @@
+//! Starts and ends each kind of fault.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rustix::io::Errno;
+use tokio::process::Child;
+
+use super::LinkRule;
+use super::plan::{Fault, FaultKind::*};
+use super::shim::ControlField;
+use super::testbed::Testbed;
+use crate::process::Signal;
+
+const CLOCK_OFFSETS_SECONDS: [i64; 6] = [-2_000_000, -3600, -300, 300, 3600, 2_000_000];
+
+/// One step of ending a fault.
+pub(super) enum HealStep {
+    /// Starts those of the processes that have exited, as a service manager would.
+    Start(Vec<String>),
+    Resume(Vec<String>),
+    Kill(Vec<String>),
+    DropUnsyncedWrites(Vec<String>),
+    RestoreImages(Vec<String>),
+    ClearControl(Vec<String>, ControlField),
+    ClearFault(Vec<String>, &'static str),
+    RemoveLinkRule(usize),
+    KillExtraProcess(Box<Child>),
+    RestoreBytes(File, Vec<(u64, u8)>),
+}
+
+/// Returns those of `names` that are not in `excluded`.
+pub(super) fn exclude_names(names: &[String], excluded: &[String]) -> Vec<String> {
+    names
+        .iter()
+        .filter(|name| !excluded.contains(name))
+        .cloned()
+        .collect()
+}
+
+impl Testbed {
+    /// Starts `fault` and returns the steps that end it.
+    pub async fn inject_fault(
+        &mut self,
+        fault: Fault,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<Vec<HealStep>> {
+        let victims = self.choose_victims(fault, rng).await;
+        let Some(victim) = victims.first() else {
+            self.counts
+                .add_observations("faults skipped for lack of a victim", 1);
+            return Ok(Vec::new());
+        };
+        *self.counts.faults.entry(fault.kind).or_default() += 1;
+        if fault.kind.destroys_data() {
+            self.damaged.extend(victims.clone());
+        }
+        let others = exclude_names(&self.list_processes(), &victims);
+        Ok(match fault.kind {
+            KillNodes | KillLeaders | KillGateway | KillSite => {
+                vec![HealStep::Start(self.kill_processes(&victims))]
+            }
+            PauseNodes | PauseLeaders | PauseGateway => {
+                self.signal_processes(&victims, Signal::STOP);
+                vec![HealStep::Resume(victims)]
+            }
+            StaleAppend => self.delay_appends(victim).await,
+            PartHoldersLost => self.kill_part_holders(victims, rng).await?,
+            PartitionNodes | PartitionLeaders | PartitionCluster => {
+                self.partition_sides(&victims, &others)
+            }
+            PartitionOneWay | PartitionLeadersOneWay => {
+                let (senders, receivers) = if rng.random() {
+                    (victims, others)
+                } else {
+                    (others, victims)
+                };
+                self.workload
+                    .history
+                    .record_note(format!("blocked senders {}", senders.join(" ")));
+                vec![HealStep::RemoveLinkRule(
+                    self.block_links(&senders, &receivers),
+                )]
+            }
+            DelaySites => self.delay_sites(rng),
+            DelayNodes => self.degrade_links(&victims, &others, rng.random_range(50..2500), 0),
+            PacketLoss if rng.random() => {
+                self.degrade_links(&victims, &others, 0, rng.random_range(10..60))
+            }
+            PacketLoss => {
+                self.degrade_links(&others, &self.list_processes(), 0, rng.random_range(1..4))
+            }
+            ClockJump => {
+                for name in &victims {
+                    let offset = *CLOCK_OFFSETS_SECONDS
+                        .choose(rng)
+                        .expect("the list is not empty");
+                    self.workload
+                        .history
+                        .record_note(format!("clock of {name}: {offset:+} s"));
+                    self.get_machine(name)
+                        .set_control(ControlField::ClockOffsetSeconds, offset)?;
+                }
+                vec![HealStep::ClearControl(
+                    victims,
+                    ControlField::ClockOffsetSeconds,
+                )]
+            }
+            DiskFull | WriteError | ReadError | SyncError => {
+                self.fail_disks(fault, victims, rng)?
+            }
+            BitRot => self.corrupt_slots(&victims, rng).await?,
+            EmptyDisk => {
+                self.kill_processes(&victims);
+                victims
+                    .iter()
+                    .try_for_each(|name| self.get_machine(name).wipe_disk())?;
+                if rng.random() {
+                    self.start_processes(&victims);
+                }
+                vec![HealStep::Start(victims)]
+            }
+            OldDisk | OldDiskWithTail => {
+                self.save_images(&victims, fault.kind == OldDiskWithTail)
+                    .await?;
+                vec![HealStep::RestoreImages(victims)]
+            }
+            OldDiskInStaleQuorum => self.form_stale_quorum(victim, rng).await?,
+            SharedDirectory => self.share_directory(victim).await?,
+            SharedNodeCertificate | SharedGatewayCertificate => {
+                self.share_certificate(victim, fault.seed)?
+            }
+            ForeignNode => self.start_foreign_node(victim, fault.seed).await?,
+            PowerLoss => vec![HealStep::Start(self.cut_power(&victims, rng).await?)],
+            PowerLossAll => {
+                let killed = self.cut_power(&victims, rng).await?;
+                self.start_processes(&killed);
+                Vec::new()
+            }
+        })
+    }
+
+    pub async fn heal_fault(
+        &mut self,
+        steps: Vec<HealStep>,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        for step in steps {
+            match step {
+                HealStep::Start(names) => self.start_processes(&names),
+                HealStep::Resume(names) => self.signal_processes(&names, Signal::CONT),
+                HealStep::Kill(names) => drop(self.kill_processes(&names)),
+                HealStep::DropUnsyncedWrites(names) => names.iter().try_for_each(|name| {
+                    self.get_machine(name)
+                        .drop_unsynced_writes(false, rng)
+                        .map(drop)
+                })?,
+                HealStep::RestoreImages(names) => {
+                    self.kill_processes(&names);
+                    names
+                        .iter()
+                        .try_for_each(|name| self.get_machine(name).restore_image())?;
+                    self.start_processes(&names);
+                }
+                HealStep::ClearControl(names, field) => names
+                    .iter()
+                    .try_for_each(|name| self.get_machine(name).set_control(field, 0))?,
+                HealStep::ClearFault(names, fault) => names
+                    .iter()
+                    .for_each(|name| self.cluster.clear_fault(name, fault)),
+                HealStep::RemoveLinkRule(id) => self.remove_link_rule(id),
+                HealStep::KillExtraProcess(mut child) => child.kill().await?,
+                HealStep::RestoreBytes(file, bytes) => bytes
+                    .into_iter()
+                    .try_for_each(|(offset, byte)| file.write_all_at(&[byte], offset))?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn choose_victims(&mut self, fault: Fault, rng: &mut StdRng) -> Vec<String> {
+        let processes = self.list_processes();
+        let (candidates, count) = match fault.kind {
+            DelaySites | PowerLossAll => return processes,
+            PartitionCluster | PartitionOneWay | ClockJump => {
+                let count = rng.random_range(2..=processes.len() / 2);
+                let victims: Vec<_> = processes.choose_multiple(rng, count).cloned().collect();
+                self.workload
+                    .history
+                    .record_note(format!("side {}", victims.join(" ")));
+                return victims;
+            }
+            KillLeaders | PauseLeaders | PartitionLeaders | PartitionLeadersOneWay => {
+                let groups = self.get_raft_groups().await;
+                (
+                    groups
+                        .into_iter()
+                        .filter_map(|group| group.leader)
+                        .collect(),
+                    fault.victim_count,
+                )
+            }
+            KillGateway | PauseGateway | StaleAppend | SharedGatewayCertificate => {
+                (self.gateways.clone(), 1)
+            }
+            KillSite => (
+                self.list_sites()
+                    .choose(rng)
+                    .expect("the cluster has sites")
+                    .clone(),
+                usize::MAX,
+            ),
+            OldDiskInStaleQuorum => (self.list_catalog_followers().await, 1),
+            SharedDirectory | SharedNodeCertificate | ForeignNode => (self.nodes.clone(), 1),
+            PowerLoss | PartHoldersLost => (self.nodes.clone(), self.profile.tolerance()),
+            _ => (self.nodes.clone(), fault.victim_count),
+        };
+        self.reserve_victims(candidates, count, rng)
+    }
+
+    /// Returns the processes of each site.
+    fn list_sites(&self) -> Vec<Vec<String>> {
+        let file = self.cluster.load_cluster_file();
+        let nodes = file.nodes.into_iter().map(|node| (node.site, node.name));
+        let mut members = Vec::from_iter(
+            nodes.chain(
+                file.gateways
+                    .into_iter()
+                    .map(|gateway| (gateway.site, gateway.name)),
+            ),
+        );
+        members.sort();
+        members
+            .chunk_by(|left, right| left.0 == right.0)
+            .map(|site| site.iter().map(|(_, name)| name.clone()).collect())
+            .collect()
+    }
+
+    pub fn partition_sides(&mut self, left: &[String], right: &[String]) -> Vec<HealStep> {
+        [(left, right), (right, left)]
+            .map(|(senders, receivers)| {
+                HealStep::RemoveLinkRule(self.block_links(senders, receivers))
+            })
+            .into()
+    }
+
+    fn degrade_links(
+        &mut self,
+        left: &[String],
+        right: &[String],
+        delay_ms: u64,
+        loss_percent: u32,
+    ) -> Vec<HealStep> {
+        let add_rule = |(senders, receivers): (&[String], &[String])| {
+            let rule = LinkRule {
+                senders: senders.to_vec(),
+                delay_ms,
+                loss_percent,
+                is_blocked: false,
+            };
+            HealStep::RemoveLinkRule(self.add_link_rule(receivers, rule))
+        };
+        [(left, right), (right, left)].map(add_rule).into()
+    }
+
+    fn delay_sites(&mut self, rng: &mut StdRng) -> Vec<HealStep> {
+        let (sites, mut steps) = (self.list_sites(), Vec::new());
+        for (index, left) in sites.iter().enumerate() {
+            for right in &sites[..index] {
+                steps.extend(self.degrade_links(left, right, rng.random_range(5..120), 0));
+            }
+        }
+        steps
+    }
+
+    fn fail_disks(
+        &mut self,
+        fault: Fault,
+        victims: Vec<String>,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<Vec<HealStep>> {
+        let (field, errno) = match fault.kind {
+            DiskFull => (ControlField::WriteErrno, Errno::NOSPC),
+            WriteError => (ControlField::WriteErrno, Errno::IO),
+            ReadError => (ControlField::ReadErrno, Errno::IO),
+            _ => (ControlField::SyncErrno, Errno::IO),
+        };
+        // A node exits when its Raft store fails, and does not use a failed directory until it restarts.
+        let mut restarted = Vec::new();
+        for name in &victims {
+            let (machine, spares_raft_store) = (self.get_machine(name), rng.random::<bool>());
+            machine.set_control(ControlField::SparesRaftStore, spares_raft_store.into())?;
+            machine.set_control(field, errno.raw_os_error().into())?;
+            // The shim cannot fail the `sendfile` that serves cached ranges.
+            self.cluster.set_fault(name, "cold_page_cache", true);
+            if fault.kind != DiskFull || !spares_raft_store {
+                restarted.push(name.clone());
+            }
+        }
+        let unsynced = if fault.kind == SyncError {
+            victims.clone()
+        } else {
+            Vec::new()
+        };
+        Ok(vec![
+            HealStep::Kill(restarted),
+            HealStep::DropUnsyncedWrites(unsynced),
+            HealStep::ClearControl(victims.clone(), field),
+            HealStep::ClearFault(victims.clone(), "cold_page_cache"),
+            HealStep::Start(victims),
+        ])
+    }
+}

@@ -1,0 +1,170 @@
+//! Draws the faults of a schedule from a seed, within the limits under which the promises hold.
+//!
+//! A round of overlapping faults may stop any number of processes, but it destroys data on at most
+//! `tolerance` nodes (P4). It makes at most one disk old or empty, because a cold start with the
+//! fewest voters tolerates no more (I7); a fault that is alone in its round may take `tolerance`.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+macro_rules! declare_fault_kinds {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// A type of fault. Unless noted, it affects up to `tolerance` nodes.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum FaultKind {
+            $($(#[$attribute])* $name,)*
+        }
+
+        impl FaultKind {
+            /// Every kind.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+declare_fault_kinds! {
+    KillNodes,
+    /// The leaders of the Raft groups.
+    KillLeaders,
+    KillGateway,
+    /// Every node and gateway of one site.
+    KillSite,
+    PauseNodes,
+    PauseLeaders,
+    PauseGateway,
+    /// A gateway is paused with appends in flight until another one has reopened its volume.
+    StaleAppend,
+    /// Holders are killed between the upload of a part and the completion.
+    PartHoldersLost,
+    PartitionNodes,
+    PartitionLeaders,
+    /// All processes are split into two random sides.
+    PartitionCluster,
+    /// As `PartitionCluster`, but one side still receives from the other.
+    PartitionOneWay,
+    /// The leaders either send or receive, but not both.
+    PartitionLeadersOneWay,
+    /// Another delay for each pair of sites.
+    DelaySites,
+    DelayNodes,
+    /// On every link, or more of it on the links of some nodes.
+    PacketLoss,
+    /// The wall clocks of up to half of all processes, by minutes to weeks in either direction.
+    ClockJump,
+    DiskFull,
+    WriteError,
+    ReadError,
+    /// Syncs fail, and the writes that they covered are then lost.
+    SyncError,
+    /// Bytes of committed records change.
+    BitRot,
+    EmptyDisk,
+    /// A restart on a copy of the disk that was taken while the node ran.
+    OldDisk,
+    /// As `OldDisk`, and the copy ends in appends that were never committed.
+    OldDiskWithTail,
+    /// One voter restarts on an old disk and can reach only the voters that missed the same entries.
+    OldDiskInStaleQuorum,
+    /// A second process on the data directory of a running node.
+    SharedDirectory,
+    /// A second process with the certificate of a running node, on an empty disk.
+    SharedNodeCertificate,
+    SharedGatewayCertificate,
+    /// A node of another cluster takes the name and the address of a killed node.
+    ForeignNode,
+    /// Exactly `tolerance` nodes.
+    PowerLoss,
+    /// Every node and gateway.
+    PowerLossAll,
+}
+
+impl FaultKind {
+    /// Whether a victim forgets what it has acknowledged.
+    fn replaces_disk(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            EmptyDisk | OldDisk | OldDiskWithTail | OldDiskInStaleQuorum | SharedNodeCertificate
+        )
+    }
+
+    /// Whether a victim may lose slots.
+    pub(super) fn destroys_data(self) -> bool {
+        use FaultKind::*;
+        self.replaces_disk() || matches!(self, WriteError | ReadError | SyncError | BitRot)
+    }
+
+    /// Whether reads and writes must continue while this is the only fault.
+    pub(super) fn preserves_service(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            KillNodes
+                | KillLeaders
+                | KillGateway
+                | KillSite
+                | PauseNodes
+                | PauseLeaders
+                | PauseGateway
+                | PartHoldersLost
+                | PartitionNodes
+                | PartitionLeaders
+                | PartitionLeadersOneWay
+                | DelaySites
+                | DiskFull
+                | WriteError
+                | ReadError
+                | SyncError
+                | BitRot
+                | SharedDirectory
+                | ForeignNode
+                | PowerLoss
+        )
+    }
+}
+
+/// One fault of a round.
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// The number of nodes, for the kinds that take one.
+    pub victim_count: usize,
+    /// Determines the victims, the parameters and the timing.
+    pub seed: u64,
+}
+
+/// Draws rounds of one to three overlapping faults of `kinds`, with at least `fault_count` in all.
+pub fn draw_rounds(
+    seed: u64,
+    kinds: &[FaultKind],
+    fault_count: usize,
+    tolerance: usize,
+) -> Vec<Vec<Fault>> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut rounds: Vec<Vec<Fault>> = Vec::new();
+    while rounds.iter().map(Vec::len).sum::<usize>() < fault_count {
+        let round_size = rng.random_range(1..=3);
+        let (mut round, mut destroyed_count) = (Vec::<Fault>::new(), 0);
+        for _ in 0..round_size {
+            let kind = *kinds.choose(&mut rng).expect("`kinds` is not empty");
+            let mut victim_count = rng.random_range(1..=2 * tolerance).min(tolerance);
+            if kind.replaces_disk() && round_size > 1 {
+                victim_count = usize::from(!round.iter().any(|fault| fault.kind.replaces_disk()));
+            }
+            if kind.destroys_data() {
+                victim_count = victim_count.min(tolerance - destroyed_count);
+                destroyed_count += victim_count;
+            }
+            if victim_count > 0 {
+                round.push(Fault {
+                    kind,
+                    victim_count,
+                    seed: rng.random(),
+                });
+            }
+        }
+        rounds.push(round);
+    }
+    rounds
+}

@@ -1,0 +1,172 @@
+//! Runs rounds of faults on one cluster under load.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use clast_codec::Profile;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+
+use super::Counts;
+use super::checker::{Violation, ViolationKind};
+use super::plan::Fault;
+use super::reports::Status;
+use super::testbed::Testbed;
+
+/// The number of stored files that are read while a tolerated fault is active.
+const SAMPLED_FILE_COUNT: usize = 40;
+const REPAIR_START_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A cluster and the faults to run on it.
+pub struct Schedule {
+    /// A `fault-injection` build of `clast`.
+    pub program: PathBuf,
+    /// [`Profile::SMALL`] or [`Profile::DEFAULT`].
+    pub profile: Profile,
+    /// Determines the cluster's options and the clients' requests.
+    pub seed: u64,
+    /// The faults of one round overlap.
+    pub rounds: Vec<Vec<Fault>>,
+    /// The name of a fault to set in every process.
+    pub planted_bug: Option<&'static str>,
+}
+
+/// The result of a schedule.
+pub struct Outcome {
+    pub counts: Counts,
+    /// A [`Violation`] or an error of the harness, and the directory with the history and the logs.
+    pub failure: Option<(anyhow::Error, PathBuf)>,
+}
+
+impl Schedule {
+    /// Runs the schedule up to its first violation. Blocks.
+    pub fn run_rounds(&self) -> anyhow::Result<Outcome> {
+        // The clients run on the worker threads, so faults may block this one.
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            let mut testbed = Testbed::start(self).await?;
+            let failure = match testbed.run_schedule(self).await {
+                Ok(()) => None,
+                Err(error) => Some((error, testbed.preserve_logs(self.seed).await?)),
+            };
+            let mut counts = testbed.counts;
+            for (label, count) in &testbed.workload.history.lock_checker().event_counts {
+                counts.add_observations(label, *count);
+            }
+            Ok(Outcome { counts, failure })
+        })
+    }
+}
+
+impl Testbed {
+    async fn run_schedule(&mut self, schedule: &Schedule) -> anyhow::Result<()> {
+        if let Some(bug) = schedule.planted_bug {
+            self.list_processes()
+                .iter()
+                .for_each(|name| self.cluster.set_fault(name, bug, true));
+        }
+        let mut rng = StdRng::seed_from_u64(schedule.seed);
+        let mut clients = self.workload.spawn_clients(&mut rng);
+        self.run_workload(Duration::from_secs(2)).await?;
+        self.wait_until_healthy().await?;
+        for round in &schedule.rounds {
+            self.run_round(round, &mut rng).await?;
+            self.wait_until_healthy().await?;
+        }
+        if let Some(result) = clients.try_join_next() {
+            result?;
+        }
+        clients.shutdown().await;
+        self.check_final_state().await
+    }
+
+    async fn run_round(&mut self, round: &[Fault], rng: &mut StdRng) -> anyhow::Result<()> {
+        let mut active_faults = Vec::new();
+        for (index, &fault) in round.iter().enumerate() {
+            let mut fault_rng = StdRng::seed_from_u64(fault.seed);
+            if index > 0 && fault_rng.random() {
+                self.wait_for_repair().await;
+            } else if index > 0 {
+                self.run_workload(draw_duration(3000, &mut fault_rng))
+                    .await?;
+            }
+            self.workload
+                .history
+                .record_note(format!("inject {:?}", fault.kind));
+            active_faults.push((
+                fault.kind,
+                self.inject_fault(fault, &mut fault_rng).await?,
+                fault_rng,
+            ));
+        }
+        self.run_workload(draw_duration(8000, rng)).await?;
+        if let [(kind, _, fault_rng)] = &mut active_faults[..]
+            && kind.preserves_service()
+        {
+            self.check_service(fault_rng).await?;
+        }
+        active_faults.shuffle(rng);
+        for (kind, steps, mut fault_rng) in active_faults {
+            self.workload.history.record_note(format!("heal {kind:?}"));
+            self.heal_fault(steps, &mut fault_rng).await?;
+            self.run_workload(draw_duration(1000, rng)).await?;
+        }
+        self.reserved.clear();
+        Ok(())
+    }
+
+    /// Lets the clients run for `duration`, or until the history has a violation.
+    pub async fn run_workload(&self, duration: Duration) -> Result<(), Violation> {
+        let deadline = Instant::now() + duration;
+        while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
+            sleep(remaining.min(Duration::from_millis(200))).await;
+            self.workload.history.check_consistency()?;
+        }
+        Ok(())
+    }
+
+    /// Returns while a transfer is under way, or after `REPAIR_START_TIMEOUT`.
+    async fn wait_for_repair(&mut self) {
+        let wait_for_transfer = async {
+            while !self
+                .fetch_report::<Status>("status")
+                .await
+                .is_ok_and(|status| status.repair.active_transfer_count > 0)
+            {
+                sleep(Duration::from_millis(30)).await;
+            }
+        };
+        let is_repairing = timeout(REPAIR_START_TIMEOUT, wait_for_transfer)
+            .await
+            .is_ok();
+        self.counts
+            .add_observations("faults triggered by a repair transfer", is_repairing.into());
+    }
+
+    /// Checks that writes continue, and that stored files are readable, without the current victims.
+    async fn check_service(&mut self, rng: &mut StdRng) -> Result<(), Violation> {
+        let gateways = Vec::from_iter(
+            (0..self.gateways.len())
+                .filter(|&index| !self.reserved.contains(&self.gateways[index])),
+        );
+        let files = Vec::from_iter(
+            self.workload
+                .list_visible_files()
+                .choose_multiple(rng, SAMPLED_FILE_COUNT)
+                .cloned(),
+        );
+        self.read_files(&files, &gateways).await?;
+        self.counts
+            .add_observations("service checks during a fault", 1);
+        self.wait_for_write(ViolationKind::Unavailable).await
+    }
+}
+
+fn draw_duration(max_milliseconds: u64, rng: &mut StdRng) -> Duration {
+    Duration::from_millis(rng.random_range(0..max_milliseconds))
+}

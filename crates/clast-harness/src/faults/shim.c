@@ -1,0 +1,223 @@
+/* An LD_PRELOAD library for the servers of a `clast dev` cluster. It intercepts the C library, so
+ * it treats slot files and the Raft stores alike, and relies on no hook in the code under test.
+ *
+ * A server started with `--config DIR/config/NAME.toml` uses these files in DIR/shim/NAME:
+ *
+ *   control        A shared `struct control`: the clock offset and the disk errors to return.
+ *   undo-INODE     For each write or truncation since the file's last sync: a `struct undo_header`
+ *                  and the previous bytes.
+ *   entries-PATH   The names that a directory had at its last sync. `%` replaces each `/`.
+ *
+ * shim.rs uses the last two to undo what a power loss could lose. Durability is thus simulated,
+ * and a sync only takes SYNC_DURATION_US.
+ */
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+#define LOCK_COUNT 64
+#define SYNC_DURATION_US 2000
+#define CURRENT_POSITION (-1)
+
+struct control {
+    int64_t clock_offset_seconds;
+    int64_t write_errno;
+    int64_t sync_errno;
+    int64_t read_errno;
+    /* Nonzero limits the errors to the `volumes` directory. */
+    int64_t spares_raft_store;
+};
+
+struct undo_header {
+    uint64_t file_length;
+    uint64_t offset;
+    uint64_t byte_count;
+};
+
+/* A descriptor in the data directory. */
+struct target {
+    struct stat status;
+    char path[PATH_MAX];
+    char *relative_path;
+    pthread_mutex_t *lock;
+};
+
+static const volatile struct control *control;
+static char *data_path;
+static int state_directory;
+static pthread_mutex_t locks[LOCK_COUNT];
+
+static void require_success(int is_successful, const char *operation) {
+    if (!is_successful) {
+        fprintf(stderr, "fault shim panicked: cannot %s: %m\n", operation);
+        abort();
+    }
+}
+
+__attribute__((constructor)) static void initialize_shim(int argument_count, char **arguments) {
+    if (argument_count != 4 || strcmp(arguments[2], "--config") != 0) return;
+    char *root = strdup(arguments[3]);
+    *strrchr(root, '.') = 0;
+    char *name = strrchr(root, '/');
+    *name++ = 0;
+    *strrchr(root, '/') = 0;
+    char *state_path;
+    require_success(asprintf(&data_path, "%s/data/%s", root, name) > 0 &&
+                        asprintf(&state_path, "%s/shim/%s", root, name) > 0,
+                    "allocate a path");
+    state_directory = open(state_path, O_DIRECTORY | O_CLOEXEC);
+    int descriptor = openat(state_directory, "control", O_RDONLY | O_CLOEXEC);
+    void *mapping = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, descriptor, 0);
+    require_success(mapping != MAP_FAILED, "map the control file");
+    control = mapping;
+}
+
+static int find_target(int descriptor, struct target *target) {
+    if (!control || fstat(descriptor, &target->status) != 0) return 0;
+    if (!S_ISREG(target->status.st_mode) && !S_ISDIR(target->status.st_mode)) return 0;
+    char link[32];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    ssize_t length = readlink(link, target->path, sizeof target->path - 1);
+    require_success(length > 0, "resolve a descriptor");
+    target->path[length] = 0;
+    target->relative_path = target->path + strlen(data_path);
+    target->lock = &locks[target->status.st_ino % LOCK_COUNT];
+    return strncmp(target->path, data_path, strlen(data_path)) == 0;
+}
+
+static int inject_error(const struct target *target, int64_t error) {
+    if (!error || (control->spares_raft_store && !strstr(target->relative_path, "/volumes"))) return 0;
+    errno = error;
+    return 1;
+}
+
+static char *format_undo_name(const struct target *target, char name[static 32]) {
+    snprintf(name, 32, "undo-%lu", (unsigned long)target->status.st_ino);
+    return name;
+}
+
+/* Saves up to `length` bytes at `offset`, and the file's length. The caller holds the lock. */
+static void record_undo(int descriptor, struct target *target, off_t offset, uint64_t length) {
+    require_success(fstat(descriptor, &target->status) == 0, "measure a file");
+    off_t file_length = target->status.st_size;
+    if (offset == CURRENT_POSITION) {
+        offset = fcntl(descriptor, F_GETFL) & O_APPEND ? file_length : lseek(descriptor, 0, SEEK_CUR);
+    }
+    uint64_t remaining_length = offset < file_length ? file_length - offset : 0;
+    struct undo_header header = {file_length, offset, length < remaining_length ? length : remaining_length};
+    char name[32], *bytes = calloc(header.byte_count + 1, 1);
+    if (header.byte_count > 0) {
+        /* The caller's descriptor may be write-only. */
+        snprintf(name, sizeof name, "/proc/self/fd/%d", descriptor);
+        int reader = open(name, O_RDONLY | O_CLOEXEC);
+        require_success(syscall(SYS_pread64, reader, bytes, header.byte_count, offset) >= 0, "read a file");
+        close(reader);
+    }
+    int log = openat(state_directory, format_undo_name(target, name),
+                     O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+    struct iovec buffers[] = {{&header, sizeof header}, {bytes, header.byte_count}};
+    require_success(syscall(SYS_writev, log, buffers, 2) == (long)(sizeof header + header.byte_count),
+                    "append to an undo log");
+    close(log);
+    free(bytes);
+}
+
+static void record_entries(int descriptor, struct target *target) {
+    char name[NAME_MAX], temporary_name[32];
+    snprintf(name, sizeof name, "entries-%.200s", target->relative_path);
+    for (char *slash; (slash = strchr(name, '/'));) *slash = '%';
+    snprintf(temporary_name, sizeof temporary_name, "temporary-%d", gettid());
+    DIR *directory = fdopendir(openat(descriptor, ".", O_DIRECTORY | O_CLOEXEC));
+    int list = openat(state_directory, temporary_name, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+    require_success(directory && list >= 0, "list a directory");
+    for (struct dirent *entry; (entry = readdir(directory));) dprintf(list, "%s\n", entry->d_name);
+    closedir(directory);
+    close(list);
+    require_success(renameat(state_directory, temporary_name, state_directory, name) == 0, "save a listing");
+}
+
+static ssize_t write_buffers(int descriptor, const struct iovec *buffers, int count, off_t offset) {
+    struct target target;
+    int is_target = find_target(descriptor, &target);
+    if (is_target) {
+        if (inject_error(&target, control->write_errno)) return -1;
+        uint64_t length = 0;
+        for (int index = 0; index < count; index++) length += buffers[index].iov_len;
+        pthread_mutex_lock(target.lock);
+        record_undo(descriptor, &target, offset, length);
+    }
+    ssize_t result = offset == CURRENT_POSITION ? syscall(SYS_writev, descriptor, buffers, count)
+                                                : pwritev(descriptor, buffers, count, offset);
+    if (is_target) pthread_mutex_unlock(target.lock);
+    return result;
+}
+
+ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
+    return write_buffers(descriptor, buffers, count, CURRENT_POSITION);
+}
+
+ssize_t write(int descriptor, const void *bytes, size_t length) {
+    return write_buffers(descriptor, &(struct iovec){(void *)bytes, length}, 1, CURRENT_POSITION);
+}
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    return write_buffers(descriptor, &(struct iovec){(void *)bytes, length}, 1, offset);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    struct target target;
+    int64_t error = control ? control->read_errno : 0;
+    if (error && find_target(descriptor, &target) && inject_error(&target, error)) return -1;
+    return syscall(SYS_pread64, descriptor, bytes, length, offset);
+}
+
+int ftruncate64(int descriptor, off64_t length) {
+    struct target target;
+    if (!find_target(descriptor, &target)) return syscall(SYS_ftruncate, descriptor, length);
+    pthread_mutex_lock(target.lock);
+    record_undo(descriptor, &target, length, UINT64_MAX);
+    int result = syscall(SYS_ftruncate, descriptor, length);
+    pthread_mutex_unlock(target.lock);
+    return result;
+}
+
+int fsync(int descriptor) {
+    struct target target;
+    if (!find_target(descriptor, &target)) return 0;
+    if (inject_error(&target, control->sync_errno)) return -1;
+    char name[32];
+    pthread_mutex_lock(target.lock);
+    /* The lock keeps a write that starts during the sync from counting as synced. */
+    usleep(SYNC_DURATION_US);
+    if (S_ISDIR(target.status.st_mode)) {
+        record_entries(descriptor, &target);
+    } else {
+        unlinkat(state_directory, format_undo_name(&target, name), 0);
+    }
+    pthread_mutex_unlock(target.lock);
+    return 0;
+}
+
+int fdatasync(int descriptor) { return fsync(descriptor); }
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static int (*read_clock)(clockid_t, struct timespec *);
+    if (!read_clock) read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+    int result = read_clock(clock, time);
+    if (control && clock == CLOCK_REALTIME) time->tv_sec += control->clock_offset_seconds;
+    return result;
+}
