@@ -27,7 +27,7 @@ const HEADER_LENGTH: usize = 19;
 const READ_AHEAD_LENGTH: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FrameKind {
+pub enum FrameKind {
     Request = 1,
     /// The caller no longer waits for the response.
     Cancel = 2,
@@ -54,7 +54,7 @@ impl TryFrom<u8> for FrameKind {
 }
 
 #[derive(Debug)]
-pub(crate) struct Frame<P> {
+pub struct Frame<P> {
     pub kind: FrameKind,
     pub method_id: u16,
     pub call_id: u64,
@@ -118,7 +118,8 @@ fn check_lengths(message_length: usize, payload_length: usize) -> io::Result<()>
     Ok(())
 }
 
-pub(crate) struct FrameReader<R> {
+/// Parses the frames of one connection.
+pub struct FrameReader<R> {
     source: R,
     buffered: BytesMut,
 }
