@@ -1,83 +1,63 @@
-"""Run Clast and MinIO in turn under the same load generator, which checks every byte."""
+"""Run Clast and MinIO in turn under the same load generator, which checks every byte.
+
+Prints one JSON line for each run, and then a table of throughput ratios.
+"""
 
 import argparse
-import json
-from collections.abc import Callable
-from contextlib import AbstractContextManager
-from dataclasses import dataclass
-from typing import Any
+import statistics
 
-from systems import System, start_clast, start_minio
+from scenarios import SETUPS, Result, Run
 
-INGEST_MEGABYTES_PER_READ = 0.093
-OUTAGE_OPTIONS = "--kill 10 --pause 10 --outage-at 20s"
+# Scenarios that are compared with the uniform 4 MiB reads of a healthy MinIO.
+READ_VARIANTS = {"main", "site-down", "dense", "dense-avx2", "tls", "cold"}
 
 
-@dataclass(frozen=True)
-class Setup:
-    """One cluster, and the `clast bench` options of each scenario that runs on it."""
-
-    system: str
-    start: Callable[[], AbstractContextManager[System]]
-    scenarios: dict[str, str]
-
-
-def get_main_job_options(rate: float) -> str:
-    ingest_rate = rate * INGEST_MEGABYTES_PER_READ
-    return f"--distribution mixed --rate {rate} --ingest-rate {ingest_rate} --duration 100s"
-
-
-def list_setups(clast_rate: float, minio_rate: float) -> list[Setup]:
-    healthy = {
-        "read-4mib": "",
-        "read-64kib": "--read-size 64KiB --unaligned",
-        "put": "--workload put",
-    }
-    return [
-        Setup("minio", start_minio, healthy | {"main": get_main_job_options(minio_rate)}),
-        Setup("clast", lambda: start_clast("--cache-size 0"), healthy),
-        Setup(
-            "clast",
-            lambda: start_clast("--nodes 180 --site-outage-delay 5s"),
-            {"main": f"{get_main_job_options(clast_rate)} {OUTAGE_OPTIONS}"},
-        ),
-    ]
-
-
-def format_report(report: Any) -> str:
-    operations = report["reads"] or report["writes"]
-    cpu_ms = 1000 * report["server_cpu_seconds"] / max(operations["success_count"], 1)
-    text = (
-        f"{operations['requests_per_second']:.1f}/s, {operations['megabytes_per_second']:.0f} MB/s,"
-        f" latency {operations['latency']}, worst 10 s p99 {operations['worst_window']['p99_ms']},"
-        f" {operations['failure_count']} failed, {cpu_ms:.2f} ms of server CPU each"
-    )
-    if report["reads"] and report["writes"]:
-        text += f", {report['writes']['failure_count']} writes failed"
-    if report["outage"]:
-        text += f", repair {json.dumps(report['outage']['repair'])}"
-    return text
+def print_summary(results: list[Result]) -> None:
+    throughputs: dict[tuple[str, str], list[float]] = {}
+    for result in results:
+        key = (result["system"], result["scenario"])
+        throughputs.setdefault(key, []).append(result["mb_per_second"])
+    for (system, name), values in throughputs.items():
+        line = f"{system} {name:15} {min(values):7.0f} to {max(values):7.0f} MB/s"
+        peer_values = throughputs.get(("minio", "read-4mib" if name in READ_VARIANTS else name))
+        if system == "clast" and peer_values:
+            line += f"  {statistics.median(values) / statistics.median(peer_values):.2f}x MinIO"
+        print(line)
 
 
 def main() -> None:
+    known_names = {name for _, _, names in SETUPS for name in names}
+    wan_names = {name for name in known_names if name.startswith("wan-")}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help="scenarios to run (default: all)")
+    parser.add_argument("scenarios", nargs="*", help=", ".join(sorted(known_names)))
     parser.add_argument("--system", choices=["clast", "minio"], help="run only this system")
-    parser.add_argument("--rate", type=float, default=700, help="Clast's reads/s in `main`")
-    parser.add_argument("--minio-rate", type=float, default=250, help="MinIO's reads/s in `main`")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each 10 s scenario")
+    parser.add_argument("--put-gibibytes", type=int, default=16, help="data size of `put`")
+    parser.add_argument(
+        "--rate",
+        type=float,
+        help="reads/s in `main` (default: MinIO's closed-loop rate x 2 for Clast, x 0.65 for MinIO)",
+    )
+    parser.add_argument(
+        "--fault-program",
+        help="a clast built with --features fault-injection, which the wan scenarios need",
+    )
     arguments = parser.parse_args()
-    setups = list_setups(arguments.rate, arguments.minio_rate)
-    known_names = {name for setup in setups for name in setup.scenarios}
-    selected_names = set(arguments.scenarios) or known_names
-    if not selected_names <= known_names:
-        parser.error(f"the scenarios are {', '.join(sorted(known_names))}")
-    for setup in setups:
-        names = [name for name in setup.scenarios if name in selected_names]
-        if names and arguments.system in (None, setup.system):
-            with setup.start() as system:
-                for name in names:
-                    report = system.run_bench(setup.scenarios[name])
-                    print(f"{setup.system} {name}: {format_report(report)}", flush=True)
+    available_names = known_names if arguments.fault_program else known_names - wan_names
+    selected_names = set(arguments.scenarios) or available_names
+    if not selected_names <= available_names:
+        parser.error(f"with these options, the scenarios are {', '.join(sorted(available_names))}")
+    run = Run(
+        selected_names,
+        arguments.repeats,
+        arguments.put_gibibytes,
+        arguments.rate,
+        arguments.fault_program,
+    )
+    for system, run_setup, names in SETUPS:
+        if names & selected_names and arguments.system in (None, system):
+            run_setup(run)
+    print_summary(run.results)
 
 
 if __name__ == "__main__":

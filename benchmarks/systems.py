@@ -2,12 +2,15 @@
 
 import json
 import os
+import re
 import secrets
 import shutil
+import ssl
 import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -27,7 +30,14 @@ def wait_until(description: str, condition: Callable[[], bool]) -> None:
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timed out waiting until {description}")
-        time.sleep(0.1)
+        time.sleep(0.02)
+
+
+def fetch_text(url: str, ca_bundle: str | None = None) -> str:
+    https = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_bundle))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
+    with opener.open(url, timeout=10) as response:
+        return str(response.read(), "utf-8")
 
 
 @dataclass
@@ -37,10 +47,25 @@ class System:
     directory: Path
     environment: dict[str, str]
     bench_options: list[str] = field(default_factory=list)
+    pids: list[int] = field(default_factory=list)
+    program: str = PROGRAM
+
+    def list_pids(self) -> list[int]:
+        return self.pids
+
+    def measure_cpu_seconds(self) -> float:
+        """Sum the user and system time of the running servers."""
+        lines = (Path(f"/proc/{pid}/stat").read_text() for pid in self.list_pids())
+        ticks = sum(int(value) for line in lines for value in line.split()[13:15])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+    def fetch_read_counters(self) -> dict[str, float]:
+        """Sum the gateways' `clast_read_*_total` metrics, which only Clast has."""
+        return {}
 
     def run_command(self, *arguments: str | Path) -> str:
         environment = os.environ | self.environment
-        return subprocess.check_output([PROGRAM, *arguments], env=environment, text=True)
+        return subprocess.check_output([self.program, *arguments], env=environment, text=True)
 
     def run_bench(self, options: str) -> Any:
         output = self.run_command("bench", "--json", *self.bench_options, *options.split())
@@ -48,6 +73,20 @@ class System:
 
 
 class Clast(System):
+    def list_pids(self) -> list[int]:
+        description = self.load_cluster_file()
+        processes = description["nodes"] + description["gateways"]
+        return [process["pid"] for process in processes if process["pid"]]
+
+    def fetch_read_counters(self) -> dict[str, float]:
+        description = self.load_cluster_file()
+        counters: dict[str, float] = defaultdict(float)
+        for gateway in description["gateways"]:
+            text = fetch_text(f"{gateway['admin_endpoint']}/metrics", description.get("ca_bundle"))
+            for name, value in re.findall(r"^clast_read_(\w+)_total (\S+)", text, re.MULTILINE):
+                counters[name] += float(value)
+        return counters
+
     def run_dev(self, subcommand: str, *arguments: str) -> None:
         self.run_command("dev", subcommand, "--dir", self.directory, *arguments)
 
@@ -59,10 +98,12 @@ class Clast(System):
 
 
 @contextmanager
-def start_clast(options: str = "") -> Iterator[Clast]:
+def start_clast(options: str = "", program: str = PROGRAM) -> Iterator[Clast]:
     """Run `clast dev up` with `options`."""
     with tempfile.TemporaryDirectory(prefix="clast-benchmark-") as directory:
-        cluster = Clast(Path(directory), {"CLAST_CLUSTER": f"{directory}/cluster.json"})
+        cluster = Clast(
+            Path(directory), {"CLAST_CLUSTER": f"{directory}/cluster.json"}, program=program
+        )
         cluster.run_dev("up", "--port", "0", *options.split())
         try:
             yield cluster
@@ -71,9 +112,8 @@ def start_clast(options: str = "") -> Iterator[Clast]:
 
 
 def is_minio_healthy(endpoint: str) -> bool:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        opener.open(f"{endpoint}/minio/health/cluster", timeout=2).close()
+        fetch_text(f"{endpoint}/minio/health/cluster")
     except OSError:
         return False
     return True
@@ -112,11 +152,12 @@ def start_minio() -> Iterator[System]:
             )
             stack.enter_context(process)
             stack.callback(process.kill)
-            pids.append(str(process.pid))
+            pids.append(process.pid)
         wait_until("MinIO is healthy", lambda: all(map(is_minio_healthy, endpoints)))
         time.sleep(MINIO_RECONNECT_SECONDS)
         yield System(
             directory,
             {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key},
-            ["--endpoint", ",".join(endpoints), "--server-pids", ",".join(pids)],
+            ["--endpoint", ",".join(endpoints), "--server-pids", ",".join(map(str, pids))],
+            pids,
         )

@@ -38,6 +38,8 @@ pub struct OperationReport {
     /// The 10 consecutive seconds with the highest p99.
     pub worst_window: LatencyReport,
     pub worst_window_start_seconds: usize,
+    /// The p99 of the requests scheduled in each second.
+    pub p99_ms_by_second: Vec<Option<f64>>,
 }
 
 pub(super) struct Recorder {
@@ -107,6 +109,11 @@ impl Recorder {
             latency: compute_quantiles(&total),
             worst_window: compute_quantiles(&worst_window),
             worst_window_start_seconds,
+            p99_ms_by_second: self
+                .histograms
+                .iter()
+                .map(|histogram| compute_quantiles(histogram).p99_ms)
+                .collect(),
         }
     }
 }

@@ -14,7 +14,7 @@ const FORMAT_VERSION: u32 = 1;
 const SEED_COUNT: usize = 3;
 const ADMIN_PORT_OFFSET: u16 = 100;
 // Both ranges are below the ephemeral ports, so no outgoing connection takes the port of a stopped process.
-const GATEWAY_PORTS: Range<u16> = 10_000..20_000;
+const GATEWAY_PORTS: Range<u16> = 10_000..16_000;
 const NODE_PORTS: Range<u16> = 20_000..32_768;
 
 #[derive(Clone, Deserialize, Serialize)]
