@@ -22,6 +22,12 @@ pub struct GatewayConfig {
     pub transport: TransportConfig,
     /// The capacity of the data cache in bytes. Zero disables the cache.
     pub cache_size: u64,
+    /// The bytes that reads in progress may hold. The default depends on the number of cores.
+    pub read_memory: Option<usize>,
+    /// The bytes that uncommitted chunks and their coded fragments may hold.
+    pub write_memory: usize,
+    /// How long a multipart upload may receive no part before it is aborted.
+    pub upload_expiry: Duration,
     /// The number of file bytes at which a volume is full.
     pub volume_size: u64,
     /// How long a node is down before its slots are repaired on other nodes.
@@ -45,6 +51,9 @@ impl GatewayConfig {
             peer_cache: None,
             transport: TransportConfig::default(),
             cache_size: 1 << 30,
+            read_memory: None,
+            write_memory: 288 << 20,
+            upload_expiry: Duration::from_hours(7 * 24),
             volume_size: 1 << 40,
             repair_delay: Duration::from_mins(15),
             site_outage_delay: Duration::from_hours(6),

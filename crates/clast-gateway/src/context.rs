@@ -15,6 +15,7 @@ use crate::certifier::Certifier;
 use crate::config::GatewayConfig;
 use crate::keys::Keys;
 use crate::read::CircuitBreakers;
+use crate::release::AbandonedChunks;
 
 /// The state that all subsystems of a gateway share.
 pub struct Context {
@@ -41,6 +42,7 @@ pub struct Context {
     pub metrics: Mutex<Registry>,
     /// Cancelled when the gateway stops.
     pub shutdown: CancellationToken,
+    pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,
 }
 

@@ -28,7 +28,7 @@ use crate::write::Writer;
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
 const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 const START_WARNING_INTERVAL: Duration = Duration::from_secs(10);
-const LEASE_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The reason why a gateway cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +61,7 @@ impl Gateway {
         retry_while_unavailable(|| install_initial_key(&context)).await?;
 
         crate::repair::spawn(&context);
+        crate::release::spawn(&context);
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());
         let writer = Writer::new(context.clone());
@@ -76,9 +77,16 @@ impl Gateway {
 
     /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
     pub async fn shut_down(&self) {
+        let queueing = crate::release::queue_abandoned_chunks(&self.context);
+        if !matches!(
+            tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, queueing).await,
+            Ok(Ok(()))
+        ) {
+            tracing::warn!("the chunks of recently failed requests keep their space");
+        }
         self.context.shutdown.cancel();
         let release = health::release_lease(&self.context);
-        let outcome = tokio::time::timeout(LEASE_RELEASE_TIMEOUT, release).await;
+        let outcome = tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, release).await;
         if !matches!(outcome, Ok(Ok(true))) {
             tracing::info!("the lease was not released; another gateway will expire it");
         }
@@ -157,6 +165,7 @@ async fn join_cluster(
         circuit_breakers: CircuitBreakers::default(),
         metrics: Mutex::new(Registry::with_prefix("clast")),
         shutdown: CancellationToken::new(),
+        abandoned_chunks: Default::default(),
         damage_sender,
     })
 }

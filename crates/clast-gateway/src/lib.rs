@@ -4,6 +4,7 @@
 //! [`Gateway`] is the entry point. Every subsystem is built from one shared `Context`.
 
 mod access_keys;
+mod admission;
 mod audit;
 mod buckets;
 pub mod certifier;
@@ -15,6 +16,7 @@ mod health;
 pub mod keys;
 pub mod object;
 pub mod read;
+mod release;
 mod repair;
 pub mod status;
 pub mod waveform;

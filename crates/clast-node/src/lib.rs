@@ -9,6 +9,7 @@ pub mod fragment;
 mod metrics;
 pub mod protocol;
 pub mod record;
+mod released;
 mod run;
 mod service;
 mod store;

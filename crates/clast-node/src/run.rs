@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::released::deallocate_periodically;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const RAFT_DIRECTORY_NAME: &str = "raft";
@@ -92,10 +93,14 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     tracing::info!(%address, "node is listening and waiting for the cluster");
 
     let metadata = MetadataClient::new(host.get_client());
+    let join_and_deallocate = async {
+        join_cluster(&node, &metadata, address).await?;
+        Ok::<_, MetadataError>(deallocate_periodically(&node, &metadata).await)
+    };
     let result = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
         error = host.wait_for_failure() => Err(error.into()),
-        Err(error) = join_cluster(&node, &metadata, address) => Err(error.into()),
+        Err(error) = join_and_deallocate => Err(error.into()),
     };
     host.shut_down().await;
     result

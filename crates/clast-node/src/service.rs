@@ -1,6 +1,6 @@
 //! The storage node's RPC handlers.
 //!
-//! A node has no timer and no background task: it works only while a request is in progress.
+//! They have no timer and no background task: they work only while a request is in progress.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use crate::chain::{self, TicketLog};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, BeginTransfer, DeleteSlot, Deliver, FinishTransfer, GetMetrics,
-    ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode,
+    Append, Audit, AuditReport, BeginTransfer, Deallocate, DeleteSlot, Deliver, FinishTransfer,
+    GetMetrics, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode,
     RepairTraffic, RunChain, SlotError,
 };
 use crate::store::{
@@ -99,6 +99,9 @@ impl StorageNode {
         });
         self.register_method(router, async |node, _, _: ListSlots, _| {
             add_empty_payload(node.get_store().map(Store::list_slots))
+        });
+        self.register_method(router, async |node, _, request: Deallocate, _| {
+            add_empty_payload(node.deallocate_ranges(request).await)
         });
         self.register_method(router, async |node, _, DeleteSlot { slot_file }, _| {
             add_empty_payload(run_blocking(move || node.get_store()?.delete_slot(slot_file)).await)
@@ -210,6 +213,11 @@ impl StorageNode {
             .verify_records(records.clone(), request.offset)?;
         slot.append_records(request.write_epoch, request.offset, records)
             .await
+    }
+
+    pub(crate) async fn deallocate_ranges(&self, request: Deallocate) -> Result<(), SlotError> {
+        let slot = self.get_slot(request.slot_file)?;
+        run_blocking(move || slot.deallocate_ranges(&request)).await
     }
 
     /// Makes no system call when the descriptor is cached. The transport sends the range from the

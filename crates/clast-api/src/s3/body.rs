@@ -16,7 +16,7 @@ use s3s::{Body, HttpRequest, S3ErrorCode, S3Request, S3Result, StdError, dto, s3
 
 use super::checksum::{Algorithm, BodyDigests, ChecksumVerifier};
 use super::error::{MapS3Error, ToErrorCode};
-use super::{MAX_XML_BODY_LENGTH, get_header};
+use super::{MAX_XML_BODY_LENGTH, get_access_key, get_header};
 
 /// s3s holds each aws-chunked chunk in memory until it is complete. SDKs send 64 KiB to 1 MiB.
 const MAX_AWS_CHUNK_LENGTH: usize = 16 << 20;
@@ -93,7 +93,7 @@ pub(super) async fn receive_body<T>(
         .map_err(|error| BodyError(error.to_string()));
     let (content, verifier) = gateway
         .objects()
-        .write_content(stream, size, verifier)
+        .write_content(stream, size, get_access_key(request), verifier)
         .await
         .map_s3_error()?;
     let trailers = request

@@ -104,7 +104,6 @@ where
         match self {
             Self::Body(error) => error.to_error_code(),
             Self::LengthMismatch { .. } => S3ErrorCode::IncompleteBody,
-            Self::IdleTimeout => S3ErrorCode::RequestTimeout,
             Self::TooLarge { .. } | Self::IndexTooLarge(_) => S3ErrorCode::EntityTooLarge,
             Self::Write(error) => error.to_error_code(),
         }

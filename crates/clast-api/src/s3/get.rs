@@ -15,7 +15,7 @@ use super::attributes::{build_object_headers, insert_header};
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
 use super::error::MapS3Error;
-use super::get_header;
+use super::{get_access_key, get_header};
 use crate::query::find_parameter;
 
 pub(crate) async fn require_manifest(
@@ -41,13 +41,9 @@ pub(super) async fn get_object(
     let metadata = Some(copy_user_metadata(&manifest));
 
     // This waits for the first chunk, so an unreadable object gets a 503 and not a broken body.
-    let access_key = request
-        .credentials
-        .as_ref()
-        .map_or("", |credentials| &credentials.access_key);
     let stream = gateway
         .reader()
-        .read_range(manifest.chunks.clone(), range, access_key)
+        .read_range(manifest.chunks.clone(), range, get_access_key(&request))
         .await
         .map_s3_error()?;
     let stream = stream.inspect_err(move |error| {

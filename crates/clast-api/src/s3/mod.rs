@@ -70,6 +70,11 @@ impl SignedService {
     }
 }
 
+/// Returns the key whose share of the memory `request` uses. Anonymous requests have one share.
+fn get_access_key<T>(request: &s3s::S3Request<T>) -> &str {
+    (request.credentials.as_ref()).map_or("", |credentials| &credentials.access_key)
+}
+
 /// Returns the first value of the header `name` if it is valid UTF-8.
 fn get_header(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
     str::from_utf8(headers.get(name)?.as_bytes()).ok()

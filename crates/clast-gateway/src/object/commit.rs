@@ -12,6 +12,7 @@ use clast_planner::Timestamp;
 
 use super::comparison::Fingerprint;
 use super::{ObjectError, Objects, mac, validate_key};
+use crate::release::PendingChunk;
 use crate::waveform::ingest::StoredIndex;
 use crate::write::Content;
 
@@ -29,6 +30,8 @@ pub(super) struct Draft<'name> {
     pub(super) bucket: &'name str,
     pub(super) key: &'name str,
     pub(super) chunks: Vec<ChunkRef>,
+    /// Those of `chunks` that the current request wrote.
+    pub(super) pending_chunks: Vec<PendingChunk>,
     pub(super) part_sizes: Vec<u64>,
     pub(super) crc64: u64,
     pub(super) etag: String,
@@ -40,6 +43,8 @@ pub(super) struct Draft<'name> {
 pub(super) enum Origin<'upload> {
     /// By the current request.
     Request { started_at: Instant },
+    /// For the source of a copy.
+    Copy,
     /// As the `parts`, given by number and ID, of a multipart upload.
     Upload {
         upload: &'upload UploadRef,
@@ -62,6 +67,7 @@ impl Objects {
             bucket,
             key,
             chunks: content.chunks,
+            pending_chunks: content.pending_chunks,
             part_sizes: vec![content.size],
             crc64: content.crc64,
             etag,
@@ -82,11 +88,12 @@ impl Objects {
             let size = draft.part_sizes.iter().sum();
             return Err(ObjectError::ObjectTooLarge { size });
         }
-        let (mut owned_chunks, acknowledged_since) = match origin {
-            Origin::Request { started_at } => (draft.chunks.clone(), Some(started_at)),
-            Origin::Upload { .. } => (Vec::new(), None),
+        let acknowledged_since = match origin {
+            Origin::Request { started_at } => Some(started_at),
+            Origin::Copy | Origin::Upload { .. } => None,
         };
-        owned_chunks.extend(draft.index.iter_chunks());
+        let mut owned_chunks = std::mem::take(&mut draft.pending_chunks);
+        owned_chunks.append(&mut draft.index.pending_chunks);
         let relocation = self.relocate_draft(&mut draft, acknowledged_since);
         owned_chunks.extend(relocation.await?);
 
@@ -96,12 +103,16 @@ impl Objects {
         let proposed = manifest.clone();
         let insert = ManifestInsert {
             manifest,
-            owned_chunks: owned_chunks.into(),
+            // From here on the catalog decides which of them are released.
+            owned_chunks: owned_chunks
+                .into_iter()
+                .map(PendingChunk::into_retained)
+                .collect(),
             secondary_rows,
         };
         let metadata = &self.context.metadata;
         let winner = match origin {
-            Origin::Request { .. } => metadata.insert_manifest(insert).await?,
+            Origin::Request { .. } | Origin::Copy => metadata.insert_manifest(insert).await?,
             Origin::Upload { upload, parts } => {
                 metadata.complete_upload(upload, parts, insert).await?
             }
@@ -112,7 +123,7 @@ impl Objects {
             crc64: proposed.crc64,
         };
         Ok(Committed {
-            created: winner.mac == proposed.mac,
+            created: winner.write_id == proposed.write_id,
             manifest: self
                 .confirm_winner(bucket, key, winner, &fingerprint)
                 .await?,
@@ -149,6 +160,7 @@ impl Objects {
             part_sizes: draft.part_sizes,
             chunks: draft.chunks.into(),
             created_at: Timestamp::now(),
+            write_id: UniqueId::generate(),
             attributes: draft.attributes,
             attachments: draft.index.attachments,
             mac: [0; 32],

@@ -62,6 +62,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         part_sizes,
         chunks,
         created_at,
+        write_id,
         attributes,
         attachments,
         mac: _,
@@ -73,6 +74,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     } = attributes;
     let mut input = MacInput::new(mac_key, "manifest 1", bucket, key);
     input.add_numbers(&[*size, *crc64, created_at.0]);
+    input.add_bytes(write_id.as_bytes());
     input.add_bytes(content_hash.as_bytes());
     input.add_bytes(etag);
     input.add_numbers(part_sizes);
@@ -93,6 +95,7 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
         etag,
         checksum,
         chunks,
+        shares_chunks,
         attachments,
         created_at,
         mac: _,
@@ -101,6 +104,7 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
     input.add_bytes(upload.id.as_bytes());
     input.add_bytes(id.as_bytes());
     input.add_numbers(&[u64::from(*number), *size, *crc64, created_at.0]);
+    input.add_bytes([u8::from(*shares_chunks)]);
     input.add_bytes(etag);
     input.add_chunks(chunks);
     input.add_checksum(checksum);
@@ -205,6 +209,7 @@ mod tests {
             part_sizes: vec![2],
             chunks: [build_chunk(1), build_chunk(2)].into(),
             created_at: Timestamp(4),
+            write_id: UniqueId::generate(),
             attributes: ObjectAttributes::default(),
             attachments: Vec::new(),
             mac: [0; 32],

@@ -6,6 +6,7 @@
 mod cache;
 mod commit;
 mod comparison;
+mod copy;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
@@ -30,7 +31,7 @@ pub use self::multipart::{
 };
 use crate::context::Context;
 use crate::read::Reader;
-use crate::write::{Content, ContentObserver, ReceiveError, Writer};
+use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, Writer};
 
 /// The longest key in bytes of UTF-8, as in S3.
 pub const MAX_KEY_LENGTH: usize = 1024;
@@ -95,9 +96,15 @@ impl Objects {
         &self,
         body: impl Stream<Item = Result<Bytes, E>>,
         size: u64,
+        access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
-        self.writer.write_content(body, size, observer).await
+        let request = ContentRequest {
+            size,
+            access_key,
+            shared_chunks: None,
+        };
+        self.writer.write_content(body, request, observer).await
     }
 
     /// Returns the authenticated manifest of `key`, or `None` if no write of it has committed.

@@ -91,12 +91,21 @@ impl Objects {
             crc64: content.crc64,
             etag,
             checksum,
+            shares_chunks: content.pending_chunks.is_empty(),
             chunks: content.chunks.into(),
             attachments: content.index.attachments,
             created_at: Timestamp::now(),
             mac: [0; 32],
         };
         mac::sign_part(&self.context.keys.manifest_mac, upload, &mut part);
+        // From here on the catalog decides whether they are released.
+        for chunk in content
+            .pending_chunks
+            .into_iter()
+            .chain(content.index.pending_chunks)
+        {
+            chunk.into_retained();
+        }
         Ok(self.context.metadata.put_part(upload, part).await?)
     }
 
@@ -157,6 +166,7 @@ impl Objects {
                 .iter()
                 .flat_map(|part| part.chunks.iter().copied())
                 .collect(),
+            pending_chunks: Vec::new(),
             part_sizes: parts.iter().map(|part| part.size).collect(),
             crc64: assembly.crc64,
             etag,
@@ -203,7 +213,7 @@ impl Objects {
         };
         let (bucket, key) = (&upload.bucket, &upload.key);
         Ok(Completion::Done {
-            manifest: self.confirm_winner(bucket, key, winner, &proposed).await?,
+            manifest: self.confirm_winner(bucket, key, *winner, &proposed).await?,
             proposed_etag: etag,
         })
     }
@@ -256,6 +266,7 @@ pub(super) mod tests {
             etag: format!("etag-{number}"),
             checksum: None,
             chunks: Arc::default(),
+            shares_chunks: false,
             attachments: Vec::new(),
             created_at: Timestamp(0),
             mac: [0; 32],

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::commit::Draft;
 use super::{ObjectError, Objects};
+use crate::release::PendingChunk;
 use crate::write::probe_nodes;
 
 /// Holders that acknowledged an append this recently are not probed.
@@ -29,9 +30,15 @@ impl Objects {
         &self,
         draft: &mut Draft<'_>,
         acknowledged_since: Option<Instant>,
-    ) -> Result<Vec<ChunkRef>, ObjectError> {
+    ) -> Result<Vec<PendingChunk>, ObjectError> {
         let chunks = &mut draft.chunks;
-        chunks.extend(draft.index.iter_chunks());
+        chunks.extend(
+            draft
+                .index
+                .attachments
+                .iter()
+                .flat_map(|attachment| attachment.chunks.iter()),
+        );
         let copies = self
             .relocate_degraded_chunks(chunks, acknowledged_since)
             .await;
@@ -50,7 +57,7 @@ impl Objects {
         &self,
         chunks: &mut [ChunkRef],
         acknowledged_since: Option<Instant>,
-    ) -> Result<Vec<ChunkRef>, ObjectError> {
+    ) -> Result<Vec<PendingChunk>, ObjectError> {
         let mut all_copies = Vec::new();
         if acknowledged_since.is_some_and(|since| since.elapsed() < PROBE_EXEMPTION_PERIOD) {
             let view = self.context.cluster.get_view();
@@ -73,7 +80,7 @@ impl Objects {
                 })
                 .buffer_unordered(MAX_CONCURRENT_COPIES);
             while let Some((index, copy)) = copies.try_next().await? {
-                chunks[index] = copy;
+                chunks[index] = copy.get_reference();
                 all_copies.push(copy);
             }
         }
@@ -88,6 +95,16 @@ impl Objects {
         chunks: &[ChunkRef],
     ) -> Result<BTreeSet<VolumeId>, ObjectError> {
         let view = self.context.cluster.refresh().await?;
+        // A part's chunks are released only after the part has left its upload.
+        let is_released = |chunk: &ChunkRef| {
+            let volume = view.get_volume(chunk.address.volume);
+            volume.is_some_and(|volume| volume.released.contains(chunk.address.offset))
+        };
+        if chunks.iter().any(is_released) {
+            return Err(ObjectError::Unavailable(
+                "a listed part was aborted or replaced, and its space released".into(),
+            ));
+        }
         let mut volumes = collect_volume_ids(chunks);
         let holders: BTreeSet<_> = (volumes.iter())
             .filter_map(|&id| get_healthy_volume(&view, id))
@@ -104,11 +121,14 @@ impl Objects {
         Ok(volumes)
     }
 
-    async fn copy_chunk(&self, chunk: ChunkRef) -> Result<ChunkRef, ObjectError> {
+    async fn copy_chunk(&self, chunk: ChunkRef) -> Result<PendingChunk, ObjectError> {
         let length = chunk.address.length as usize;
         let reservation = self.writer.reserve_memory(length).await?;
         let data = reservation.attach_bytes(self.reader.read_chunk(&chunk).await?);
-        Ok(self.writer.store_chunk(ChunkKind::FileData, data).await?)
+        Ok(self
+            .writer
+            .store_pending_chunk(ChunkKind::FileData, data)
+            .await?)
     }
 }
 

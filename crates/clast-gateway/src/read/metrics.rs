@@ -28,6 +28,7 @@ pub(crate) struct ReadMetrics {
     pub cross_site_bytes: Counter,
     pub unavailable_chunks: Counter,
     pub refusals: Counter,
+    pub evictions: Counter,
 }
 
 impl ReadMetrics {
@@ -57,6 +58,7 @@ impl ReadMetrics {
             fetched_bytes: add_counter("fetched_bytes", "Record bytes received from nodes"),
             cross_site_bytes: add_counter("cross_site_bytes", "Record bytes from other sites"),
             unavailable_chunks: add_counter("unavailable_chunks", "Chunk fetches that failed"),
+            evictions: add_counter("evictions", "Stalled downloads whose buffers were freed"),
             refusals: add_counter("refusals", "Reads refused with SlowDown"),
         }
     }

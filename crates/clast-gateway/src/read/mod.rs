@@ -4,17 +4,17 @@
 //! |---|---|
 //! | `segment` | Splits the range into segments of one or a few chunks, and reads one |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
-//! | `admission` | Bounds the memory of all reads and shares it between access keys |
+//! | `eviction` | Takes memory back from stalled downloads |
 //! | `cache` | Keeps verified symbols and merges concurrent fetches |
 //! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
 //! | `request` | Reads records from one holder |
 //! | `fragments` | Verifies and decodes fragments (I6) |
 //! | `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
 
-mod admission;
 mod attempt;
 mod breaker;
 mod cache;
+mod eviction;
 mod fetch;
 mod fragments;
 mod hedge;
@@ -23,21 +23,27 @@ mod request;
 mod segment;
 mod stream;
 
-use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};
+use std::{
+    ops::Range,
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use clast_metadata::ChunkRef;
 use futures::{Stream, TryStreamExt};
 
 pub use self::breaker::CircuitBreakers;
-use self::{admission::Admission, fetch::Fetcher, segment::SegmentCursor};
+use self::{eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor};
+use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
 use crate::context::Context;
 
 /// The memory of admitted reads grows with the cores, as the achievable read rate does.
 const MEMORY_PER_CORE: usize = 48 << 20;
 const MIN_MEMORY: usize = 256 << 20;
-/// The gateway's own reads are admitted under this name, which no access key can have.
-pub(crate) const INTERNAL_ACCESS_KEY: &str = "(internal)";
+const MAX_WAITERS_PER_KEY: usize = 1024;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The verified bytes of a range, in order. It ends after the first error.
 pub type ReadStream = Pin<Box<dyn Stream<Item = Result<Bytes, ReadError>> + Send + Sync>>;
@@ -66,17 +72,27 @@ pub enum ReadError {
 pub struct Reader {
     fetcher: Arc<Fetcher>,
     admission: Arc<Admission>,
+    downloads: Arc<DownloadRegistry>,
 }
 
 impl Reader {
     /// Creates the reader of a gateway and registers its metrics.
     pub fn new(context: Arc<Context>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let memory_limit = (core_count * MEMORY_PER_CORE).max(MIN_MEMORY);
-        Self {
-            fetcher: Arc::new(Fetcher::new(context, memory_limit / 2)),
-            admission: Arc::new(Admission::new(memory_limit)),
-        }
+        let default_limit = (core_count * MEMORY_PER_CORE).max(MIN_MEMORY);
+        let memory_limit = context.config.read_memory.unwrap_or(default_limit);
+        let reader = Self {
+            fetcher: Arc::new(Fetcher::new(context.clone(), memory_limit / 2)),
+            admission: Arc::new(Admission::new(AdmissionLimits {
+                total_bytes: memory_limit,
+                bytes_per_key: memory_limit / 4 * 3,
+                waiters_per_key: MAX_WAITERS_PER_KEY,
+                queue_timeout: QUEUE_TIMEOUT,
+            })),
+            downloads: Arc::default(),
+        };
+        context.spawn(reader.clone().evict_stalled_downloads());
+        reader
     }
 
     /// Streams `range` of the concatenation of `chunks`, on the memory share of `access_key`.
@@ -89,13 +105,16 @@ impl Reader {
         range: Range<u64>,
         access_key: &str,
     ) -> Result<ReadStream, ReadError> {
-        let segments = SegmentCursor::new(self.fetcher.clone(), chunks, range)?;
+        let access_key = Arc::<str>::from(access_key);
+        let segments = SegmentCursor::new(self.fetcher.clone(), chunks.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
-        let result = stream::open_stream(segments, self.admission.clone(), access_key.into()).await;
+        let result =
+            stream::open_stream(segments, self.admission.clone(), access_key.clone()).await;
         if let Err(ReadError::SlowDown) = result {
             metrics.refusals.inc();
         }
+        let result = result.map(|stream| self.register_download(stream, chunks, range, access_key));
         metrics.observe_stream(result, start_time.elapsed())
     }
 

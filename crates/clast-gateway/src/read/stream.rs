@@ -12,9 +12,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ReadError, ReadStream,
-    admission::{Admission, Permit},
     segment::{Segment, SegmentCursor},
 };
+use crate::admission::{Admission, Permit};
 
 const MIN_WINDOW: usize = 4 << 20;
 const INITIAL_WINDOW: usize = 8 << 20;
@@ -29,28 +29,26 @@ pub(super) async fn open_stream(
         return Ok(Box::pin(stream::empty()));
     };
     let permit = admission
-        .admit_read(&access_key, first_segment.get_memory_cost())
-        .await?;
+        .admit_request(&access_key, first_segment.get_memory_cost())
+        .await
+        .ok_or(ReadError::SlowDown)?;
     let later_segments = segments.clone();
-    let mut read_ahead = ReadAhead {
-        segments: segments.peekable(),
-        admission,
-        access_key,
-        pending: VecDeque::new(),
-        window: INITIAL_WINDOW,
-    };
+    let mut read_ahead = ReadAhead::new(segments, admission, access_key);
     read_ahead.fill_window();
     let mut received = vec![(first_segment.read_buffers().await?, permit)];
     received.extend(read_ahead.check_degraded_volumes(later_segments).await?);
     let first_buffers =
         stream::iter(received).flat_map(|(buffers, permit)| stream_buffers(buffers, permit));
-    let later_buffers = stream::try_unfold(read_ahead, |mut read_ahead| async {
-        let segment = read_ahead.receive_segment().await?;
-        Ok::<_, ReadError>(
-            segment.map(|(buffers, permit)| (stream_buffers(buffers, permit), read_ahead)),
-        )
-    });
-    Ok(Box::pin(first_buffers.chain(later_buffers.try_flatten())))
+    Ok(Box::pin(first_buffers.chain(read_ahead.into_stream())))
+}
+
+/// Continues a read whose response has begun, and which therefore cannot be refused.
+pub(super) fn resume_stream(
+    segments: SegmentCursor,
+    admission: Arc<Admission>,
+    access_key: Arc<str>,
+) -> ReadStream {
+    Box::pin(ReadAhead::new(segments, admission, access_key).into_stream())
 }
 
 /// Releases `permit` in step with the buffers that the client takes.
@@ -90,6 +88,26 @@ impl PendingSegment {
 }
 
 impl ReadAhead {
+    fn new(segments: SegmentCursor, admission: Arc<Admission>, access_key: Arc<str>) -> Self {
+        Self {
+            segments: segments.peekable(),
+            admission,
+            access_key,
+            pending: VecDeque::new(),
+            window: INITIAL_WINDOW,
+        }
+    }
+
+    fn into_stream(self) -> impl Stream<Item = Result<Bytes, ReadError>> {
+        let segments = stream::try_unfold(self, |mut read_ahead| async {
+            let segment = read_ahead.receive_segment().await?;
+            Ok::<_, ReadError>(
+                segment.map(|(buffers, permit)| (stream_buffers(buffers, permit), read_ahead)),
+            )
+        });
+        segments.try_flatten()
+    }
+
     fn fill_window(&mut self) {
         while self
             .pending

@@ -53,7 +53,7 @@ pub(crate) fn spawn(context: &Arc<Context>) {
 }
 
 /// Returns whether rendezvous hashing assigns `key` to this gateway.
-fn is_assigned(context: &Context, view: &ClusterView, key: u64) -> bool {
+pub(crate) fn is_assigned(context: &Context, view: &ClusterView, key: u64) -> bool {
     rendezvous::select_gateways(key, view.live_gateways(), 1) == [context.session.gateway]
 }
 

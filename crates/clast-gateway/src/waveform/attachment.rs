@@ -11,8 +11,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::object::ObjectError;
-use crate::read::{INTERNAL_ACCESS_KEY, ReadError, Reader};
+use crate::read::{ReadError, Reader};
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
 

@@ -12,8 +12,10 @@ use clast_mseed::{Directory, FileIndex, index_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, derive_rows, find_index, read_attachment};
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::object::ObjectError;
-use crate::read::{INTERNAL_ACCESS_KEY, Reader};
+use crate::read::Reader;
+use crate::release::PendingChunk;
 use crate::write::{WriteError, Writer, run_job};
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -23,14 +25,8 @@ const MAX_CONCURRENT_READS: usize = 16;
 pub(crate) struct StoredIndex {
     pub attachments: Vec<Attachment>,
     pub rows: Vec<SecondaryRow>,
-}
-
-impl StoredIndex {
-    pub(crate) fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
-        self.attachments
-            .iter()
-            .flat_map(|attachment| attachment.chunks.iter().copied())
-    }
+    /// The chunks of `attachments` that the current request wrote.
+    pub pending_chunks: Vec<PendingChunk>,
 }
 
 /// Stores the `index` of `size` bytes of content.
@@ -55,11 +51,12 @@ pub(crate) async fn store_index(
     let attachment = Attachment {
         name: ATTACHMENT_NAME.to_owned(),
         inline,
-        chunks: chunks.into(),
+        chunks: chunks.iter().map(PendingChunk::get_reference).collect(),
     };
     Ok(StoredIndex {
         attachments: vec![attachment],
         rows,
+        pending_chunks: chunks,
     })
 }
 

@@ -14,13 +14,10 @@ use clast_codec::Buffer;
 use futures::{Stream, StreamExt};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
-use super::memory::{ChunkData, MemoryBudget};
+use super::memory::{ChunkData, MemoryAccount};
 use super::{ReceiveError, WriteError};
-
-/// The longest time that a client may send nothing.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 const SPOOL_DELAY: Duration = Duration::from_secs(1);
 
@@ -31,8 +28,6 @@ pub(super) struct Body<S> {
     frame: Bytes,
     expected_length: u64,
     received_length: u64,
-    /// Set while waiting for a frame, so that cancelling the wait does not extend the timeout.
-    idle_deadline: Option<Instant>,
 }
 
 impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
@@ -42,7 +37,6 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             frame: Bytes::new(),
             expected_length,
             received_length: 0,
-            idle_deadline: None,
         }
     }
 
@@ -50,12 +44,12 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
     pub(super) async fn receive_chunk(
         &mut self,
         length: usize,
-        memory: &MemoryBudget,
+        memory: &mut MemoryAccount<'_>,
     ) -> Result<ChunkData, ReceiveError<E>> {
         // A client that sends nothing reserves nothing.
         self.fill_frame().await?;
         let reservation = memory.reserve(length).await?;
-        let mut buffer = memory.buffers().acquire(length);
+        let mut buffer = memory.budget.buffers().acquire(length);
         let mut filled_length = 0;
         loop {
             let filling = self.fill_buffer(&mut buffer, &mut filled_length);
@@ -63,7 +57,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
                 Ok(result) => {
                     return result.map(|()| reservation.attach_bytes(buffer.into_bytes()));
                 }
-                Err(_) if memory.is_exhausted() => break,
+                Err(_) if memory.budget.is_exhausted() => break,
                 Err(_) => {}
             }
         }
@@ -98,7 +92,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         mut file: File,
         mut filled_length: usize,
         length: usize,
-        memory: &MemoryBudget,
+        memory: &mut MemoryAccount<'_>,
     ) -> Result<ChunkData, ReceiveError<E>> {
         while filled_length < length {
             let bytes = self.take_bytes(length - filled_length).await?;
@@ -106,7 +100,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             filled_length += bytes.len();
         }
         let reservation = memory.reserve(length).await?;
-        let bytes = read_spool_file(file, memory.buffers().acquire(length)).await;
+        let bytes = read_spool_file(file, memory.budget.buffers().acquire(length)).await;
         Ok(reservation.attach_bytes(bytes.map_err(convert_spool_error)?))
     }
 
@@ -118,11 +112,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
     /// Waits until `frame` has bytes, or the stream has ended at the expected length.
     async fn fill_frame(&mut self) -> Result<(), ReceiveError<E>> {
         while self.frame.is_empty() {
-            let start_timeout = || Instant::now() + IDLE_TIMEOUT;
-            let deadline = *self.idle_deadline.get_or_insert_with(start_timeout);
-            let item = timeout_at(deadline, self.stream.next()).await;
-            self.idle_deadline = None;
-            match item.map_err(|_| ReceiveError::IdleTimeout)? {
+            match self.stream.next().await {
                 Some(frame) => self.frame = frame.map_err(ReceiveError::Body)?,
                 None if self.received_length == self.expected_length => break,
                 None => return Err(self.describe_length_mismatch()),
@@ -171,6 +161,7 @@ mod tests {
     use futures::channel::mpsc;
     use futures::stream;
 
+    use super::super::memory::MemoryBudget;
     use super::*;
 
     type Frame = Result<Bytes, &'static str>;
@@ -186,9 +177,10 @@ mod tests {
         memory: &MemoryBudget,
     ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let mut body = Body::new(frames, 6);
+        let mut account = memory.open_account("key");
         let mut chunks = Vec::new();
         for _ in 0..2 {
-            chunks.push(body.receive_chunk(3, memory).await?.bytes);
+            chunks.push(body.receive_chunk(3, &mut account).await?.bytes);
         }
         body.finish().await?;
         Ok(chunks)
@@ -219,13 +211,6 @@ mod tests {
         let frames = create_stream(&["abcdef"]).chain(stream::iter([Err("wrong signature")]));
         let result = receive_body(frames, &create_minimal_budget()).await;
         assert!(matches!(result, Err(ReceiveError::Body("wrong signature"))));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn silent_client_times_out() {
-        let frames = create_stream(&["a"]).chain(stream::pending());
-        let result = receive_body(frames, &MemoryBudget::new(Profile::SMALL, 1 << 30)).await;
-        assert!(matches!(result, Err(ReceiveError::IdleTimeout)));
     }
 
     #[tokio::test]

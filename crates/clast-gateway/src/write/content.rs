@@ -12,10 +12,11 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;
 
-use super::body::{Body, IDLE_TIMEOUT};
+use super::body::Body;
 use super::compute::{run_job, start_task};
 use super::memory::ChunkData;
 use super::{WriteError, Writer};
+use crate::release::PendingChunk;
 use crate::waveform::ingest::{StoredIndex, store_index};
 
 /// The largest body of one request, as in S3.
@@ -41,11 +42,23 @@ impl ContentObserver for (Digest, Indexer) {
     }
 }
 
-/// Bytes that are durable and committed, but not yet named by a manifest or part.
+/// Describes a body to store.
+pub(crate) struct ContentRequest<'key> {
+    pub size: u64,
+    /// The key on whose share of the memory the body is admitted.
+    pub access_key: &'key str,
+    /// Chunks of a manifest that hold exactly the body's chunks, which are then not stored again.
+    pub shared_chunks: Option<Vec<ChunkRef>>,
+}
+
+/// Bytes that are durable and committed, but not yet named by a manifest or part. Dropping them
+/// releases their space.
 #[derive(Debug)]
 pub struct Content {
     /// The chunks, in order.
-    pub chunks: Vec<ChunkRef>,
+    pub(crate) chunks: Vec<ChunkRef>,
+    /// The same chunks, or none if they belong to the source of a copy.
+    pub(crate) pending_chunks: Vec<PendingChunk>,
     /// The total length of the chunks.
     pub size: u64,
     /// The CRC-64/NVME of the bytes.
@@ -70,9 +83,6 @@ pub enum ReceiveError<E> {
         /// The length received so far.
         received: u64,
     },
-    /// The client stopped sending.
-    #[error("no byte of the request body arrived for {IDLE_TIMEOUT:?}")]
-    IdleTimeout,
     /// The declared length exceeds [`MAX_CONTENT_SIZE`].
     #[error("the body has {size} bytes, but the limit for one request is {MAX_CONTENT_SIZE}")]
     TooLarge {
@@ -88,13 +98,19 @@ pub enum ReceiveError<E> {
 }
 
 impl Writer {
-    /// Stores `stream`, which must yield exactly `size` bytes, and shows them to `observer`.
-    pub async fn write_content<E, O: ContentObserver>(
+    /// Stores `stream`, which must yield exactly `request.size` bytes, and shows them to `observer`.
+    pub(crate) async fn write_content<E, O: ContentObserver>(
         self: &Arc<Self>,
         stream: impl Stream<Item = Result<Bytes, E>>,
-        size: u64,
+        request: ContentRequest<'_>,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
+        let ContentRequest {
+            size,
+            access_key,
+            shared_chunks,
+        } = request;
+        let must_store = shared_chunks.is_none();
         if size > MAX_CONTENT_SIZE {
             return Err(ReceiveError::TooLarge { size });
         }
@@ -106,16 +122,18 @@ impl Writer {
         let receive_chunks = async move {
             let stream = pin!(stream);
             let mut body = Body::new(stream, size);
+            let mut memory = self.memory.open_account(access_key);
             for length in split_into_chunks(size, chunk_size) {
-                let data = body.receive_chunk(length, &self.memory).await?;
-                let (writer, stored_data) = (Arc::clone(self), data.clone());
-                let store = start_task(async move {
-                    writer.store_chunk(ChunkKind::FileData, stored_data).await
-                });
+                let data = body.receive_chunk(length, &mut memory).await?;
                 // A receiver is dropped early only by an error that also cancels this future.
+                if must_store {
+                    let (writer, data) = (Arc::clone(self), data.clone());
+                    let store =
+                        async move { writer.store_pending_chunk(ChunkKind::FileData, data).await };
+                    let _ = store_sender.send(start_task(store)).await;
+                }
                 let _ = index_sender.send(data.clone()).await;
                 let _ = data_sender.send(data).await;
-                let _ = store_sender.send(store).await;
             }
             body.finish().await
         };
@@ -136,7 +154,9 @@ impl Writer {
             build_index,
         )?;
         let content = Content {
-            chunks,
+            chunks: shared_chunks
+                .unwrap_or_else(|| chunks.iter().map(PendingChunk::get_reference).collect()),
+            pending_chunks: chunks,
             size,
             crc64,
             index,
@@ -153,8 +173,8 @@ pub(crate) fn split_into_chunks(size: u64, chunk_size: usize) -> impl Iterator<I
 }
 
 async fn collect_chunks(
-    mut stores: mpsc::Receiver<impl Future<Output = Result<ChunkRef, WriteError>>>,
-) -> Result<Vec<ChunkRef>, WriteError> {
+    mut stores: mpsc::Receiver<impl Future<Output = Result<PendingChunk, WriteError>>>,
+) -> Result<Vec<PendingChunk>, WriteError> {
     let mut chunks = Vec::new();
     while let Some(store) = stores.recv().await {
         chunks.push(store.await?);

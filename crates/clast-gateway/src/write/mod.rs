@@ -28,12 +28,14 @@ use clast_node::record::ChunkKind;
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use self::compute::{run_job, start_task};
-pub(crate) use self::content::split_into_chunks;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
+pub(crate) use self::content::{ContentRequest, split_into_chunks};
 use self::memory::{ChunkData, MemoryBudget, Reservation};
 use self::pool::VolumePool;
 pub(crate) use self::probe::probe_nodes;
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::Context;
+use crate::release::PendingChunk;
 
 /// The time within which a chunk must be committed, over all attempts. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.
@@ -62,7 +64,7 @@ pub struct Writer {
 impl Writer {
     /// Creates a writer and starts opening volumes in the background.
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let memory = MemoryBudget::new(context.profile, memory::BUDGET_BYTES);
+        let memory = MemoryBudget::new(context.profile, context.config.write_memory);
         let writer = Self {
             pool: VolumePool::start(&context, memory.buffers().clone()),
             memory,
@@ -95,16 +97,24 @@ impl Writer {
 
     /// Waits for the memory that storing a chunk of `length` bytes takes.
     pub(crate) async fn reserve_memory(&self, length: usize) -> Result<Reservation, WriteError> {
-        self.memory.reserve(length).await
+        let mut account = self.memory.open_account(INTERNAL_ACCESS_KEY);
+        account.is_admitted = true;
+        account.reserve(length).await
     }
 
     /// Stores `bytes` as chunks of kind [`ChunkKind::Attachment`].
-    pub(crate) async fn store_attachment(&self, bytes: Bytes) -> Result<Vec<ChunkRef>, WriteError> {
+    pub(crate) async fn store_attachment(
+        &self,
+        bytes: Bytes,
+    ) -> Result<Vec<PendingChunk>, WriteError> {
         let mut chunks = Vec::new();
         for slice in bytes.chunks(self.context.profile.chunk_size()) {
             let reservation = self.reserve_memory(slice.len()).await?;
             let data = reservation.attach_bytes(bytes.slice_ref(slice));
-            chunks.push(self.store_chunk(ChunkKind::Attachment, data).await?);
+            chunks.push(
+                self.store_pending_chunk(ChunkKind::Attachment, data)
+                    .await?,
+            );
         }
         Ok(chunks)
     }
@@ -115,6 +125,15 @@ impl Writer {
         kind: ChunkKind,
         data: ChunkData,
     ) -> Result<ChunkRef, WriteError> {
+        Ok(self.store_pending_chunk(kind, data).await?.into_retained())
+    }
+
+    /// Like [`Self::store_chunk`], but the chunk is released unless the caller retains it.
+    pub(crate) async fn store_pending_chunk(
+        &self,
+        kind: ChunkKind,
+        data: ChunkData,
+    ) -> Result<PendingChunk, WriteError> {
         let attempts = async {
             loop {
                 match self.pool.submit_chunk(kind, &data).await?.await {
@@ -128,7 +147,7 @@ impl Writer {
             .map_err(|_| {
                 WriteError::Unavailable(format!("no volume committed a chunk in {STORE_TIMEOUT:?}"))
             })??;
-        self.written_bytes.inc_by(chunk.address.length.into());
+        self.written_bytes.inc_by(data.bytes.len() as u64);
         Ok(chunk)
     }
 }

@@ -22,15 +22,16 @@ use super::committer::Committer;
 use super::compute::start_task;
 use super::memory::ChunkData;
 use crate::context::Context;
+use crate::release::PendingChunk;
 
 /// Appends in flight per volume. Small chunks that arrive beyond it share the next append.
 const MAX_APPEND_COUNT: usize = 16;
 
-type Reply = oneshot::Sender<Result<ChunkRef, WriteError>>;
+type Reply = oneshot::Sender<Result<PendingChunk, WriteError>>;
 
 /// The outcome of a submitted chunk. A closed channel means that the volume failed, and that the
 /// chunk must be submitted to another one.
-pub(super) type Receipt = oneshot::Receiver<Result<ChunkRef, WriteError>>;
+pub(super) type Receipt = oneshot::Receiver<Result<PendingChunk, WriteError>>;
 
 /// Why a volume stopped before it was full.
 #[derive(Debug, thiserror::Error)]
@@ -180,7 +181,7 @@ impl VolumeTask {
             Ok(true) => {
                 let chunks = self.durable_chunks.drain(..chunk_count);
                 for (chunk, reply) in chunks.zip(self.replies.drain(..chunk_count)) {
-                    let _ = reply.send(Ok(chunk));
+                    let _ = reply.send(Ok(self.context.abandoned_chunks.track_chunk(chunk)));
                 }
                 Ok(())
             }

@@ -13,7 +13,7 @@ pub(crate) mod uploads;
 
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
-use release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
+use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
@@ -26,6 +26,7 @@ crate::request::define_machine! {
         PutPart,
         CompleteUpload,
         AbortUpload,
+        QueueUnreferencedChunks,
         RemoveUnreferencedChunks,
         SetExclusion,
     },

@@ -1,7 +1,9 @@
 //! The queue of chunks that no manifest does or ever can refer to.
 //!
-//! A chunk enters the catalog through exactly one part or manifest insert, and so belongs to one
-//! key. It is queued by the same command that makes it unreachable. A gateway then releases its
+//! A chunk enters the catalog through exactly one part or manifest insert, which owns it. A copy
+//! shares only chunks of manifests, which are permanent, so no reference count is needed.
+//!
+//! A chunk is queued by the same command that makes it unreachable. A gateway then releases its
 //! range in the `cluster` group and removes it from the queue; both steps are idempotent.
 
 use std::collections::BTreeSet;
@@ -56,6 +58,14 @@ impl<T: ChunkSet> ChunkSet for [T] {
     }
 }
 
+impl Part {
+    /// Iterates over the chunks that were written for this part.
+    pub(super) fn iter_owned_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        let data = self.chunks.iter_addresses().filter(|_| !self.shares_chunks);
+        data.chain(self.attachments.iter_addresses())
+    }
+}
+
 /// Queues each of `candidates` that is not in `referenced`.
 pub(super) fn queue_unreferenced(
     transaction: &mut Transaction,
@@ -66,6 +76,19 @@ pub(super) fn queue_unreferenced(
     candidates
         .filter(|address| !referenced.contains(address))
         .try_for_each(|address| UNREFERENCED_CHUNKS.put(transaction, address, &address))
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueueUnreferencedChunks {
+    pub addresses: Vec<ChunkAddress>,
+}
+
+impl Command for QueueUnreferencedChunks {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        queue_unreferenced(transaction, self.addresses.into_iter(), std::iter::empty())
+    }
 }
 
 #[derive(Serialize, Deserialize)]

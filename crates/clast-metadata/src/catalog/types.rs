@@ -85,6 +85,8 @@ pub struct Manifest {
     pub chunks: Arc<[ChunkRef]>,
     /// When the object was stored.
     pub created_at: Timestamp,
+    /// Identifies the write. Empty objects and copies have no chunk of their own that would.
+    pub write_id: UniqueId,
     /// Headers and user metadata.
     pub attributes: ObjectAttributes,
     /// Derived data.
@@ -168,7 +170,7 @@ pub enum UploadState {
         /// The part sizes of the proposed manifest.
         part_sizes: Vec<u64>,
         /// The manifest that the key holds, which is another one if the key was taken first.
-        winner: Manifest,
+        winner: Box<Manifest>,
     },
 }
 
@@ -187,9 +189,12 @@ pub struct Part {
     pub etag: String,
     /// The checksum that the client chose.
     pub checksum: Option<Checksum>,
-    /// The content, in order. No other part or manifest may refer to these chunks.
+    /// The content, in order.
     #[serde(with = "packed")]
     pub chunks: Arc<[ChunkRef]>,
+    /// Whether `chunks` belong to the manifest of a copy's source, and so are never released.
+    /// Otherwise no other part or manifest may refer to them.
+    pub shares_chunks: bool,
     /// Derived data.
     pub attachments: Vec<Attachment>,
     /// When the part was stored.

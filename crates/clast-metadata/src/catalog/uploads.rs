@@ -65,7 +65,11 @@ fn close_upload(
     UPLOAD_CHUNK_COUNTS.delete(transaction, upload)?;
     OPEN_UPLOADS.delete(transaction, upload)?;
     CLOSED_UPLOADS.put(transaction, upload, state)?;
-    release_chunks(transaction, upload, parts.iter_addresses())
+    release_chunks(
+        transaction,
+        upload,
+        parts.iter().flat_map(Part::iter_owned_addresses),
+    )
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,7 +104,7 @@ impl Command for PutPart {
         let Self { upload, part } = &self;
         check_content(&part.chunks, part.size, profile)?;
         if !OPEN_UPLOADS.contains(transaction, upload)? {
-            release_chunks(transaction, upload, part.iter_addresses())?;
+            release_chunks(transaction, upload, part.iter_owned_addresses())?;
             return Ok(Err(Rejection::NoSuchUpload));
         }
         let is_accepted = match PART_HISTORY.get(transaction, (upload, part.id))? {
@@ -119,7 +123,7 @@ impl Command for PutPart {
             }
         };
         if !is_accepted {
-            release_chunks(transaction, upload, part.iter_addresses())?;
+            release_chunks(transaction, upload, part.iter_owned_addresses())?;
             let reason = format!("the upload exceeds the limit of {MAX_UPLOAD_CHUNK_COUNT} chunks");
             return Ok(Err(Rejection::InvalidArgument(reason)));
         }
@@ -142,7 +146,7 @@ fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) ->
     PARTS.put(transaction, (upload, part.number), part)?;
     queue_unreferenced(
         transaction,
-        replaced.as_slice().iter_addresses(),
+        replaced.iter().flat_map(Part::iter_owned_addresses),
         part.iter_addresses(),
     )?;
     Ok(true)
@@ -271,7 +275,7 @@ impl Query for GetUpload {
             crc64,
             content_hash,
             part_sizes,
-            winner,
+            winner: Box::new(winner),
         })
     }
 }

@@ -7,7 +7,9 @@ use futures::future::try_join_all;
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::catalog::listing::{ListObjects, ListUploads, merge_entries};
 use crate::catalog::manifests::GetManifest;
-use crate::catalog::release::{ListUnreferencedChunks, RemoveUnreferencedChunks};
+use crate::catalog::release::{
+    ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks,
+};
 use crate::catalog::uploads::{
     AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart,
 };
@@ -173,6 +175,16 @@ impl<T: Transport> MetadataClient<T> {
             upload_id_marker,
         };
         Ok(merge_entries(request, self.query_all_shards(query).await?))
+    }
+
+    /// Adds chunks to the release queue of `shard`. No command may ever have named them.
+    pub async fn queue_unreferenced_chunks(
+        &self,
+        shard: u32,
+        addresses: Vec<ChunkAddress>,
+    ) -> Result<()> {
+        self.propose_to_shard(shard, QueueUnreferencedChunks { addresses })
+            .await
     }
 
     /// Returns the first chunks in the release queue of `shard`, by address.

@@ -97,10 +97,14 @@ impl Command for MarkRangeDamaged {
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         modify_volume(transaction, self.file.volume, |volume| {
             let range = self.range.start..self.range.end.min(volume.committed_length);
+            // An audit that was planned before a release may find its range deallocated.
+            let ranges = volume.released.find_gaps(range);
             if let Some(slot) = find_current_slot(volume, self.file)
-                && !range.is_empty()
+                && !ranges.is_empty()
             {
-                slot.damaged.insert(range);
+                for range in ranges {
+                    slot.damaged.insert(range);
+                }
                 seal_volume(volume);
             }
             Ok(())

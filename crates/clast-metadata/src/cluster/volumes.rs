@@ -218,6 +218,9 @@ impl Command for ReleaseRanges {
                     range.end <= length,
                     "range {range:?} exceeds the committed length {length}"
                 );
+                for slot in &mut volume.slots {
+                    slot.damaged.remove(range.clone());
+                }
                 volume.released.insert(range);
             }
             Ok(())

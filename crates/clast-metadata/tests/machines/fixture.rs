@@ -205,6 +205,7 @@ pub fn build_insert(bucket: &str, key: &str, chunks: Arc<[ChunkRef]>) -> Manifes
         created_at: Timestamp(4),
         attributes: ObjectAttributes::default(),
         attachments: Vec::new(),
+        write_id: "00".repeat(16).parse().unwrap(),
         mac: [5; 32],
     };
     ManifestInsert {

@@ -21,6 +21,7 @@ pub fn build_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Part {
         chunks,
         attachments: Vec::new(),
         created_at: Timestamp(1),
+        shares_chunks: false,
         mac: [0; 32],
     }
 }
@@ -82,6 +83,38 @@ async fn completion_keeps_its_parts_releases_the_others_and_can_be_repeated() {
         matches!(state, UploadState::Completed { size: 3, winner, .. } if winner.chunks == manifest.chunks)
     );
     assert_eq!(fixture.list_released_offsets().await, [30]);
+}
+
+#[tokio::test]
+async fn chunks_shared_with_the_source_of_a_copy_are_never_released() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let build_shared_part = |number, offset| Part {
+        shares_chunks: true,
+        ..build_part(number, [offset])
+    };
+    for must_abort in [true, false] {
+        let upload = create_upload(client, BUCKET, "key").await;
+        // Replaced, listed and omitted.
+        let parts = [
+            build_shared_part(1, 1),
+            build_shared_part(1, 2),
+            build_shared_part(2, 3),
+        ];
+        for part in &parts {
+            client.put_part(&upload, part.clone()).await.unwrap();
+        }
+        if must_abort {
+            client.abort_upload(&upload).await.unwrap();
+        } else {
+            complete_upload(client, &upload, &parts[1..2])
+                .await
+                .unwrap();
+        }
+        expect_rejection(client.put_part(&upload, build_shared_part(3, 4)).await);
+    }
+    fixture.groups.replay_history();
+    assert!(fixture.list_released_offsets().await.is_empty());
 }
 
 #[tokio::test]

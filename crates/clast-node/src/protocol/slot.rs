@@ -1,9 +1,9 @@
-//! Methods that involve one node: probe, append, read, audit, list and delete.
+//! Methods that involve one node: probe, append, read, audit, list, deallocate and delete.
 
 use std::ops::{AddAssign, Range};
 
 use clast_codec::AuditSeed;
-use clast_planner::{SlotFileId, WriteEpoch};
+use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::record::ChunkIdentity;
@@ -129,6 +129,17 @@ pub struct SlotSummary {
     pub length: u64,
     pub lost: bool,
 }
+
+/// Frees the disk space of released ranges, which read as zeros afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deallocate {
+    pub slot_file: SlotFileId,
+    /// The volume's latest write epoch. It fences a delayed request, as it does a truncation (I9).
+    pub write_epoch: WriteEpoch,
+    pub ranges: RangeSet,
+}
+define_method!(Deallocate => Result<(), SlotError>,
+    id: 307, lane: Control, caller: Gateway, cancellable: false);
 
 /// Deletes a slot file, if it exists.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ pub(super) struct AppendQueue {
 }
 
 impl Writer {
-    fn check_not_stale(&self, write_epoch: WriteEpoch) -> Result<(), SlotError> {
+    pub(super) fn check_not_stale(&self, write_epoch: WriteEpoch) -> Result<(), SlotError> {
         let current = self.write_epoch;
         if write_epoch < current {
             return Err(SlotError::StaleWriteEpoch { current });

@@ -33,6 +33,13 @@ impl DiskFile {
         self.0.set_len(length)
     }
 
+    /// Replaces `length` bytes at `offset` with a hole.
+    pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(self.as_reader(), flags, offset, length)?)
+    }
+
     /// Makes the content and the length durable.
     pub fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()

@@ -4,6 +4,7 @@
 //! "Blocks" must run on a blocking thread.
 
 mod append;
+mod deallocation;
 mod directory;
 mod disk;
 mod header;

@@ -28,6 +28,10 @@ impl CallTable {
         self.last_call_id
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn insert_call(&mut self) -> Result<(u64, oneshot::Receiver<CallOutcome>), TransportError> {
         if let Some(reason) = &self.close_reason {
             return Err(reason.clone());

@@ -27,6 +27,7 @@ use crate::{
 
 /// Short, because a new attempt notices a healed network sooner than SYN backoff does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the server's limit, so that the server keeps reading and sees cancellations.
 const MAX_CALLS_IN_FLIGHT: usize = MAX_RUNNING_REQUESTS / 2;
@@ -124,9 +125,26 @@ impl Connection {
             endpoint
                 .sent_bytes
                 .fetch_add(byte_count as u64, Ordering::Relaxed);
-            writer.write_frames(frames).await?;
+            tokio::select! {
+                biased;
+                result = writer.write_frames(frames) => result?,
+                () = self.wait_until_abandoned() => {
+                    return Err(io::Error::other("the peer does not read, and no call is left"));
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Returns once every call has ended. A queued frame keeps alive the whole buffer that its
+    /// payload is a slice of, so a blocked connection that nobody waits for is closed.
+    async fn wait_until_abandoned(&self) {
+        loop {
+            tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
+            if self.calls.lock().is_empty() {
+                return;
+            }
+        }
     }
 }
 

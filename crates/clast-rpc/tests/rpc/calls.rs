@@ -165,7 +165,7 @@ async fn shutdown_leaves_running_calls_unknown_and_later_calls_unsent() {
 }
 
 #[tokio::test]
-async fn a_stalled_peer_retains_few_payloads_of_expired_calls() {
+async fn a_stalled_peer_retains_few_payloads_of_expired_calls_and_then_none() {
     let mut fixture = Fixture::start(PLAIN, PLAIN).await;
     let (proxy, proxy_address) = bind_listener().await;
     let mut server = TcpStream::connect(fixture.peer.address).await.unwrap();
@@ -206,4 +206,11 @@ async fn a_stalled_peer_retains_few_payloads_of_expired_calls() {
         retained_count <= 4,
         "{retained_count} payloads are retained"
     );
+    let release = async {
+        while !payloads.iter().all(Bytes::is_unique) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(15), release).await;
+    result.expect("payloads of ended calls are still queued");
 }

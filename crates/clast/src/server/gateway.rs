@@ -47,6 +47,25 @@ pub struct GatewayArguments {
         default_value = "1GiB"
     )]
     cache_size: ByteSize,
+    /// Memory for reads in progress [default: 48MiB per core, at least 256MiB]
+    #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE")]
+    read_memory: Option<ByteSize>,
+    /// Memory for uploads in progress
+    #[arg(
+        long,
+        env = "CLAST_WRITE_MEMORY",
+        value_name = "SIZE",
+        default_value = "288MiB"
+    )]
+    write_memory: ByteSize,
+    /// Time without a new part after which a multipart upload is aborted
+    #[arg(
+        long,
+        env = "CLAST_UPLOAD_EXPIRY",
+        value_name = "DURATION",
+        default_value = "7d"
+    )]
+    upload_expiry: Duration,
     /// File bytes per volume
     #[arg(
         long,
@@ -97,6 +116,9 @@ impl GatewayArguments {
             peer_cache: self.peer_cache,
             transport: self.server.get_transport_config(),
             cache_size: self.cache_size.0,
+            read_memory: self.read_memory.map(|size| size.0 as usize),
+            write_memory: self.write_memory.0 as usize,
+            upload_expiry: self.upload_expiry.into(),
             volume_size: self.volume_size.0,
             repair_delay: self.repair_delay.into(),
             site_outage_delay: self.site_outage_delay.into(),

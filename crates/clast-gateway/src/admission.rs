@@ -1,7 +1,7 @@
-//! Admission control: a limit on the bytes that reads hold, shared fairly between access keys.
+//! Admission control: a limit on the bytes that requests hold, shared fairly between access keys.
 //!
-//! Freed memory goes to the waiting access key that holds the least. No key may hold all of it, so
-//! the stalled downloads of one key leave room for the others.
+//! Freed memory goes to the waiting access key that holds the least. Each key has its own bounded
+//! queue, so the backlog of one key neither delays nor displaces the requests of another.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -12,13 +12,21 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::ReadError;
+/// The gateway's own requests are admitted under this name, which no access key can have.
+pub(crate) const INTERNAL_ACCESS_KEY: &str = "(internal)";
 
-const MAX_WAITERS_PER_KEY: usize = 1024;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+#[derive(Clone, Copy)]
+pub(crate) struct AdmissionLimits {
+    pub total_bytes: usize,
+    pub bytes_per_key: usize,
+    /// A new request is refused at once if its key has this many waiters.
+    pub waiters_per_key: usize,
+    /// A new request is refused after waiting for this long.
+    pub queue_timeout: Duration,
+}
 
-pub(super) struct Admission {
-    capacity: usize,
+pub(crate) struct Admission {
+    limits: AdmissionLimits,
     state: Mutex<State>,
 }
 
@@ -42,36 +50,48 @@ impl State {
 }
 
 impl Admission {
-    pub fn new(capacity: usize) -> Self {
+    pub fn new(limits: AdmissionLimits) -> Self {
         Self {
-            capacity,
+            limits,
             state: Mutex::default(),
         }
     }
 
-    /// Admits the start of a read, or refuses it if the queue is full or too slow.
-    pub async fn admit_read(
+    pub fn get_free_bytes(&self) -> usize {
+        self.limits
+            .total_bytes
+            .saturating_sub(self.state.lock().used_bytes)
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().queues.is_empty()
+    }
+
+    /// Admits the start of a request, or returns `None` if the queue is full or too slow.
+    pub async fn admit_request(
         self: &Arc<Self>,
         access_key: &Arc<str>,
         byte_count: usize,
-    ) -> Result<Permit, ReadError> {
+    ) -> Option<Permit> {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
             let queue = state.queues.entry(access_key.clone()).or_default();
-            if queue.len() >= MAX_WAITERS_PER_KEY {
+            if queue.len() >= self.limits.waiters_per_key {
                 queue.retain(|waiter| !waiter.sender.is_closed());
             }
-            if queue.len() >= MAX_WAITERS_PER_KEY {
-                return Err(ReadError::SlowDown);
+            if queue.len() >= self.limits.waiters_per_key {
+                return None;
             }
             queue.push_back(Waiter { byte_count, sender });
         }
-        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.wait_for_permit(receiver)).await;
-        permit.map_err(|_| ReadError::SlowDown)
+        let permit = self.wait_for_permit(receiver);
+        tokio::time::timeout(self.limits.queue_timeout, permit)
+            .await
+            .ok()
     }
 
-    /// Admits the next segment of a read whose response has begun and so cannot be refused.
+    /// Admits more bytes for a request that is under way. Refusing it would waste its work.
     pub async fn admit_continuation(
         self: &Arc<Self>,
         access_key: &Arc<str>,
@@ -95,7 +115,7 @@ impl Admission {
         byte_count: usize,
     ) -> Option<Permit> {
         let mut state = self.state.lock();
-        (state.used_bytes + byte_count <= self.capacity / 2)
+        (state.used_bytes + byte_count <= self.limits.total_bytes / 2)
             .then(|| self.create_permit(&mut state, access_key.clone(), byte_count))
     }
 
@@ -143,8 +163,8 @@ impl Admission {
         let usage = state.get_usage(&access_key);
         let queue = state.queues.get_mut(&access_key)?;
         let waiter = queue.pop_front_if(|waiter| {
-            let has_room = state.used_bytes + waiter.byte_count <= self.capacity
-                && usage + waiter.byte_count <= self.capacity / 4 * 3;
+            let has_room = state.used_bytes + waiter.byte_count <= self.limits.total_bytes
+                && usage + waiter.byte_count <= self.limits.bytes_per_key;
             has_room || state.used_bytes == 0 || waiter.sender.is_closed()
         })?;
         if queue.is_empty() {
@@ -158,14 +178,14 @@ impl Admission {
 }
 
 /// Admitted bytes. Dropping the permit releases the remainder.
-pub(super) struct Permit {
+pub(crate) struct Permit {
     admission: Arc<Admission>,
     access_key: Arc<str>,
     byte_count: usize,
 }
 
 impl Permit {
-    /// Releases up to `byte_count` bytes to the waiting reads.
+    /// Releases up to `byte_count` bytes to the waiting requests.
     pub fn release_bytes(&mut self, byte_count: usize) {
         if self.byte_count > 0 {
             self.return_bytes(byte_count.min(self.byte_count));
@@ -198,31 +218,35 @@ mod tests {
 
     use super::*;
 
+    const LIMITS: AdmissionLimits = AdmissionLimits {
+        total_bytes: 100,
+        bytes_per_key: 75,
+        waiters_per_key: 1024,
+        queue_timeout: Duration::from_secs(5),
+    };
+
     #[tokio::test(start_paused = true)]
     async fn saturating_key_is_refused_while_another_is_admitted() {
-        let admission = Arc::new(Admission::new(100));
+        let admission = Arc::new(Admission::new(LIMITS));
         let [busy_key, other_key] = ["busy", "other"].map(Arc::from);
-        let permit = admission.admit_read(&busy_key, 75).await.unwrap();
+        let permit = admission.admit_request(&busy_key, 75).await.unwrap();
         assert!(admission.try_admit_read_ahead(&other_key, 1).is_none());
-        assert_eq!(
-            admission.admit_read(&busy_key, 10).await.err(),
-            Some(ReadError::SlowDown)
-        );
+        assert!(admission.admit_request(&busy_key, 10).await.is_none());
 
         let mut waiters = Vec::new();
-        for _ in 0..MAX_WAITERS_PER_KEY {
-            let mut waiter = Box::pin(admission.admit_read(&busy_key, 10));
+        for _ in 0..LIMITS.waiters_per_key {
+            let mut waiter = Box::pin(admission.admit_request(&busy_key, 10));
             assert!(poll!(&mut waiter).is_pending());
             waiters.push(waiter);
         }
         assert!(
             admission
-                .admit_read(&busy_key, 10)
+                .admit_request(&busy_key, 10)
                 .now_or_never()
                 .unwrap()
-                .is_err()
+                .is_none()
         );
-        assert!(admission.admit_read(&other_key, 25).await.is_ok());
+        assert!(admission.admit_request(&other_key, 25).await.is_some());
 
         drop((waiters, permit));
         let state = admission.state.lock();
@@ -233,12 +257,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn freed_bytes_go_to_the_key_that_holds_the_least() {
-        let admission = Arc::new(Admission::new(100));
+        let admission = Arc::new(Admission::new(LIMITS));
         let [large_key, small_key] = ["large", "small"].map(Arc::from);
-        let mut large_permit = admission.admit_read(&large_key, 70).await.unwrap();
-        let _small_permit = admission.admit_read(&small_key, 30).await.unwrap();
+        let mut large_permit = admission.admit_request(&large_key, 70).await.unwrap();
+        let _small_permit = admission.admit_request(&small_key, 30).await.unwrap();
         let mut large_waiter = Box::pin(admission.admit_continuation(&large_key, 10));
-        let mut small_waiter = Box::pin(admission.admit_read(&small_key, 10));
+        let mut small_waiter = Box::pin(admission.admit_request(&small_key, 10));
         assert!(poll!(&mut large_waiter).is_pending() && poll!(&mut small_waiter).is_pending());
         large_permit.release_bytes(10);
         let granted = small_waiter.await.unwrap();

@@ -1,0 +1,119 @@
+//! Server-side copies. Manifests are permanent, so a copy can share the chunks of its source.
+
+use std::ops::Range;
+
+use clast_metadata::{ChunkRef, Manifest, ObjectAttributes};
+
+use super::commit::{Draft, Origin};
+use super::{Committed, ObjectError, Objects, validate_key};
+use crate::read::ReadError;
+use crate::waveform::ingest::StoredIndex;
+use crate::waveform::load_index_rows;
+use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, split_into_chunks};
+
+impl Objects {
+    /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
+    ///
+    /// No data moves, except for chunks on degraded volumes (P1).
+    pub async fn copy_object(
+        &self,
+        source: &Manifest,
+        bucket: &str,
+        key: &str,
+        attributes: ObjectAttributes,
+    ) -> Result<Committed, ObjectError> {
+        validate_key(key)?;
+        let draft = Draft {
+            bucket,
+            key,
+            chunks: source.chunks.to_vec(),
+            pending_chunks: Vec::new(),
+            index: StoredIndex {
+                attachments: source.attachments.clone(),
+                rows: load_index_rows(&self.reader, source).await?,
+                pending_chunks: Vec::new(),
+            },
+            part_sizes: source.part_sizes.clone(),
+            crc64: source.crc64,
+            etag: source.etag.clone(),
+            attributes,
+        };
+        self.commit_draft(draft, Origin::Copy).await
+    }
+
+    /// Like [`Self::write_content`], with `range` of `source` as the body.
+    ///
+    /// The range is always read, for `observer`. It is stored again only if its chunk boundaries
+    /// differ from those of the source.
+    pub async fn copy_content<O: ContentObserver>(
+        &self,
+        source: &Manifest,
+        range: Range<u64>,
+        access_key: &str,
+        observer: O,
+    ) -> Result<(Content, O), ReceiveError<ReadError>> {
+        let body = self
+            .reader
+            .read_range(source.chunks.clone(), range.clone(), access_key)
+            .await
+            .map_err(ReceiveError::Body)?;
+        let request = ContentRequest {
+            size: range.end - range.start,
+            access_key,
+            shared_chunks: find_aligned_chunks(
+                &source.chunks,
+                range,
+                self.context.profile.chunk_size(),
+            ),
+        };
+        self.writer.write_content(body, request, observer).await
+    }
+}
+
+/// Returns the chunks that an upload of `range` would produce, if `chunks` has them all.
+fn find_aligned_chunks(
+    chunks: &[ChunkRef],
+    range: Range<u64>,
+    chunk_size: usize,
+) -> Option<Vec<ChunkRef>> {
+    let mut chunks = chunks.iter().copied();
+    let mut skipped_length = range.start;
+    while skipped_length > 0 {
+        skipped_length = skipped_length.checked_sub(chunks.next()?.address.length.into())?;
+    }
+    split_into_chunks(range.end - range.start, chunk_size)
+        .map(|length| {
+            chunks
+                .next()
+                .filter(|chunk| chunk.address.length as usize == length)
+        })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::Hash;
+    use clast_planner::ChunkAddress;
+
+    use super::*;
+
+    #[test]
+    fn chunks_are_shared_only_if_every_boundary_agrees() {
+        let chunks = [4, 4, 1, 4, 2].map(|length| ChunkRef {
+            address: ChunkAddress {
+                length,
+                ..ChunkAddress::from_bytes(&[0; ChunkAddress::ENCODED_LENGTH])
+            },
+            hash: Hash::default(),
+        });
+        for (range, indices) in [(0..8, 0..2), (4..9, 1..3), (9..15, 3..5)] {
+            assert_eq!(
+                find_aligned_chunks(&chunks, range, 4).unwrap(),
+                chunks[indices]
+            );
+        }
+        for range in [1..5, 0..7, 4..13, 0..15] {
+            assert_eq!(find_aligned_chunks(&chunks, range, 4), None);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Takes memory back from downloads whose client has stopped reading.
+//!
+//! Nothing polls the stream of a stalled download, so it cannot free its own buffers. Between two
+//! polls it therefore rests in a shared cell, from which a periodic sweep drops it if other reads
+//! are waiting for memory. The download then resumes at its offset, with short reads that double
+//! in length, so that little is fetched in vain for a client that stays slow.
+
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use clast_metadata::ChunkRef;
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{ReadError, ReadStream, Reader, segment::SegmentCursor, stream::resume_stream};
+
+const STALL_DURATION: Duration = Duration::from_millis(750);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+const INITIAL_RESUME_LENGTH: u64 = 512 << 10;
+
+/// A stream between two polls, and the time of the first of them.
+type StreamCell = Mutex<Option<(ReadStream, Instant)>>;
+
+/// The cells of all downloads in progress.
+#[derive(Default)]
+pub(super) struct DownloadRegistry(Mutex<Vec<Weak<StreamCell>>>);
+
+impl Reader {
+    /// Makes `stream`, which yields `range` of `chunks`, subject to eviction.
+    pub(super) fn register_download(
+        &self,
+        stream: ReadStream,
+        chunks: Arc<[ChunkRef]>,
+        range: Range<u64>,
+        access_key: Arc<str>,
+    ) -> ReadStream {
+        let cell = Arc::new(Mutex::new(Some((stream, Instant::now()))));
+        self.downloads.0.lock().push(Arc::downgrade(&cell));
+        let download = Download {
+            reader: self.clone(),
+            chunks,
+            remaining: range,
+            access_key,
+            cell,
+            resume_length: INITIAL_RESUME_LENGTH,
+        };
+        Box::pin(stream::try_unfold(download, |mut download| async {
+            Ok(download
+                .read_buffer()
+                .await?
+                .map(|buffer| (buffer, download)))
+        }))
+    }
+
+    pub(super) async fn evict_stalled_downloads(self) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.downloads
+                .0
+                .lock()
+                .retain(|cell| cell.strong_count() > 0);
+            if !self.admission.has_waiters() {
+                continue;
+            }
+            let cells = self.downloads.0.lock().clone();
+            for cell in cells.iter().filter_map(Weak::upgrade) {
+                let stalled = cell
+                    .lock()
+                    .take_if(|(_, since)| since.elapsed() >= STALL_DURATION);
+                if stalled.is_some() {
+                    self.fetcher.metrics.evictions.inc();
+                }
+            }
+        }
+    }
+}
+
+struct Download {
+    reader: Reader,
+    chunks: Arc<[ChunkRef]>,
+    remaining: Range<u64>,
+    access_key: Arc<str>,
+    cell: Arc<StreamCell>,
+    resume_length: u64,
+}
+
+impl Download {
+    async fn read_buffer(&mut self) -> Result<Option<Bytes>, ReadError> {
+        if self.remaining.is_empty() {
+            return Ok(None);
+        }
+        let retained = self.cell.lock().take();
+        let mut stream = match retained {
+            Some((stream, _)) => stream,
+            None => self.resume_read(INITIAL_RESUME_LENGTH)?,
+        };
+        loop {
+            if let Some(buffer) = stream.try_next().await? {
+                self.remaining.start += buffer.len() as u64;
+                *self.cell.lock() = Some((stream, Instant::now()));
+                return Ok(Some(buffer));
+            }
+            stream = self.resume_read(2 * self.resume_length)?;
+        }
+    }
+
+    fn resume_read(&mut self, length: u64) -> Result<ReadStream, ReadError> {
+        self.resume_length = length;
+        let Range { start, end } = self.remaining;
+        let Reader {
+            fetcher, admission, ..
+        } = self.reader.clone();
+        let segments =
+            SegmentCursor::new(fetcher, self.chunks.clone(), start..end.min(start + length))?;
+        Ok(resume_stream(segments, admission, self.access_key.clone()))
+    }
+}

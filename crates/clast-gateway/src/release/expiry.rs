@@ -1,0 +1,67 @@
+//! Aborts multipart uploads that have received no part for `upload_expiry`.
+//!
+//! An abort and a completion are ordered by the catalog, so a wrong clock can fail an upload but
+//! cannot damage an object.
+
+use std::sync::Arc;
+
+use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, MetadataError, Rejection, Upload};
+use clast_planner::Timestamp;
+use prometheus_client::metrics::counter::Counter;
+
+use super::is_responsible;
+use crate::context::Context;
+use crate::object::MAX_PART_NUMBER;
+
+pub(super) async fn expire_uploads(
+    context: Arc<Context>,
+    expired_count: Counter,
+) -> Result<(), MetadataError> {
+    let buckets = Vec::from_iter(context.cluster.get_view().buckets().cloned());
+    for bucket in buckets {
+        let mut request = ListRequest {
+            bucket: bucket.name,
+            limit: MAX_PAGE_LENGTH,
+            ..ListRequest::default()
+        };
+        let mut id_marker = None;
+        while is_responsible(&context, bucket.created_at.0) {
+            let page = context.metadata.list_uploads(&request, id_marker).await?;
+            for upload in &page.items {
+                match abort_if_idle(&context, upload, &expired_count).await {
+                    Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
+                    result => result?,
+                }
+            }
+            if page.next_marker.is_none() {
+                break;
+            }
+            request.start_after = page.next_marker;
+            id_marker = page.items.last().map(|upload| upload.id);
+        }
+    }
+    Ok(())
+}
+
+async fn abort_if_idle(
+    context: &Context,
+    upload: &Upload,
+    expired_count: &Counter,
+) -> Result<(), MetadataError> {
+    let is_recent =
+        |time| Timestamp::now().saturating_duration_since(time) < context.config.upload_expiry;
+    if is_recent(upload.created_at) {
+        return Ok(());
+    }
+    let name = upload.to_ref();
+    let listing = context
+        .metadata
+        .list_parts(&name, 0, MAX_PART_NUMBER as usize)
+        .await?;
+    if !listing.parts.iter().any(|part| is_recent(part.created_at)) {
+        context.metadata.abort_upload(&name).await?;
+        tracing::info!(name.bucket, name.key, %name.id, "aborted an expired multipart upload");
+        expired_count.inc();
+    }
+    Ok(())
+}

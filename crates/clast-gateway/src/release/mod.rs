@@ -1,0 +1,69 @@
+//! Frees the space of chunks that no manifest does or ever can refer to.
+//!
+//! Every such chunk passes through the release queue of a catalog shard. The catalog queues the
+//! chunks that it has seen, `pending` adds those of requests that failed earlier, and `expiry`
+//! aborts idle multipart uploads. `drain` empties the queues.
+
+mod drain;
+mod expiry;
+mod pending;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::MetadataError;
+use prometheus_client::metrics::counter::Counter;
+
+pub(crate) use self::pending::{AbandonedChunks, PendingChunk, queue_abandoned_chunks};
+use crate::context::Context;
+use crate::repair::is_assigned;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
+
+/// Starts the background tasks.
+pub(crate) fn spawn(context: &Arc<Context>) {
+    let register_counter = |name: &str, help: &str| {
+        let counter = Counter::default();
+        context.metrics.lock().register(name, help, counter.clone());
+        counter
+    };
+    let released_bytes = register_counter("released_bytes", "Chunk bytes released, before coding");
+    let expired_uploads = register_counter("expired_uploads", "Idle multipart uploads aborted");
+    let scan_interval =
+        (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
+
+    spawn_periodic(context, POLL_INTERVAL, |context| async move {
+        queue_abandoned_chunks(&context).await
+    });
+    spawn_periodic(context, POLL_INTERVAL, move |context| {
+        drain::drain_queues(context, released_bytes.clone())
+    });
+    spawn_periodic(context, scan_interval, move |context| {
+        expiry::expire_uploads(context, expired_uploads.clone())
+    });
+}
+
+fn spawn_periodic<F>(
+    context: &Arc<Context>,
+    interval: Duration,
+    run_pass: impl Fn(Arc<Context>) -> F + Send + 'static,
+) where
+    F: Future<Output = Result<(), MetadataError>> + Send,
+{
+    let task_context = Arc::clone(context);
+    context.spawn(async move {
+        loop {
+            tokio::time::sleep(interval).await;
+            let pass = run_pass(Arc::clone(&task_context));
+            if let Err(error) = pass.await {
+                tracing::debug!(%error, "releasing space will be retried");
+            }
+        }
+    });
+}
+
+/// Returns whether this gateway should now do the share of the work that `key` identifies.
+fn is_responsible(context: &Context, key: u64) -> bool {
+    is_assigned(context, &context.cluster.get_view(), key)
+}

@@ -1,0 +1,25 @@
+//! Frees the disk space of released ranges. Offsets and the file's length do not change.
+
+use super::header::HEADER_LENGTH;
+use super::slot_file::SlotFile;
+use crate::protocol::{Deallocate, SlotError};
+
+impl SlotFile {
+    /// Implements [`Deallocate`]. Not synced, because a node repeats it after a restart. Blocks.
+    pub fn deallocate_ranges(&self, request: &Deallocate) -> Result<(), SlotError> {
+        for range in request.ranges.iter() {
+            let writer = self.lock_writer()?;
+            writer.check_not_stale(request.write_epoch)?;
+            // A failure leaves every unreleased record intact, so it does not lose the slot.
+            self.open_file()?
+                .punch_hole(
+                    HEADER_LENGTH.saturating_add(range.start),
+                    range.end - range.start,
+                )
+                .map_err(|error| SlotError::Disk {
+                    message: error.to_string(),
+                })?;
+        }
+        Ok(())
+    }
+}
