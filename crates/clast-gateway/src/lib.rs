@@ -14,6 +14,7 @@ mod export;
 mod gateway;
 mod health;
 pub mod keys;
+pub mod membership;
 pub mod object;
 pub mod read;
 mod release;

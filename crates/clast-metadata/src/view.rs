@@ -12,7 +12,9 @@ use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 
 use crate::cluster::changes::{Change, ChangePage};
-use crate::{AccessKey, Bucket, GatewayRecord, MetadataError, RepairCounters};
+use crate::{
+    AccessKey, Bucket, ClusterSettings, GatewayRecord, MetadataError, RepairCounters, StuckVolumes,
+};
 
 /// The state of the `cluster` group at one log index.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -22,6 +24,9 @@ pub struct ClusterView {
     gateways: OrdMap<GatewayId, GatewayRecord>,
     volumes: OrdMap<VolumeId, Arc<Volume>>,
     node_volumes: OrdMap<NodeId, OrdSet<VolumeId>>,
+    volumes_with_transfers: OrdSet<VolumeId>,
+    stuck_volumes: OrdMap<GatewayId, StuckVolumes>,
+    settings: ClusterSettings,
     buckets: OrdMap<String, Bucket>,
     access_keys: OrdMap<String, AccessKey>,
     template_matrix: Option<Arc<Matrix>>,
@@ -96,6 +101,37 @@ impl ClusterView {
         self.node_volumes.get(&node).map_or(0, OrdSet::len)
     }
 
+    /// Returns the number of slots that each node holds once the transfers under way commit.
+    pub fn count_planned_slots(&self) -> BTreeMap<NodeId, usize> {
+        let nodes = self.node_volumes.iter();
+        let mut counts = BTreeMap::from_iter(nodes.map(|(&node, volumes)| (node, volumes.len())));
+        for volume in self.volumes_with_transfers() {
+            for transfer in &volume.transfers {
+                let holder = volume.slots[transfer.slot.as_usize()].node;
+                if holder != transfer.node {
+                    counts.entry(holder).and_modify(|count| *count -= 1);
+                }
+            }
+        }
+        counts
+    }
+
+    /// Iterates over the volumes that have a transfer, without visiting the others.
+    pub fn volumes_with_transfers(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        let ids = self.volumes_with_transfers.iter();
+        ids.filter_map(|&id| self.get_volume(id))
+    }
+
+    /// Returns the volumes that `gateway` last reported as stuck.
+    pub fn get_stuck_volumes(&self, gateway: GatewayId) -> Option<&StuckVolumes> {
+        self.stuck_volumes.get(&gateway)
+    }
+
+    /// Returns the run-time settings.
+    pub fn settings(&self) -> &ClusterSettings {
+        &self.settings
+    }
+
     /// Looks up a bucket.
     pub fn get_bucket(&self, name: &str) -> Option<&Bucket> {
         self.buckets.get(name)
@@ -155,6 +191,9 @@ impl ClusterView {
         match change {
             Change::Site(id, name) => Arc::make_mut(&mut self.topology).insert_site(id, name),
             Change::Node(node) => Arc::make_mut(&mut self.topology).insert_node(node),
+            Change::NodeIds(ids) => Arc::make_mut(&mut self.topology).retain_nodes(&ids),
+            Change::Settings(settings) => self.settings = settings,
+            Change::StuckVolumes(id, volumes) => drop(self.stuck_volumes.insert(id, volumes)),
             Change::Gateway(record) => drop(self.gateways.insert(record.session.gateway, record)),
             Change::Volume(volume) => {
                 let matrix = matrices.get(&volume.matrix).ok_or_else(|| {
@@ -180,6 +219,11 @@ impl ClusterView {
 
     fn insert_volume(&mut self, volume: Volume) {
         let id = volume.id;
+        if volume.transfers.is_empty() {
+            self.volumes_with_transfers.remove(&id);
+        } else {
+            self.volumes_with_transfers.insert(id);
+        }
         let nodes = BTreeSet::from_iter(volume.iter_nodes());
         let previous = self.volumes.insert(id, Arc::new(volume));
         let previous_nodes =

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clast_metadata::{
@@ -21,6 +22,8 @@ use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const RAFT_DIRECTORY_NAME: &str = "raft";
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A node that gets no probe for this long asks whether it was retired.
+const RETIREMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The settings of a node process.
 #[derive(Clone, Debug)]
@@ -95,11 +98,14 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let metadata = MetadataClient::new(host.get_client());
     let join_and_deallocate = async {
         join_cluster(&node, &metadata, address).await?;
-        Ok::<_, MetadataError>(deallocate_periodically(&node, &metadata).await)
+        tokio::select! {
+            _ = deallocate_periodically(&node, &metadata) => Ok(()),
+            result = maintain_registration(&node, &metadata, address) => result,
+        }
     };
     let result = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
-        error = host.wait_for_failure() => Err(error.into()),
+        error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
         Err(error) = join_and_deallocate => Err(error.into()),
     };
     host.shut_down().await;
@@ -118,6 +124,34 @@ async fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr),
         return Err(NodeError::UnspecifiedAddress(advertised));
     }
     Ok((listener, advertised))
+}
+
+/// Returns the failure of the Raft store if the node has only that disk. A node with other disks
+/// stops voting and keeps serving their slots.
+async fn wait_for_fatal_failure(host: &RaftHost, directory_count: usize) -> HostError {
+    let error = host.wait_for_failure().await;
+    if directory_count == 1 {
+        return error;
+    }
+    tracing::error!(%error, "the metadata store failed; this node does not vote until a restart");
+    host.shut_down().await;
+    std::future::pending().await
+}
+
+/// Joins the cluster again after a retirement during a long partition or pause.
+/// Fails once the node has been removed.
+async fn maintain_registration(
+    node: &Arc<StorageNode>,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+) -> Result<(), MetadataError> {
+    loop {
+        tokio::time::sleep(RETIREMENT_CHECK_INTERVAL).await;
+        let was_probed = node.was_probed.swap(false, Ordering::Relaxed);
+        if !was_probed && metadata.is_retired().await == Ok(true) {
+            join_cluster(node, metadata, address).await?;
+        }
+    }
 }
 
 /// Registers the node and runs the restart check. Registration seals the node's volumes, so

@@ -36,6 +36,8 @@ pub struct StorageNode {
     pub(crate) store: Store,
     pub(crate) tickets: Mutex<TicketLog>,
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
+    /// Set by each probe.
+    pub(crate) was_probed: AtomicBool,
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
@@ -58,6 +60,7 @@ impl StorageNode {
             client,
             tickets: Mutex::default(),
             repair_traffic: Mutex::default(),
+            was_probed: AtomicBool::new(false),
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
@@ -178,6 +181,7 @@ impl StorageNode {
     }
 
     fn build_report(self: &Arc<Self>) -> NodeReport {
+        self.was_probed.store(true, Ordering::Relaxed);
         let is_due = |last: &mut Instant| last.elapsed() > DIRECTORY_REFRESH_INTERVAL;
         if self.last_directory_refresh.lock().take_if(is_due).is_some() {
             let node = Arc::clone(self);

@@ -40,8 +40,13 @@ pub struct PlacementError {
 
 /// Returns whether `node` is writable and has more free space than its reserve.
 pub fn accepts_data(node: &Node) -> bool {
+    can_store(node, 0)
+}
+
+/// Returns whether `node` is writable and has room for `length` bytes besides its reserve.
+pub fn can_store(node: &Node, length: u64) -> bool {
     let reserve_bytes = (node.capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
-    node.is_writable() && node.free_bytes >= reserve_bytes
+    node.is_writable() && node.free_bytes >= reserve_bytes.saturating_add(length)
 }
 
 /// Returns the holders of a new volume, in slot order.

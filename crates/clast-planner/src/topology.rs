@@ -1,6 +1,7 @@
 //! The nodes and sites of a cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -28,8 +29,21 @@ pub enum Membership {
     Active,
     /// Serves its slots while they are moved away, and accepts no new ones.
     Draining,
+    /// Draining, and removed as soon as it holds nothing.
+    Removing,
     /// No longer part of the cluster. Its name cannot register again.
     Removed,
+}
+
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Removing => "removing",
+            Self::Removed => "removed",
+        })
+    }
 }
 
 /// An entry of the node table.
@@ -87,6 +101,11 @@ impl Node {
         self.is_up() && !self.quarantined && self.membership != Membership::Removed
     }
 
+    /// Returns whether the node's slots are to be moved away.
+    pub fn is_draining(&self) -> bool {
+        matches!(self.membership, Membership::Draining | Membership::Removing)
+    }
+
     /// Returns whether the node may receive new slots and appends.
     pub fn is_writable(&self) -> bool {
         self.is_readable() && self.membership == Membership::Active
@@ -106,6 +125,11 @@ impl Topology {
         self.nodes.insert(node.id, Arc::new(node));
     }
 
+    /// Drops every node that is not in `ids`.
+    pub fn retain_nodes(&mut self, ids: &BTreeSet<NodeId>) {
+        self.nodes.retain(|id, _| ids.contains(id));
+    }
+
     /// Records the name of `site`.
     pub fn insert_site(&mut self, site: SiteId, name: String) {
         self.site_names.insert(site, name);
@@ -121,7 +145,7 @@ impl Topology {
         self.nodes().find(|node| node.name == name)
     }
 
-    /// Iterates over all nodes, removed ones included, in ID order.
+    /// Iterates over all nodes that are not retired, in ID order.
     pub fn nodes(&self) -> impl Iterator<Item = &Node> + Clone {
         self.nodes.values().map(Arc::as_ref)
     }

@@ -160,6 +160,12 @@ impl<M> Volume<M> {
         Some(self.write_epochs[index].1..end)
     }
 
+    /// Returns the committed length without the released ranges.
+    pub fn get_stored_length(&self) -> u64 {
+        self.committed_length
+            .saturating_sub(self.released.total_length())
+    }
+
     /// Names the current file of `slot`.
     ///
     /// # Panics

@@ -3,6 +3,7 @@
 //! It is a custom route of the S3 service, so its requests are signed like S3 requests.
 
 mod access;
+mod membership;
 mod objects;
 mod request;
 pub(crate) mod response;
@@ -13,10 +14,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use clast_gateway::Gateway;
+use clast_planner::Membership;
 use http::{Extensions, HeaderMap, Method, Uri};
 use s3s::route::S3Route;
 use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, s3_error};
 
+use self::membership::change_membership;
 use self::request::AdminRequest;
 use self::response::{create_error_response, encode_report};
 use crate::s3::auth::Requirement;
@@ -37,9 +40,14 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
     match (request.method(), &request.split_path()[..]) {
         ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
         ("GET", ["metrics"]) => Ok(status::encode_metrics(request.gateway)),
+        ("POST", ["nodes", "activate"]) => change_membership(request, Membership::Active).await,
+        ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
+        ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
+        ("POST", ["settings"]) => membership::update_settings(request).await,
         ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
         ("GET", ["volumes"]) => volumes::list_volumes(request).await,
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,
+        ("GET", ["volumes", id, "files"]) => membership::list_volume_files(request, id).await,
         (method, segments) => Err(s3_error!(
             NoSuchResource,
             "the admin API has no resource {:?} for method {method}",

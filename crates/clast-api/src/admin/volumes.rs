@@ -1,5 +1,6 @@
 //! Volume reports.
 
+use clast_gateway::status::VolumeReport;
 use clast_planner::VolumeId;
 use s3s::{HttpResponse, S3Result, s3_error};
 
@@ -14,6 +15,10 @@ pub(super) async fn describe_volume(
     request: &AdminRequest<'_>,
     id: &str,
 ) -> S3Result<HttpResponse> {
+    encode_report(&require_volume(request, id).await?)
+}
+
+pub(super) async fn require_volume(request: &AdminRequest<'_>, id: &str) -> S3Result<VolumeReport> {
     let id = id
         .parse()
         .map_err(|_| s3_error!(InvalidArgument, "the volume ID {id:?} is not a number"))?;
@@ -22,5 +27,5 @@ pub(super) async fn describe_volume(
         .find_volume(VolumeId(id))
         .await
         .map_s3_error()?;
-    encode_report(&report.ok_or_else(|| s3_error!(NoSuchResource, "volume {id} does not exist"))?)
+    report.ok_or_else(|| s3_error!(NoSuchResource, "volume {id} does not exist"))
 }

@@ -18,6 +18,7 @@ use crate::context::{Context, DamageReport};
 /// Starts the failure detection tasks, which stop at shutdown.
 pub(crate) fn spawn(context: &Arc<Context>, damage_receiver: mpsc::Receiver<DamageReport>) {
     context.spawn(lease::maintain_leases(context.clone()));
+    context.spawn(crate::membership::retire_nodes(context.clone()));
     context.spawn(probe::probe_nodes(context.clone()));
     context.spawn(damage::commit_reports(context.clone(), damage_receiver));
 }

@@ -3,7 +3,7 @@
 //! An update carries the revision that the node had before its probe was sent, so an observation
 //! from before a restart of the node cannot overwrite its new registration.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
 use clast_rpc::Payload;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::damage::commit_lost_slots;
 use super::liveness::{ProbeHistory, ProbeOutcome, plan_update};
@@ -29,16 +30,19 @@ const MAX_UPDATES_PER_COMMIT: usize = 1024;
 /// The pause between two commits, in which the updates of a mass failure accumulate.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Starts one probe task for each node that ever registers.
+/// Runs one probe task for each node in the node table.
 pub(super) async fn probe_nodes(context: Arc<Context>) {
     let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
     context.spawn(commit_updates(context.clone(), receiver));
-    let mut known_nodes = HashSet::new();
+    let mut monitors = HashMap::new();
     loop {
-        for node in context.cluster.get_view().topology().nodes() {
-            if known_nodes.insert(node.id) {
-                context.spawn(monitor_node(context.clone(), node.id, sender.clone()));
-            }
+        let topology = Arc::clone(context.cluster.get_view().topology());
+        monitors.retain(|&id, _| topology.get_node(id).is_some());
+        for node in topology.nodes() {
+            monitors.entry(node.id).or_insert_with(|| {
+                let monitor = monitor_node(context.clone(), node.id, sender.clone());
+                AbortOnDropHandle::new(tokio::spawn(monitor))
+            });
         }
         sleep(PROBE_INTERVAL).await;
     }

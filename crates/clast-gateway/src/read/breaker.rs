@@ -49,6 +49,7 @@ impl CircuitBreakers {
         let now = Instant::now();
         let expires_at = now + OPEN_DURATION;
         let mut breakers = self.open_breakers.write();
+        breakers.retain(|_, breaker| now < breaker.expires_at);
         let entry = breakers
             .entry(node)
             .and_modify(|breaker| breaker.expires_at = expires_at);

@@ -42,13 +42,18 @@ pub(super) async fn run_collector(context: Arc<Context>) {
     loop {
         let view = Arc::clone(&views.borrow_and_update());
         pending_nodes.extend(find_superseded_holders(&view, &previous));
+        // A node that returns from retirement still has the files of its former slots.
+        let nodes = view.topology().nodes().map(|node| node.id);
+        pending_nodes.extend(nodes.filter(|&node| previous.topology().get_node(node).is_none()));
         if Instant::now() >= full_scan_time || !view.live_gateways().eq(previous.live_gateways()) {
             pending_nodes.extend(view.topology().nodes().map(|node| node.id));
             full_scan_time = Instant::now() + FULL_SCAN_INTERVAL;
         }
         previous = Arc::clone(&view);
 
-        pending_nodes.retain(|node| is_assigned(&context, &view, node.0.into()));
+        pending_nodes.retain(|&node| {
+            view.topology().get_node(node).is_some() && is_assigned(&context, &view, node.0.into())
+        });
         let nodes = pending_nodes
             .iter()
             .filter_map(|&node| view.topology().get_node(node));

@@ -3,16 +3,21 @@
 //! All due slots of a volume share one certification and one commit. An attempt that fails leaves
 //! its transfers in the volume table, so the next one, on any gateway, resumes from their audited
 //! prefixes.
+//!
+//! A volume with no due slot may have slots to move. A move is the same operation, and yields to
+//! the first repair of its volume that becomes due.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError, Rejection, RepairCounters, TransferTarget};
+use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, Newcomer, Target, apply_targets, choose_newcomers, draw_targets,
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Target, apply_targets, choose_newcomers,
+    draw_targets, list_draining_slots,
 };
-use clast_planner::{Node, NodeId, SlotIndex, Timestamp, Volume, VolumeId};
+use clast_planner::{Node, NodeId, SlotIndex, Timestamp, Topology, Volume, VolumeId};
 use parking_lot::Mutex;
 
 use super::metrics::RepairMetrics;
@@ -24,6 +29,9 @@ use crate::context::Context;
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// The number of rejected draws after which the rows are restored exactly.
 const MAX_DRAW_COUNT: u64 = 16;
+/// How long a node that failed as a newcomer is not the destination of a move.
+const NEWCOMER_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state that all repairs of this gateway share.
 pub(super) struct Coordinator {
@@ -31,6 +39,12 @@ pub(super) struct Coordinator {
     pub metrics: RepairMetrics,
     /// Traffic that the next commit or abort adds to the cluster's counters.
     pub unreported_traffic: Mutex<RepairCounters>,
+    /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
+    /// so a broken one would otherwise fail them all in turn.
+    newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
+    /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
+    /// all correct the same imbalance.
+    move_planning: tokio::sync::Mutex<()>,
 }
 
 impl Coordinator {
@@ -38,12 +52,15 @@ impl Coordinator {
         let metrics = RepairMetrics::new(&mut context.metrics.lock());
         Self {
             context,
+            newcomer_failure_times: Mutex::default(),
+            move_planning: tokio::sync::Mutex::default(),
             metrics,
             unreported_traffic: Mutex::default(),
         }
     }
 
-    /// Repairs the due slots of volume `id`. On success the cluster view reflects the result.
+    /// Repairs the due slots of volume `id`, or else moves its misplaced ones. On success the
+    /// cluster view reflects the result.
     pub async fn repair_volume(&self, id: VolumeId) -> Result<(), RepairError> {
         let mut failed_newcomers = BTreeSet::new();
         let mut attempt_count = 0;
@@ -53,6 +70,9 @@ impl Coordinator {
                 result if attempt_count == MAX_ATTEMPT_COUNT => return result,
                 Err(RepairError::NewcomerFailed { node }) => {
                     failed_newcomers.insert(node);
+                    self.newcomer_failure_times
+                        .lock()
+                        .insert(node, Instant::now());
                 }
                 Err(
                     RepairError::PlanObsolete
@@ -78,44 +98,137 @@ impl Coordinator {
         else {
             return Ok(());
         };
-        let Some(assessment) = build_schedule(context, &view).assess_volume(volume) else {
-            return self.abort_transfers(volume).await;
+        let due_assessment = build_schedule(context, &view)
+            .assess_volume(volume)
+            .map(|assessment| (assessment.get_due_slots(Timestamp::now()), assessment))
+            .filter(|(slots, _)| !slots.is_empty());
+        let is_move = due_assessment.is_none();
+        let planned = match due_assessment {
+            Some((slots, assessment)) => {
+                let newcomers = self.select_newcomers(&view, volume, slots, failed_newcomers)?;
+                self.begin_transfers(&view, volume, &newcomers, assessment.is_critical)
+                    .await?
+            }
+            None => match self.begin_moves(volume).await? {
+                Some(planned) => planned,
+                None => return self.abort_transfers(volume).await,
+            },
         };
-        let slots = assessment.get_due_slots(Timestamp::now());
-        if slots.is_empty() {
-            return self.abort_transfers(volume).await;
-        }
-        let newcomers = self.select_newcomers(&view, volume, slots, failed_newcomers)?;
-        let targets = self
-            .draw_certified_targets(&view, volume, &newcomers, assessment.is_critical)
-            .await;
-        let targets = targets
-            .into_iter()
-            .map(|Target { slot, node, row }| TransferTarget { slot, node, row });
-        let volume = Arc::new(
-            context
-                .metadata
-                .begin_repair(id, volume.epoch, targets.collect())
-                .await?,
-        );
+        let topology = Arc::clone(view.topology());
         drop(view);
 
+        let find_obstacle =
+            |view: &ClusterView| is_plan_obsolete(view, &planned, &topology).then_some(());
         tokio::select! {
-            result = run_transfers(self, &volume) => result?,
-            () = wait_for_view(context, |view| is_plan_obsolete(view, &volume).then_some(())) => {
-                return Err(RepairError::PlanObsolete);
-            }
+            biased;
+            () = wait_for_view(context, find_obstacle) => return Err(RepairError::PlanObsolete),
+            () = self.wait_until_repair_is_due(id), if is_move => return Err(RepairError::PlanObsolete),
+            result = run_transfers(self, &planned) => result?,
         }
-        self.commit_transfers(&volume).await?;
+        self.commit_transfers(&planned).await?;
+        let slot_count = planned.transfers.len();
         self.metrics.commits.inc();
+        if is_move {
+            self.metrics.moved_slots.inc_by(slot_count as u64);
+        }
         tracing::info!(
             volume = %id,
-            slot_count = volume.transfers.len(),
-            slot_length = volume.committed_length,
+            slot_count,
+            slot_length = planned.committed_length,
+            is_move,
             elapsed = ?start_time.elapsed(),
             "repair committed"
         );
         Ok(())
+    }
+
+    /// Returns a planner that avoids the nodes that recently failed as newcomers.
+    pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
+        let mut failure_times = self.newcomer_failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
+        MovePlanner::new(
+            self.context.profile,
+            view.topology(),
+            view.count_planned_slots(),
+            |node| !failure_times.contains_key(&node.id),
+            view.settings().rebalance,
+        )
+    }
+
+    /// Begins or resumes the moves of `volume`. Returns `None` if it has none.
+    async fn begin_moves(&self, volume: &Volume) -> Result<Option<Arc<Volume>>, RepairError> {
+        let _guard = self.move_planning.lock().await;
+        let view = self.context.cluster.get_view();
+        let newcomers = self.select_moves(&view, volume)?;
+        if newcomers.is_empty() {
+            return Ok(None);
+        }
+        let planned = self
+            .begin_transfers(&view, volume, &newcomers, false)
+            .await?;
+        self.context.cluster.refresh().await?;
+        Ok(Some(planned))
+    }
+
+    fn select_moves(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+    ) -> Result<Vec<Newcomer>, RepairError> {
+        let (planner, topology) = (self.build_move_planner(view), view.topology());
+        if !volume.transfers.is_empty() || !volume.is_healthy(topology) {
+            // The transfers are known to satisfy I1 and I3 only together.
+            let resumed = volume.transfers.iter().map(|transfer| {
+                let newcomer = Newcomer {
+                    slot: transfer.slot,
+                    node: transfer.node,
+                };
+                planner.is_move_useful(volume, newcomer).then_some(newcomer)
+            });
+            return Ok(resumed.collect::<Option<_>>().unwrap_or_default());
+        }
+        let moves = planner.plan_moves(volume, &mut rand::rng());
+        match list_draining_slots(topology, volume).first() {
+            Some(&slot) if moves.is_empty() => {
+                Err(describe_missing_newcomer(topology, volume, slot))
+            }
+            _ => Ok(moves),
+        }
+    }
+
+    async fn wait_until_repair_is_due(&self, id: VolumeId) {
+        loop {
+            tokio::time::sleep(PREEMPTION_CHECK_INTERVAL).await;
+            let view = self.context.cluster.get_view();
+            let schedule = build_schedule(&self.context, &view);
+            let assessment = view
+                .get_volume(id)
+                .and_then(|volume| schedule.assess_volume(volume));
+            if assessment.is_some_and(|assessment| assessment.start_time <= Timestamp::now()) {
+                return;
+            }
+        }
+    }
+
+    /// Certifies rows for `newcomers`, seals the volume, and returns it with its transfers.
+    async fn begin_transfers(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        newcomers: &[Newcomer],
+        is_critical: bool,
+    ) -> Result<Arc<Volume>, MetadataError> {
+        let targets = self
+            .draw_certified_targets(view, volume, newcomers, is_critical)
+            .await;
+        let targets = targets
+            .into_iter()
+            .map(|Target { slot, node, row }| TransferTarget { slot, node, row });
+        let metadata = &self.context.metadata;
+        metadata
+            .begin_repair(volume.id, volume.epoch, targets.collect())
+            .await
+            .map(Arc::new)
     }
 
     /// Assigns nodes to those of `slots` that can be repaired, and fails only if none can.
@@ -145,15 +258,15 @@ impl Coordinator {
             topology,
             volume,
             &slots,
-            |node| !failed_newcomers.contains(&node.id),
+            |node| {
+                !failed_newcomers.contains(&node.id) && can_store(node, volume.get_stored_length())
+            },
             |node| view.count_node_volumes(node),
             &mut rand::rng(),
         );
         match last_error {
             Some(error) if slots.is_empty() => Err(error.into()),
-            _ if newcomers.is_empty() => Err(RepairError::NoNewcomer {
-                slot_count: slots.len(),
-            }),
+            _ if newcomers.is_empty() => Err(describe_missing_newcomer(topology, volume, slots[0])),
             _ => Ok(newcomers),
         }
     }
@@ -200,9 +313,7 @@ impl Coordinator {
     async fn commit_transfers(&self, volume: &Volume) -> Result<(), RepairError> {
         self.finish_transfers(|mut counters| {
             for transfer in &volume.transfers {
-                counters.restored_bytes += volume
-                    .committed_length
-                    .saturating_sub(volume.released.total_length());
+                counters.restored_bytes += volume.get_stored_length();
                 if transfer.row == volume.matrix.row(transfer.slot.as_usize()) {
                     counters.exact_slot_count += 1;
                 } else {
@@ -248,9 +359,18 @@ impl Coordinator {
     }
 }
 
+fn describe_missing_newcomer(topology: &Topology, volume: &Volume, slot: SlotIndex) -> RepairError {
+    let holder = topology.get_node(volume.slots[slot.as_usize()].node);
+    let site = holder.and_then(|node| topology.get_site_name(node.site));
+    RepairError::NoNewcomer {
+        holder: holder.map(|node| node.name.clone()).unwrap_or_default(),
+        site: site.unwrap_or_default().to_owned(),
+    }
+}
+
 /// Returns whether the transfers of `planned` cannot or should not commit: the volume has a newer
-/// epoch, a newcomer is unusable, or a holder has returned with its data.
-fn is_plan_obsolete(view: &ClusterView, planned: &Volume) -> bool {
+/// epoch, a newcomer is unusable, or a holder has returned with its data or has stopped draining.
+fn is_plan_obsolete(view: &ClusterView, planned: &Volume, planned_topology: &Topology) -> bool {
     let Some(current) = view
         .get_volume(planned.id)
         .filter(|current| current.epoch >= planned.epoch)
@@ -258,12 +378,16 @@ fn is_plan_obsolete(view: &ClusterView, planned: &Volume) -> bool {
         return false;
     };
     let topology = view.topology();
+    let is_writable =
+        |topology: &Topology, node| topology.get_node(node).is_some_and(Node::is_writable);
+    let can_stay = |topology, volume: &Volume, slot: SlotIndex| {
+        let slot = &volume.slots[slot.as_usize()];
+        slot.is_intact() && is_writable(topology, slot.node)
+    };
     current.epoch > planned.epoch
         || planned.transfers.iter().any(|transfer| {
-            let slot = &current.slots[transfer.slot.as_usize()];
-            (slot.is_intact() && topology.is_readable(slot.node))
-                || !topology
-                    .get_node(transfer.node)
-                    .is_some_and(Node::is_writable)
+            !is_writable(topology, transfer.node)
+                || (can_stay(topology, current, transfer.slot)
+                    && !can_stay(planned_topology, planned, transfer.slot))
         })
 }

@@ -8,6 +8,9 @@ use prometheus_client::registry::Registry;
 pub(super) struct RepairMetrics {
     pub queued_volumes: Gauge,
     pub running_volumes: Gauge,
+    pub stuck_volumes: Gauge,
+    pub moved_slots: Counter,
+    pub throttled_milliseconds: Counter,
     pub commits: Counter,
     pub chain_failures: Counter,
     pub audit_failures: Counter,
@@ -26,6 +29,21 @@ impl RepairMetrics {
             "running_volumes",
             "Volumes under repair",
             metrics.running_volumes.clone(),
+        );
+        registry.register(
+            "stuck_volumes",
+            "Volumes whose last repair or drain failed",
+            metrics.stuck_volumes.clone(),
+        );
+        registry.register(
+            "moved_slots",
+            "Slots moved from a live holder by a drain or for balance",
+            metrics.moved_slots.clone(),
+        );
+        registry.register(
+            "throttled_milliseconds",
+            "Time for which spans waited for a rate limit",
+            metrics.throttled_milliseconds.clone(),
         );
         registry.register("commits", "Committed repairs", metrics.commits.clone());
         registry.register(

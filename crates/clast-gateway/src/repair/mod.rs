@@ -7,6 +7,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
+//! | `sweep` | Find slots to move for a drain or for balance |
+//! | `stuck` | Publish the volumes whose repair fails |
 //! | `coordinator` | One volume: plan, certify, begin, commit |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `failures` | Turn failures into exclusions for the planner |
@@ -19,6 +21,8 @@ mod metrics;
 mod queue;
 mod scheduler;
 mod span;
+mod stuck;
+mod sweep;
 mod transfer;
 
 use std::sync::Arc;
@@ -32,8 +36,8 @@ use crate::context::Context;
 /// Why the repair of a volume did not commit.
 #[derive(Debug, thiserror::Error)]
 enum RepairError {
-    #[error("no writable node can take any of the {slot_count} due slots")]
-    NoNewcomer { slot_count: usize },
+    #[error("no spare node with free space can take the slot of {holder}; add a node to {site}")]
+    NoNewcomer { holder: String, site: String },
     #[error("newcomer {node} failed repeatedly")]
     NewcomerFailed { node: NodeId },
     #[error("{failure_count} chains failed at offset {offset}")]

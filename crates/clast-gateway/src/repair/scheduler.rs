@@ -1,24 +1,28 @@
-//! Starts repairs when they are due.
+//! Starts repairs when they are due, and moves when few repairs are running.
 //!
 //! The volume table is scanned once, at start-up. After that only the volumes that a change
-//! affects are assessed, and an idle cluster costs nothing.
+//! affects are assessed for repair.
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use clast_metadata::ClusterView;
-use clast_planner::repair::RepairPriority;
+use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, VolumeId};
 use tokio::task::{self, JoinError, JoinSet};
 
 use super::coordinator::Coordinator;
 use super::queue::RepairQueue;
+use super::stuck::{StuckReasons, run_publisher};
+use super::sweep::Sweep;
 use super::{RepairError, build_schedule, is_assigned};
 use crate::context::Context;
 
 /// The number of volumes that one gateway repairs at a time.
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
+/// A move starts only while fewer volumes are running, which leaves workers free for repair.
+const MAX_MOVING_VOLUME_COUNT: usize = 4;
 
 struct Scheduler {
     context: Arc<Context>,
@@ -27,6 +31,8 @@ struct Scheduler {
     /// The volumes that are unhealthy or have transfers, whichever gateway they are assigned to.
     degraded_volumes: HashSet<VolumeId>,
     queue: RepairQueue,
+    sweep: Sweep,
+    stuck_reasons: StuckReasons,
     tasks: JoinSet<Result<(), RepairError>>,
     running_volumes: HashMap<task::Id, VolumeId>,
 }
@@ -35,12 +41,19 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
     let mut views = context.cluster.subscribe();
     let view = Arc::clone(&views.borrow_and_update());
     let volumes = view.volumes().map(|volume| volume.id).collect();
+    let stuck_reasons = StuckReasons::default();
+    context.spawn(run_publisher(
+        Arc::clone(&context),
+        Arc::clone(&stuck_reasons),
+    ));
     let mut scheduler = Scheduler {
         coordinator: Arc::new(Coordinator::new(Arc::clone(&context))),
         context,
         view,
         degraded_volumes: HashSet::new(),
         queue: RepairQueue::default(),
+        sweep: Sweep::new(),
+        stuck_reasons,
         tasks: JoinSet::new(),
         running_volumes: HashMap::new(),
     };
@@ -50,6 +63,7 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
         let next_start_time = scheduler.start_due_repairs(now);
         let timeout = next_start_time.map(|time| time.saturating_duration_since(now));
         scheduler.update_metrics();
+        let may_move = scheduler.tasks.len() < MAX_MOVING_VOLUME_COUNT;
         tokio::select! {
             result = views.changed() => match result {
                 Ok(()) => scheduler.update_view(),
@@ -57,6 +71,7 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
             },
             Some(result) = scheduler.tasks.join_next_with_id() => scheduler.finish_repair(result),
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
+            () = scheduler.sweep.wait_until_due(), if may_move => scheduler.start_move(),
         }
     }
 }
@@ -75,6 +90,7 @@ impl Scheduler {
         }
         if !changed_nodes.is_empty() || !self.view.live_gateways().eq(previous.live_gateways()) {
             volumes.extend(&self.degraded_volumes);
+            volumes.extend(self.stuck_reasons.lock().keys());
         }
         self.assess_volumes(volumes);
     }
@@ -87,15 +103,19 @@ impl Scheduler {
             let degraded_volume = view.get_volume(id).filter(|volume| {
                 !volume.transfers.is_empty() || !volume.is_healthy(view.topology())
             });
+            let is_draining = view
+                .get_volume(id)
+                .is_some_and(|volume| !list_draining_slots(view.topology(), volume).is_empty());
+            if (degraded_volume.is_none() && !is_draining) || !is_assigned(context, view, id.0) {
+                self.stuck_reasons.lock().remove(&id);
+            }
             let Some(volume) = degraded_volume else {
                 self.degraded_volumes.remove(&id);
                 self.queue.clear_backoff(id);
                 continue;
             };
             self.degraded_volumes.insert(id);
-            if !is_assigned(context, view, id.0)
-                || self.running_volumes.values().any(|&running| running == id)
-            {
+            if !is_assigned(context, view, id.0) || self.is_running(id) {
                 continue;
             }
             if !volume.transfers.is_empty() {
@@ -115,13 +135,28 @@ impl Scheduler {
             let Some(volume) = self.queue.pop_due_volume(now) else {
                 return self.queue.get_next_start_time();
             };
-            let coordinator = Arc::clone(&self.coordinator);
-            let task = self
-                .tasks
-                .spawn(async move { coordinator.repair_volume(volume).await });
-            self.running_volumes.insert(task.id(), volume);
+            self.spawn_worker(volume);
         }
         None
+    }
+
+    fn start_move(&mut self) {
+        let volume = self.sweep.find_volume(&self.coordinator, &self.view);
+        if let Some(volume) = volume.filter(|&volume| !self.is_running(volume)) {
+            self.spawn_worker(volume);
+        }
+    }
+
+    fn spawn_worker(&mut self, volume: VolumeId) {
+        let coordinator = Arc::clone(&self.coordinator);
+        let task = self
+            .tasks
+            .spawn(async move { coordinator.repair_volume(volume).await });
+        self.running_volumes.insert(task.id(), volume);
+    }
+
+    fn is_running(&self, volume: VolumeId) -> bool {
+        self.running_volumes.values().any(|&id| id == volume)
     }
 
     fn finish_repair(&mut self, result: Result<(task::Id, Result<(), RepairError>), JoinError>) {
@@ -134,9 +169,13 @@ impl Scheduler {
             .remove(&task)
             .expect("every task has a volume");
         match error {
-            None => self.queue.clear_backoff(volume),
+            None => {
+                self.stuck_reasons.lock().remove(&volume);
+                self.queue.clear_backoff(volume);
+            }
             Some(error) => {
-                tracing::warn!(%volume, error, "repair failed and will be retried");
+                tracing::debug!(%volume, error, "repair failed and will be retried");
+                self.stuck_reasons.lock().insert(volume, error);
                 self.queue.record_failure(volume, Timestamp::now());
             }
         }
@@ -149,6 +188,8 @@ impl Scheduler {
         metrics
             .queued_volumes
             .set(self.queue.count_volumes() as i64);
+        let stuck_count = self.stuck_reasons.lock().len();
+        metrics.stuck_volumes.set(stuck_count as i64);
         metrics.running_volumes.set(self.tasks.len() as i64);
     }
 }

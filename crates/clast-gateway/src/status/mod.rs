@@ -27,6 +27,7 @@ pub use self::report::{
 pub use self::verdict::{Safety, Verdict};
 use crate::context::Context;
 use crate::gateway::Gateway;
+use crate::membership::{describe_stuck_volumes, describe_transfers};
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -111,6 +112,7 @@ fn describe_cluster(
         .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
         .filter(|&count| count > 0)
         .collect();
+    let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
     let damaged_volumes = view
         .volumes()
         .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
@@ -129,6 +131,8 @@ fn describe_cluster(
         nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
         volume_count: view.volume_count(),
         degraded_volume_count: unavailable_counts.len(),
+        stuck_volume_count,
+        stuck_volumes,
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
         repair: describe_repair(&view, remaining_seconds),
@@ -154,6 +158,7 @@ fn describe_node(view: &ClusterView, node: &Node) -> NodeReport {
         address: node.address.to_string(),
         is_up: node.is_up(),
         is_quarantined: node.quarantined,
+        membership: node.membership.to_string(),
         slot_count: view.count_node_volumes(node.id),
         capacity_bytes: node.capacity_bytes,
         free_bytes: node.free_bytes,
@@ -216,6 +221,7 @@ fn describe_volume(profile: Profile, view: &ClusterView, volume: &Volume) -> Vol
         epoch: volume.epoch.0,
         committed_length: volume.committed_length,
         owner: owner.map(|record| record.name.clone()),
+        transfers: describe_transfers(topology, volume),
         slots: volume.iter_slots().map(describe_slot).collect(),
     }
 }

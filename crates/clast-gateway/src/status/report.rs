@@ -6,6 +6,7 @@ use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{DurabilityReport, Verdict};
+use crate::membership::{StuckVolumeReport, TransferReport};
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +35,10 @@ pub struct StatusReport {
     pub degraded_volume_count: usize,
     /// The number of volumes with a damaged range.
     pub damaged_volume_count: usize,
+    /// The number of volumes whose last repair or drain failed.
+    pub stuck_volume_count: usize,
+    /// Those volumes, at most 100 per gateway.
+    pub stuck_volumes: Vec<StuckVolumeReport>,
     /// The largest number of unavailable slots in one volume.
     pub max_unavailable_slot_count: usize,
     /// Repair work since the cluster was created.
@@ -95,6 +100,8 @@ pub struct NodeReport {
     pub is_up: bool,
     /// Whether the node is excluded for returning forged data.
     pub is_quarantined: bool,
+    /// `active`, `draining` or `removing`.
+    pub membership: String,
     /// The number of slots that the node holds or is receiving.
     pub slot_count: usize,
     /// The size of the node's file systems.
@@ -127,6 +134,8 @@ pub struct VolumeReport {
     pub owner: Option<String>,
     /// The slots in group order.
     pub slots: Vec<SlotReport>,
+    /// The repairs and moves under way.
+    pub transfers: Vec<TransferReport>,
 }
 
 /// One slot of a volume.

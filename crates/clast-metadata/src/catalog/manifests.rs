@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::release::{ChunkSet, queue_unreferenced};
 use super::schema::{MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
+use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::{ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary};
@@ -54,6 +55,7 @@ pub(super) fn insert_if_absent(
         etag: manifest.etag.clone(),
         created_at: manifest.created_at,
     };
+    index_volumes(transaction, manifest)?;
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
     insert_rows(transaction, insert)?;

@@ -10,6 +10,7 @@ mod schema;
 pub(crate) mod secondary;
 pub(crate) mod types;
 pub(crate) mod uploads;
+pub(crate) mod volume_files;
 
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
@@ -17,6 +18,7 @@ use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreference
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
+use volume_files::ListVolumeFiles;
 
 crate::request::define_machine! {
     CatalogMachine,
@@ -38,6 +40,7 @@ crate::request::define_machine! {
         GetUpload,
         ListParts,
         ListUploads,
+        ListVolumeFiles,
         ListUnreferencedChunks,
     },
 }

@@ -4,6 +4,7 @@ use clast_codec::Hash;
 use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
 
+use super::volume_files::FileName;
 use crate::table::{Key, Table};
 use crate::{Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef};
 
@@ -27,6 +28,8 @@ pub(super) const UPLOAD_CHUNK_COUNTS: Table<usize> = Table::new(8);
 pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
 /// By bucket and key.
 pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
+/// By volume, bucket and key.
+pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

@@ -56,7 +56,7 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Concatenates the rows of all shards. Fails if any shard does, so no result is partial.
-    async fn query_all_shards<Row, Q>(&self, query: Q) -> Result<Vec<Row>>
+    pub(super) async fn query_all_shards<Row, Q>(&self, query: Q) -> Result<Vec<Row>>
     where
         Q: Query<Response = Vec<Row>> + Into<CatalogQuery> + Clone,
     {

@@ -24,7 +24,9 @@ use crate::{
 const MAX_CONFLICT_RETRY_COUNT: usize = 8;
 
 /// Repeats a read followed by a compare-and-swap while the comparison fails.
-async fn retry_on_conflict<R, F: Future<Output = Result<R>>>(attempt: impl Fn() -> F) -> Result<R> {
+pub(super) async fn retry_on_conflict<R, F: Future<Output = Result<R>>>(
+    attempt: impl Fn() -> F,
+) -> Result<R> {
     for _ in 0..MAX_CONFLICT_RETRY_COUNT {
         match attempt().await {
             Err(MetadataError::Rejected(Rejection::Conflict)) => {}

@@ -5,8 +5,8 @@
 //! A reader that reaches the end holds exactly the state at its last page, because an entity that
 //! changed between two pages has moved to a later revision.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use clast_codec::{Hash, Matrix};
@@ -17,8 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use super::schema::{
     ACCESS_KEYS, BUCKETS, CHANGES, ENTITY_REVISIONS, GATEWAYS, MATRICES, NODES, REPAIR_COUNTERS,
-    SITES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
+    SITES, STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS,
+    get_next_generation,
 };
+use super::settings::{ClusterSettings, load_settings};
+use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
 use crate::error::Outcome;
 use crate::request::Query;
@@ -31,6 +34,10 @@ const CHANGES_PER_PAGE: usize = 512;
 pub(super) enum Entity {
     Site(String),
     Node(NodeId),
+    /// Stands for every retirement, so that the log needs no row for a retired node.
+    NodeIds,
+    Settings,
+    StuckVolumes(GatewayId),
     Gateway(GatewayId),
     Volume(VolumeId),
     CommittedLength(VolumeId),
@@ -45,6 +52,9 @@ pub(super) enum Entity {
 pub(crate) enum Change {
     Site(SiteId, String),
     Node(Node),
+    NodeIds(BTreeSet<NodeId>),
+    Settings(ClusterSettings),
+    StuckVolumes(GatewayId, StuckVolumes),
     Gateway(GatewayRecord),
     Volume(StoredVolume),
     /// Can precede its volume, whose own change then carries the length.
@@ -66,10 +76,26 @@ pub(super) fn record_change(transaction: &mut Transaction, entity: Entity) -> Ou
     CHANGES.put(transaction, revision, &(revision, entity))
 }
 
+/// Removes `entity` from the log.
+pub(super) fn delete_change(transaction: &mut Transaction, entity: &Entity) -> Outcome<()> {
+    let key = encoding::encode(entity);
+    let revision = ENTITY_REVISIONS.get_referenced(transaction, &key[..])?;
+    CHANGES.delete(transaction, revision)?;
+    ENTITY_REVISIONS.delete(transaction, &key[..])
+}
+
 fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
     Ok(match entity {
         Entity::Site(name) => Change::Site(SITES.get_referenced(view, &name)?.id, name),
         Entity::Node(id) => Change::Node(NODES.get_referenced(view, id)?),
+        Entity::NodeIds => {
+            let nodes = NODES.scan_all(view, ())?;
+            Change::NodeIds(nodes.iter().map(|node| node.id).collect())
+        }
+        Entity::Settings => Change::Settings(load_settings(view)?),
+        Entity::StuckVolumes(id) => {
+            Change::StuckVolumes(id, STUCK_VOLUMES.get_referenced(view, id)?)
+        }
         Entity::Gateway(id) => Change::Gateway(GATEWAYS.get_referenced(view, id)?),
         Entity::Volume(id) => Change::Volume(load_volume(view, id)?),
         Entity::CommittedLength(id) => {

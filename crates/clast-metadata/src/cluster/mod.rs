@@ -7,8 +7,11 @@ pub(crate) mod nodes;
 mod placement;
 pub(crate) mod registration;
 pub(crate) mod repair;
+pub(crate) mod retirement;
 mod schema;
+pub(crate) mod settings;
 pub(crate) mod slots;
+pub(crate) mod stuck_volumes;
 pub(crate) mod types;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
@@ -20,7 +23,10 @@ use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use nodes::{GetNode, RegisterNode, UpdateNodes};
 use registration::DescribeCaller;
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
+use retirement::{IsCallerRetired, RetireNode};
+use settings::{GetSettings, ReplaceSettings};
 use slots::{ListOwnSlots, MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
+use stuck_volumes::ReportStuckVolumes;
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
     SetTemplateMatrix,
@@ -31,6 +37,9 @@ crate::request::define_machine! {
     ClusterCommand {
         RegisterNode,
         UpdateNodes,
+        RetireNode,
+        ReplaceSettings,
+        ReportStuckVolumes,
         RegisterGateway,
         RenewLease,
         ExpireLease,
@@ -52,7 +61,16 @@ crate::request::define_machine! {
         CreateAccessKey,
         RevokeAccessKey,
     },
-    ClusterQuery { DescribeCaller, GetNode, GetVolume, GetBucket, ListOwnSlots, ListChanges },
+    ClusterQuery {
+        DescribeCaller,
+        GetNode,
+        GetVolume,
+        GetBucket,
+        ListOwnSlots,
+        ListChanges,
+        GetSettings,
+        IsCallerRetired,
+    },
 
     fn list_candidates(&self, view: &ReadView) -> Result<Vec<Candidate>, MachineError> {
         Ok(nodes::list_candidates(view)?)

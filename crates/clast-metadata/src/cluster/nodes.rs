@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
 use super::registration::RegistrationClaim;
+use super::retirement::take_retired_node;
 use super::schema::{BUSY_VOLUMES, NODE_VOLUMES, NODES, SITES};
 use super::volume_store::{interrupt_volume, modify_volume};
 use crate::error::{Outcome, ensure_argument};
@@ -77,6 +78,7 @@ impl Command for RegisterNode {
         let site = self
             .claim
             .register_site(transaction, existing.is_none().into())?;
+        let existing = existing.or(take_retired_node(transaction, id)?);
         let node = existing.unwrap_or_else(|| Node::new(id, &self.claim.caller.name, site));
         if node.membership == Membership::Removed {
             return Err(Rejection::NodeRemoved.into());
@@ -125,7 +127,9 @@ impl Command for UpdateNodes {
 
 /// Returns whether the entry has the values of `update` afterwards.
 fn update_node(transaction: &mut Transaction, update: &NodeUpdate) -> Outcome<bool> {
-    let previous = load_node(transaction, update.node)?;
+    let Some(previous) = NODES.get(transaction, update.node)? else {
+        return Ok(false);
+    };
     let node = Node {
         liveness: update.liveness.unwrap_or(previous.liveness),
         suspected_by: update
@@ -161,7 +165,7 @@ fn update_node(transaction: &mut Transaction, update: &NodeUpdate) -> Outcome<bo
     Ok(true)
 }
 
-fn remove_site_member(transaction: &mut Transaction, node: &Node) -> Outcome<()> {
+pub(super) fn remove_site_member(transaction: &mut Transaction, node: &Node) -> Outcome<()> {
     let sites = SITES.scan_all(transaction, ())?;
     for mut site in sites.into_iter().filter(|site| site.id == node.site) {
         site.member_count = site.member_count.saturating_sub(1);

@@ -7,7 +7,7 @@ use clast_planner::{Node, NodeId, SiteId, get_site_slot_limit};
 use clast_raft::ReadView;
 
 use super::nodes::load_node;
-use super::schema::SITES;
+use super::schema::{RETIRED_NODES, SITES};
 use crate::Rejection;
 use crate::error::Outcome;
 
@@ -57,6 +57,9 @@ pub(super) fn check_recipients(
     is_eligible: impl Fn(&Node) -> bool,
 ) -> Outcome<()> {
     for id in nodes {
+        if RETIRED_NODES.contains(view, id)? {
+            return reject_placement(format!("node {id} is retired"));
+        }
         let node = load_node(view, id)?;
         if !is_eligible(&node) {
             return reject_placement(format!(

@@ -8,6 +8,8 @@ use clast_raft::{ReadView, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Entity;
+use super::settings::ClusterSettings;
+use super::stuck_volumes::StuckVolumes;
 use crate::error::Outcome;
 use crate::table::Table;
 use crate::{AccessKey, Bucket, GatewayRecord, Rejection, RepairCounters, UniqueId};
@@ -52,6 +54,12 @@ pub(super) const REPAIR_COUNTERS: Table<RepairCounters> = Table::new(18);
 pub(super) const BUCKETS: Table<Bucket> = Table::new(19);
 /// By ID.
 pub(super) const ACCESS_KEYS: Table<AccessKey> = Table::new(20);
+/// One row, absent until a setting is changed.
+pub(super) const SETTINGS: Table<ClusterSettings> = Table::new(30);
+/// By gateway.
+pub(super) const STUCK_VOLUMES: Table<StuckVolumes> = Table::new(31);
+/// The entries that have left [`NODES`], by ID.
+pub(super) const RETIRED_NODES: Table<Node> = Table::new(32);
 
 /// A volume that refers to its matrix by hash.
 pub(crate) type StoredVolume = Volume<Hash>;

@@ -19,7 +19,7 @@ use crate::{ExpectedSlot, ExpectedSlotState, NodeSlots, Rejection};
 
 const VOLUMES_PER_PAGE: usize = 512;
 
-fn find_node_id(view: &ReadView, name: &str) -> Outcome<NodeId> {
+pub(super) fn find_node_id(view: &ReadView, name: &str) -> Outcome<NodeId> {
     Ok(NodeId(
         NODE_REGISTRATIONS
             .get(view, name)?

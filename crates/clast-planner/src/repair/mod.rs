@@ -8,11 +8,13 @@
 //!    returns (I1), and draws again if it is rejected.
 //! 4. [`ChainPlanner`] solves for the weights over the cheapest helpers, range by range.
 //!
-//! A slot whose holder is alive is moved by passing it to step 2 directly.
+//! For a healthy volume, [`MovePlanner`] replaces steps 1 and 2.
 
 mod chain;
+mod evacuation;
 mod exclusions;
 mod helper_order;
+mod moves;
 mod newcomers;
 mod schedule;
 mod targets;
@@ -20,7 +22,9 @@ mod targets;
 mod tests;
 
 pub use chain::{Chain, ChainPlanner, Hop, RangePlan, UnrepairableRange};
+pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
 pub use exclusions::Exclusions;
+pub use moves::{MovePlanner, list_draining_slots};
 pub use newcomers::{Newcomer, choose_newcomers};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
 pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};

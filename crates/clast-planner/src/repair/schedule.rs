@@ -136,7 +136,7 @@ impl<'a> RepairSchedule<'a> {
         }
         let returnable_holder = self.topology.get_node(slot.node).filter(|node| {
             slot.state == SlotState::Active
-                && node.membership != Membership::Removed
+                && !matches!(node.membership, Membership::Removing | Membership::Removed)
                 && !node.quarantined
         });
         let Some(&Node {

@@ -2,6 +2,8 @@
 
 mod init;
 mod issue;
+mod membership;
+mod settings;
 
 use clap::Subcommand;
 
@@ -11,6 +13,14 @@ pub enum ClusterCommand {
     Init(init::InitArguments),
     /// Write a credential bundle for each named node or gateway
     Issue(issue::IssueArguments),
+    /// Move all slots off nodes, which stay in the cluster
+    Drain(membership::EvacuationArguments),
+    /// Move all slots off nodes, then remove the nodes permanently
+    Remove(membership::EvacuationArguments),
+    /// Undo a drain, or cancel a removal that has not finished
+    Activate(membership::NodeArguments),
+    /// Change settings of the running cluster; without options, show them
+    Set(settings::SetArguments),
 }
 
 impl ClusterCommand {
@@ -18,6 +28,10 @@ impl ClusterCommand {
         match self {
             Self::Init(arguments) => arguments.run(),
             Self::Issue(arguments) => arguments.run(),
+            Self::Drain(arguments) => arguments.run("nodes/drain").await,
+            Self::Remove(arguments) => arguments.run("nodes/remove").await,
+            Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,
+            Self::Set(arguments) => arguments.run().await,
         }
     }
 }

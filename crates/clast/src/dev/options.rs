@@ -45,6 +45,9 @@ pub struct UpOptions {
     /// Duration of one audit pass over all stored fragments [default: 10m]
     #[arg(long, value_name = "DURATION")]
     pub scrub_interval: Option<Duration>,
+    /// Time for which a metadata voter may be unreachable before it is replaced [default: 10s]
+    #[arg(long, value_name = "DURATION")]
+    pub voter_replacement_delay: Option<Duration>,
     /// systematic or fresh [default: systematic]
     #[arg(long, value_name = "MODE")]
     pub repair_mode: Option<RepairMode>,
@@ -93,6 +96,11 @@ impl UpOptions {
             self.encrypt_loopback,
         );
         settings.https = self.https.unwrap_or(settings.https);
+        set_option(
+            &mut settings.node,
+            "voter_replacement_delay",
+            self.voter_replacement_delay,
+        );
         let gateway = &mut settings.gateway;
         set_option(gateway, "encrypt_loopback", self.encrypt_loopback);
         set_option(gateway, "cache_size", self.cache_size.map(|size| size.0));

@@ -8,6 +8,8 @@ use clast_gateway::status::{StatusReport, Verdict};
 
 use crate::output::{Report, ReportArguments, escape_controls};
 
+const MAX_LISTED_VOLUME_COUNT: usize = 10;
+
 pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
     arguments.show_report::<StatusReport>("status").await
 }
@@ -45,6 +47,21 @@ impl Report for StatusReport {
                 write!(output, ", about {}", humantime::format_duration(duration))?;
             }
             writeln!(output)?;
+        }
+        if self.stuck_volume_count > 0 {
+            writeln!(
+                output,
+                "Stuck volumes\t{}; `clast volume files ID` lists the files of one",
+                self.stuck_volume_count
+            )?;
+        }
+        for volume in self.stuck_volumes.iter().take(MAX_LISTED_VOLUME_COUNT) {
+            writeln!(
+                output,
+                "  volume {}\t{}",
+                volume.id,
+                escape_controls(&volume.reason)
+            )?;
         }
         for group in &self.raft_groups {
             writeln!(

@@ -4,9 +4,10 @@ use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use clap::Subcommand;
+use clast_gateway::membership::FileName;
 use clast_gateway::status::{SlotStatus, VolumeReport};
 
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, escape_controls};
 
 #[derive(Subcommand)]
 pub enum VolumeCommand {
@@ -19,18 +20,54 @@ pub enum VolumeCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// List the files that have a chunk in a volume
+    Files {
+        /// Volume ID
+        id: u64,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
 }
 
 impl VolumeCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::List(report) => report.show_report::<Vec<VolumeReport>>("volumes").await,
+            Self::Files { id, report } => list_files(id, &report).await,
             Self::Show { id, report } => {
                 report
                     .show_report::<VolumeReport>(&format!("volumes/{id}"))
                     .await
             }
         }
+    }
+}
+
+async fn list_files(id: u64, report: &ReportArguments) -> anyhow::Result<()> {
+    let client = report.connection.create_client()?;
+    let path = format!("volumes/{id}/files");
+    let mut names: Vec<FileName> = Vec::new();
+    loop {
+        let FileName { bucket, key } = names.last().cloned().unwrap_or_default();
+        let query = [("after-bucket", &*bucket), ("after-key", &*key)];
+        let page: Vec<FileName> = client.get_report(&path, &query).await?;
+        if page.is_empty() {
+            return report.output.print_report(&names);
+        }
+        names.extend(page);
+    }
+}
+
+impl Report for Vec<FileName> {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        self.iter().try_for_each(|name| {
+            writeln!(
+                output,
+                "s3://{}/{}",
+                name.bucket,
+                escape_controls(&name.key)
+            )
+        })
     }
 }
 

@@ -1,0 +1,62 @@
+//! Drain, removal, run-time settings, and the files of a volume.
+
+use clast_gateway::membership::MembershipError;
+use clast_metadata::{FileName, MetadataError, Rejection};
+use clast_planner::{Membership, VolumeId};
+use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
+
+use super::volumes::require_volume;
+use super::{AdminRequest, encode_report};
+use crate::s3::error::{MapS3Error, ToErrorCode};
+
+impl ToErrorCode for MembershipError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::NoSuchNode(_) => S3ErrorCode::NoSuchResource,
+            Self::Evacuation(_) | Self::Placement(_) => S3ErrorCode::InvalidRequest,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
+
+pub(super) async fn change_membership(
+    request: &AdminRequest<'_>,
+    membership: Membership,
+) -> S3Result<HttpResponse> {
+    let result = request
+        .gateway
+        .change_membership(request.parse_command()?, membership);
+    encode_report(&result.await.map_s3_error()?)
+}
+
+pub(super) async fn update_settings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    match request
+        .gateway
+        .update_settings(request.parse_command()?)
+        .await
+    {
+        Err(MetadataError::Rejected(Rejection::InvalidArgument(message))) => {
+            Err(s3_error!(InvalidArgument, "{message}"))
+        }
+        result => encode_report(&result.map_s3_error()?),
+    }
+}
+
+pub(super) async fn list_volume_files(
+    request: &AdminRequest<'_>,
+    id: &str,
+) -> S3Result<HttpResponse> {
+    let volume = VolumeId(require_volume(request, id).await?.id);
+    let get_parameter = |name| {
+        request
+            .find_parameter(name)
+            .unwrap_or_default()
+            .into_owned()
+    };
+    let start_after = FileName {
+        bucket: get_parameter("after-bucket"),
+        key: get_parameter("after-key"),
+    };
+    let names = request.gateway.list_volume_files(volume, start_after).await;
+    encode_report(&names.map_s3_error()?)
+}

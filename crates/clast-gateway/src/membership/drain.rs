@@ -1,0 +1,143 @@
+//! Drains, removes and reactivates nodes.
+//!
+//! A node keeps serving each slot until its replacement is committed, so neither operation lowers
+//! redundancy, even if the cluster changes after the check. The check refuses what could not finish
+//! or would leave too few nodes for new writes.
+
+use std::collections::BTreeSet;
+
+use clast_codec::Profile;
+use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::placement::{PlacementError, place_volume};
+use clast_planner::repair::{EvacuationError, plan_evacuation};
+use clast_planner::{Membership, Node, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+
+/// A request to change the membership of some nodes together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MembershipRequest {
+    /// The node names.
+    pub names: BTreeSet<String>,
+    /// Whether to check and report without changing anything.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// What a change of membership moves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MembershipReport {
+    /// False for a dry run.
+    pub is_applied: bool,
+    /// The requested membership: `active`, `draining` or `removing`.
+    pub membership: String,
+    /// The named nodes.
+    pub nodes: Vec<NodeEvacuation>,
+}
+
+/// The slots that will leave one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEvacuation {
+    /// The node's name.
+    pub name: String,
+    /// The number of slots to move.
+    pub slot_count: usize,
+    /// Those of them that go to another site, because their own has no spare node.
+    pub cross_site_slot_count: usize,
+    /// The total length of the slots.
+    pub byte_count: u64,
+}
+
+/// Why a change of membership was refused or failed.
+#[derive(Debug, thiserror::Error)]
+pub enum MembershipError {
+    /// A name is not in the node table.
+    #[error("the cluster has no node named {0:?}")]
+    NoSuchNode(String),
+    /// The remaining nodes cannot hold the stored volumes.
+    #[error("refused, because a volume would lose its tolerance; add or restart nodes first: {0}")]
+    Evacuation(#[from] EvacuationError),
+    /// The remaining nodes cannot hold a new volume.
+    #[error("refused, because writes would fail; add or restart nodes first: {0}")]
+    Placement(#[from] PlacementError),
+    /// The `cluster` group did not answer. Some of the nodes may have been changed.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+impl Gateway {
+    /// Gives `membership` to the nodes of `request` if the rest of the cluster can take their slots.
+    pub async fn change_membership(
+        &self,
+        request: MembershipRequest,
+        membership: Membership,
+    ) -> Result<MembershipReport, MembershipError> {
+        let context = &self.context;
+        let view = context.cluster.refresh().await?;
+        let find_node = |name: String| {
+            let node = view.topology().find_node(&name).cloned();
+            node.ok_or(MembershipError::NoSuchNode(name))
+        };
+        let nodes: Vec<Node> = request
+            .names
+            .into_iter()
+            .map(find_node)
+            .collect::<Result<_, _>>()?;
+        let (profile, checked_nodes) = (context.profile, nodes.clone());
+        let check = move || check_change(profile, &view, checked_nodes, membership);
+        let evacuations = tokio::task::spawn_blocking(check)
+            .await
+            .expect("the check does not panic")?;
+        for node in nodes.iter().filter(|_| !request.dry_run) {
+            context
+                .metadata
+                .set_node_membership(node.id, membership)
+                .await?;
+            tracing::info!(node = node.name, %membership, "changed the membership of a node");
+        }
+        Ok(MembershipReport {
+            is_applied: !request.dry_run,
+            membership: membership.to_string(),
+            nodes: evacuations,
+        })
+    }
+}
+
+fn check_change(
+    profile: Profile,
+    view: &ClusterView,
+    nodes: Vec<Node>,
+    membership: Membership,
+) -> Result<Vec<NodeEvacuation>, MembershipError> {
+    let rng = &mut rand::rng();
+    let is_leaving = membership != Membership::Active;
+    let mut topology = Topology::clone(view.topology());
+    let mut volume_ids = BTreeSet::new();
+    for node in nodes.iter().filter(|_| is_leaving) {
+        topology.insert_node(Node {
+            membership,
+            ..node.clone()
+        });
+        volume_ids.extend(view.get_node_volumes(node.id).map(|volume| volume.id));
+    }
+    let volumes = volume_ids
+        .into_iter()
+        .filter_map(|id| Some(&**view.get_volume(id)?));
+    let evacuations =
+        plan_evacuation(profile, &topology, volumes, view.count_planned_slots(), rng)?;
+    if is_leaving && nodes.iter().any(Node::is_writable) {
+        place_volume(profile, &topology, |_| true, |_| 0, rng)?;
+    }
+    let describe_node = |node: Node| {
+        let evacuation = evacuations.get(&node.id).copied().unwrap_or_default();
+        NodeEvacuation {
+            name: node.name,
+            slot_count: evacuation.slot_count,
+            cross_site_slot_count: evacuation.cross_site_slot_count,
+            byte_count: evacuation.byte_count,
+        }
+    };
+    Ok(nodes.into_iter().map(describe_node).collect())
+}

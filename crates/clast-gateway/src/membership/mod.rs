@@ -1,0 +1,35 @@
+//! What an operator does to a running cluster: drain and remove nodes, and change settings. Also
+//! the retirement of nodes that are gone.
+//!
+//! These operations only commit intent to the `cluster` group. The repair scheduler moves the data.
+
+mod drain;
+mod report;
+mod retirement;
+mod settings;
+
+pub use clast_metadata::FileName;
+use clast_metadata::MetadataError;
+use clast_planner::VolumeId;
+
+pub use self::drain::{MembershipError, MembershipReport, MembershipRequest, NodeEvacuation};
+pub use self::report::{StuckVolumeReport, TransferReport};
+pub(crate) use self::report::{describe_stuck_volumes, describe_transfers};
+pub(crate) use self::retirement::retire_nodes;
+pub use self::settings::{SettingsReport, SettingsUpdate};
+use crate::Gateway;
+
+impl Gateway {
+    /// Lists one page of the files after `start_after` that have a chunk in `volume`. The listing
+    /// ends with an empty page.
+    pub async fn list_volume_files(
+        &self,
+        volume: VolumeId,
+        start_after: FileName,
+    ) -> Result<Vec<FileName>, MetadataError> {
+        self.context
+            .metadata
+            .list_volume_files(volume, start_after)
+            .await
+    }
+}

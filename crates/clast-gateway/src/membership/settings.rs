@@ -1,0 +1,85 @@
+//! The admin API's form of the cluster's run-time settings.
+
+use std::time::Duration;
+
+use clast_metadata::{ClusterSettings, MetadataError};
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+use crate::context::Context;
+
+/// A change of the settings in [`SettingsReport`]. An absent field keeps its value.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SettingsUpdate {
+    /// The new rate per node.
+    pub node_repair_rate: Option<u64>,
+    /// The new rate per pair of sites.
+    pub site_repair_rate: Option<u64>,
+    /// Turns rebalancing on or off.
+    pub rebalance: Option<bool>,
+    /// The new duration of one audit pass.
+    pub scrub_interval_seconds: Option<u64>,
+    /// The new delay before a dead node is retired.
+    pub retirement_delay_seconds: Option<u64>,
+}
+
+/// The settings in effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsReport {
+    /// The most bytes per second that repair makes one node send, and receive.
+    pub node_repair_rate: u64,
+    /// The most bytes per second that repair sends from one site to another.
+    pub site_repair_rate: u64,
+    /// Whether slots move to balance a site and to reunite a group.
+    pub rebalance: bool,
+    /// The duration of one audit pass over all stored data.
+    pub scrub_interval_seconds: u64,
+    /// How long a node that holds nothing is down before it leaves the node table.
+    pub retirement_delay_seconds: u64,
+}
+
+impl SettingsUpdate {
+    fn apply_to(self, settings: &mut ClusterSettings) {
+        let scrub_interval = self.scrub_interval_seconds.map(Duration::from_secs);
+        let retirement_delay = self.retirement_delay_seconds.map(Duration::from_secs);
+        *settings = ClusterSettings {
+            node_repair_rate: self.node_repair_rate.unwrap_or(settings.node_repair_rate),
+            site_repair_rate: self.site_repair_rate.unwrap_or(settings.site_repair_rate),
+            rebalance: self.rebalance.unwrap_or(settings.rebalance),
+            scrub_interval: scrub_interval.or(settings.scrub_interval),
+            retirement_delay: retirement_delay.unwrap_or(settings.retirement_delay),
+            ..*settings
+        };
+    }
+}
+
+impl Context {
+    /// Returns the cluster's scrub interval or, if none was set, this gateway's configured one.
+    pub fn get_scrub_interval(&self) -> Duration {
+        let interval = self.cluster.get_view().settings().scrub_interval;
+        interval.unwrap_or(self.config.scrub_interval)
+    }
+}
+
+impl Gateway {
+    /// Applies `update` for the whole cluster, and reports the resulting settings.
+    pub async fn update_settings(
+        &self,
+        update: SettingsUpdate,
+    ) -> Result<SettingsReport, MetadataError> {
+        let context = &self.context;
+        let settings = context
+            .metadata
+            .update_settings(|settings| update.apply_to(settings))
+            .await?;
+        context.cluster.refresh().await?;
+        Ok(SettingsReport {
+            node_repair_rate: settings.node_repair_rate,
+            site_repair_rate: settings.site_repair_rate,
+            rebalance: settings.rebalance,
+            scrub_interval_seconds: context.get_scrub_interval().as_secs(),
+            retirement_delay_seconds: settings.retirement_delay.as_secs(),
+        })
+    }
+}

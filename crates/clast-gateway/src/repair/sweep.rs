@@ -1,0 +1,71 @@
+//! Finds healthy volumes that have a slot to move.
+//!
+//! Whether a slot should move depends on every other volume of its site, so no change of one volume
+//! points to it. The volume table is swept periodically instead, in random order, so that a joining
+//! node gets a sample of old and new data.
+
+use std::time::Duration;
+
+use clast_metadata::ClusterView;
+use clast_planner::VolumeId;
+use clast_planner::repair::list_draining_slots;
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+use super::coordinator::Coordinator;
+use super::is_assigned;
+
+const MIN_PAUSE: Duration = Duration::from_secs(2);
+/// The pause between sweeps grows with the volume table, so their share of the CPU does not.
+const PAUSE_PER_VOLUME: Duration = Duration::from_millis(2);
+/// The most volumes examined without yielding to the runtime.
+const BATCH_LENGTH: usize = 64;
+
+pub(super) struct Sweep {
+    remaining_volumes: Vec<VolumeId>,
+    resume_time: Instant,
+}
+
+impl Sweep {
+    pub fn new() -> Self {
+        Self {
+            remaining_volumes: Vec::new(),
+            resume_time: Instant::now() + MIN_PAUSE,
+        }
+    }
+
+    pub async fn wait_until_due(&self) {
+        tokio::time::sleep_until(self.resume_time).await;
+        tokio::task::yield_now().await;
+    }
+
+    /// Examines the next batch, and stops at the first volume of this gateway that has work.
+    pub fn find_volume(
+        &mut self,
+        coordinator: &Coordinator,
+        view: &ClusterView,
+    ) -> Option<VolumeId> {
+        let rng = &mut rand::rng();
+        if self.remaining_volumes.is_empty() {
+            self.remaining_volumes
+                .extend(view.volumes().map(|volume| volume.id));
+            self.remaining_volumes.shuffle(rng);
+        }
+        let planner = coordinator.build_move_planner(view);
+        let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
+            .take(BATCH_LENGTH)
+            .filter(|id| is_assigned(&coordinator.context, view, id.0))
+            .filter_map(|id| view.get_volume(id))
+            .filter(|volume| volume.transfers.is_empty() && volume.is_healthy(view.topology()))
+            .find(|volume| {
+                // A drain without a destination is attempted too, so that it is reported as stuck.
+                !list_draining_slots(view.topology(), volume).is_empty()
+                    || !planner.plan_moves(volume, rng).is_empty()
+            });
+        if self.remaining_volumes.is_empty() {
+            self.resume_time =
+                Instant::now() + MIN_PAUSE + PAUSE_PER_VOLUME * view.volume_count() as u32;
+        }
+        volume.map(|volume| volume.id)
+    }
+}

@@ -1,0 +1,71 @@
+//! Calls about run-time settings, retired nodes and stuck volumes.
+
+use clast_planner::{GatewayId, Node, VolumeId};
+
+use super::cluster::retry_on_conflict;
+use super::{MetadataClient, Result, Transport};
+use crate::catalog::volume_files::ListVolumeFiles;
+use crate::cluster::retirement::{IsCallerRetired, RetireNode};
+use crate::cluster::settings::{GetSettings, ReplaceSettings};
+use crate::cluster::stuck_volumes::ReportStuckVolumes;
+use crate::{ClusterSettings, FileName, MAX_PAGE_LENGTH, StuckVolumes};
+
+impl<T: Transport> MetadataClient<T> {
+    /// Applies `modify` to the current settings atomically, and returns the result.
+    pub async fn update_settings(
+        &self,
+        modify: impl Fn(&mut ClusterSettings),
+    ) -> Result<ClusterSettings> {
+        retry_on_conflict(|| async {
+            let current = self.query_cluster(GetSettings {}).await?;
+            let mut settings = current;
+            modify(&mut settings);
+            if settings != current {
+                settings.revision = current.revision + 1;
+                self.propose_to_cluster(ReplaceSettings { settings })
+                    .await?;
+            }
+            Ok(settings)
+        })
+        .await
+    }
+
+    /// Takes `node` out of the node table, unless its entry has changed or it holds or receives a
+    /// slot. Returns whether it is retired.
+    pub async fn retire_node(&self, node: &Node) -> Result<bool> {
+        let (node, revision) = (node.id, node.revision);
+        self.propose_to_cluster(RetireNode { node, revision }).await
+    }
+
+    /// Returns whether the calling node must register again to be part of the cluster.
+    pub async fn is_retired(&self) -> Result<bool> {
+        self.query_cluster(IsCallerRetired {}).await
+    }
+
+    /// Replaces the list of the volumes that `gateway` fails to repair.
+    pub async fn report_stuck_volumes(
+        &self,
+        gateway: GatewayId,
+        volumes: StuckVolumes,
+    ) -> Result<()> {
+        self.propose_to_cluster(ReportStuckVolumes { gateway, volumes })
+            .await
+    }
+
+    /// Lists the files after `start_after` that have a chunk in `volume`. A page that is shorter
+    /// than [`MAX_PAGE_LENGTH`] is the last.
+    pub async fn list_volume_files(
+        &self,
+        volume: VolumeId,
+        start_after: FileName,
+    ) -> Result<Vec<FileName>> {
+        let query = ListVolumeFiles {
+            volume,
+            start_after,
+        };
+        let mut names = self.query_all_shards(query).await?;
+        names.sort_unstable();
+        names.truncate(MAX_PAGE_LENGTH);
+        Ok(names)
+    }
+}

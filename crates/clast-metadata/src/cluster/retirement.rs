@@ -1,0 +1,73 @@
+//! Takes nodes that hold nothing out of the node table, so that it does not grow with churn.
+//!
+//! The entry moves to a table that is only read by key and is not replicated to gateways. A node
+//! that returns gets its entry back, with any quarantine or drain, unless it was removed.
+
+use clast_codec::Profile;
+use clast_planner::{Membership, Node, NodeId};
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::{Identity, Role};
+use serde::{Deserialize, Serialize};
+
+use super::changes::{Entity, delete_change, record_change};
+use super::nodes::remove_site_member;
+use super::schema::{NODE_VOLUMES, NODES, RETIRED_NODES};
+use super::slots::find_node_id;
+use crate::error::Outcome;
+use crate::request::{Command, Query};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RetireNode {
+    pub node: NodeId,
+    pub revision: u64,
+}
+
+impl Command for RetireNode {
+    /// Whether the node is retired afterwards.
+    type Response = bool;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<bool> {
+        let Some(mut node) = NODES.get(transaction, self.node)? else {
+            return Ok(true);
+        };
+        let first_volume = NODE_VOLUMES.scan_page(transaction, node.id, (), 1)?;
+        if node.revision != self.revision || !first_volume.is_empty() {
+            return Ok(false);
+        }
+        if node.membership != Membership::Removed {
+            remove_site_member(transaction, &node)?;
+        }
+        if node.membership == Membership::Removing {
+            node.membership = Membership::Removed;
+        }
+        RETIRED_NODES.put(transaction, node.id, &node)?;
+        NODES.delete(transaction, node.id)?;
+        delete_change(transaction, &Entity::Node(node.id))?;
+        record_change(transaction, Entity::NodeIds)?;
+        Ok(true)
+    }
+}
+
+/// Removes and returns the entry of `id` if the node is retired.
+pub(super) fn take_retired_node(
+    transaction: &mut Transaction,
+    id: NodeId,
+) -> Outcome<Option<Node>> {
+    let node = RETIRED_NODES.get(transaction, id)?;
+    if node.is_some() {
+        RETIRED_NODES.delete(transaction, id)?;
+    }
+    Ok(node)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsCallerRetired {}
+
+impl Query for IsCallerRetired {
+    type Response = bool;
+    const CALLERS: &'static [Role] = &[Role::Node];
+
+    fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<bool> {
+        RETIRED_NODES.contains(view, find_node_id(view, &caller.name)?)
+    }
+}

@@ -1,0 +1,108 @@
+//! Settings that an operator changes at run time for the whole cluster.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use clast_codec::Profile;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{Entity, record_change};
+use super::schema::SETTINGS;
+use crate::Rejection;
+use crate::error::{Outcome, ensure_argument};
+use crate::request::{Command, Query};
+
+/// The minimum keeps a mistyped rate, such as one without a unit, from stopping repair.
+const RATE_RANGE: RangeInclusive<u64> = 64 << 10..=1 << 40;
+const DURATION_RANGE: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_hours(3650 * 24);
+
+/// The run-time settings of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterSettings {
+    /// The most bytes per second that repair makes one node send, and receive.
+    pub node_repair_rate: u64,
+    /// The most bytes per second that repair sends from one site to another.
+    pub site_repair_rate: u64,
+    /// Whether slots move to balance a site and to reunite a group.
+    pub rebalance: bool,
+    /// The duration of one audit pass. `None` leaves it to each gateway's configuration.
+    pub scrub_interval: Option<Duration>,
+    /// How long a node that holds nothing is down before it leaves the node table.
+    pub retirement_delay: Duration,
+    /// Compare-and-swap token; increases with every change.
+    pub revision: u64,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            node_repair_rate: 256 << 20,
+            site_repair_rate: 1 << 30,
+            rebalance: true,
+            scrub_interval: None,
+            retirement_delay: Duration::from_hours(7 * 24),
+            revision: 0,
+        }
+    }
+}
+
+pub(super) fn load_settings(view: &ReadView) -> Outcome<ClusterSettings> {
+    Ok(SETTINGS.get(view, ())?.unwrap_or_default())
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetSettings {}
+
+impl Query for GetSettings {
+    type Response = ClusterSettings;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<ClusterSettings> {
+        load_settings(view)
+    }
+}
+
+/// Replaces the settings whose revision precedes that of `settings`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplaceSettings {
+    pub settings: ClusterSettings,
+}
+
+impl Command for ReplaceSettings {
+    type Response = ();
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let settings = self.settings;
+        for (name, rate) in [
+            ("node_repair_rate", settings.node_repair_rate),
+            ("site_repair_rate", settings.site_repair_rate),
+        ] {
+            ensure_argument!(
+                RATE_RANGE.contains(&rate),
+                "{name} is {rate} bytes per second, outside {RATE_RANGE:?}"
+            );
+        }
+        for (name, duration) in [
+            ("scrub_interval", settings.scrub_interval),
+            ("retirement_delay", Some(settings.retirement_delay)),
+        ] {
+            ensure_argument!(
+                duration.is_none_or(|duration| DURATION_RANGE.contains(&duration)),
+                "{name} is {:?}, outside {DURATION_RANGE:?}",
+                duration.unwrap_or_default()
+            );
+        }
+        let current = load_settings(transaction)?;
+        if current == settings {
+            return Ok(());
+        }
+        if current.revision + 1 != settings.revision {
+            return Err(Rejection::Conflict.into());
+        }
+        SETTINGS.put(transaction, (), &settings)?;
+        record_change(transaction, Entity::Settings)
+    }
+}

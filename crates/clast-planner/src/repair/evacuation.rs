@@ -1,0 +1,103 @@
+//! Predicts what draining a set of nodes will move, or why it cannot finish.
+//!
+//! The prediction runs the same choice of newcomers as the drain itself. That choice is random, so
+//! the totals hold but the individual destinations will differ.
+
+use std::collections::BTreeMap;
+
+use clast_codec::Profile;
+use rand::Rng;
+
+use super::{ChainPlanner, Exclusions, UnrepairableRange, choose_newcomers, get_site};
+use crate::placement::can_store;
+use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
+
+/// What leaves one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Evacuation {
+    /// The slots to move.
+    pub slot_count: usize,
+    /// Those of them that go to another site, because their own has no spare node.
+    pub cross_site_slot_count: usize,
+    /// The total length of the slots.
+    pub byte_count: u64,
+}
+
+/// Why draining nodes cannot be emptied without breaking P1.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvacuationError {
+    /// No node qualifies for a slot.
+    #[error(
+        "no node can take slot {slot} of volume {volume}: its slots need distinct nodes that are \
+         up and have free space, at most {site_limit} per site"
+    )]
+    NoDestination {
+        /// The volume.
+        volume: VolumeId,
+        /// The first slot without a destination.
+        slot: SlotIndex,
+        /// The most slots of a volume that one site may hold.
+        site_limit: usize,
+    },
+    /// A slot cannot be recoded from the slots that are available.
+    #[error(transparent)]
+    Unrepairable(#[from] UnrepairableRange),
+}
+
+/// Assigns a new holder to every slot of `volumes` that is not on a writable node, and returns the
+/// totals by old holder. Slots of nodes that are down are included, because their repair competes
+/// for the same spare nodes.
+pub fn plan_evacuation<'a>(
+    profile: Profile,
+    topology: &Topology,
+    volumes: impl IntoIterator<Item = &'a Volume>,
+    mut slot_counts: BTreeMap<NodeId, usize>,
+    rng: &mut impl Rng,
+) -> Result<BTreeMap<NodeId, Evacuation>, EvacuationError> {
+    let mut evacuations = BTreeMap::<_, Evacuation>::new();
+    let mut received_bytes = BTreeMap::<NodeId, u64>::new();
+    for volume in volumes {
+        let length = volume.get_stored_length();
+        let slots: Vec<_> = volume
+            .iter_slots()
+            .filter(|(_, slot)| !topology.get_node(slot.node).is_some_and(Node::is_writable))
+            .map(|(index, _)| index)
+            .collect();
+        let newcomers = choose_newcomers(
+            profile,
+            topology,
+            volume,
+            &slots,
+            |node| can_store(node, length + received_bytes.get(&node.id).unwrap_or(&0)),
+            |node| slot_counts.get(&node).copied().unwrap_or(0),
+            rng,
+        );
+        let planner = ChainPlanner {
+            profile,
+            topology,
+            volume,
+            exclusions: &Exclusions::default(),
+        };
+        for slot in slots {
+            let Some(newcomer) = newcomers.iter().find(|newcomer| newcomer.slot == slot) else {
+                return Err(EvacuationError::NoDestination {
+                    volume: volume.id,
+                    slot,
+                    site_limit: topology.get_site_slot_limit(profile),
+                });
+            };
+            if !volume.is_healthy(topology) {
+                planner.check_slot(slot)?;
+            }
+            *slot_counts.entry(newcomer.node).or_default() += 1;
+            *received_bytes.entry(newcomer.node).or_default() += length;
+            let holder = volume.slots[slot.as_usize()].node;
+            let evacuation = evacuations.entry(holder).or_default();
+            evacuation.slot_count += 1;
+            evacuation.byte_count += length;
+            evacuation.cross_site_slot_count +=
+                usize::from(get_site(topology, holder) != get_site(topology, newcomer.node));
+        }
+    }
+    Ok(evacuations)
+}

@@ -1,0 +1,267 @@
+//! Decides which slots of a healthy volume should change their holder.
+//!
+//! There are three reasons, in this order: the holder is draining, the slot is outside its group's
+//! home site, or the site is out of balance. Every move reduces one of those measures without
+//! increasing an earlier one, so a cluster whose membership stops changing stops moving data.
+//!
+//! Balance counts slots, not bytes: a volume with room is reopened until it is full, so each slot
+//! reserves the same space.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use clast_codec::Profile;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::{Newcomer, choose_newcomers, get_site};
+use crate::placement::can_store;
+use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
+
+/// A node is in balance within this fraction of its share, or within one slot if that is more.
+const BALANCE_TOLERANCE: f64 = 0.05;
+
+#[derive(Default)]
+struct Site<'a> {
+    writable_nodes: Vec<&'a Node>,
+    /// The active members, including those that are down.
+    member_count: usize,
+    /// The totals of `writable_nodes`.
+    slot_count: usize,
+    capacity: f64,
+}
+
+/// Plans moves against one topology and one count of slots per node.
+pub struct MovePlanner<'a> {
+    profile: Profile,
+    topology: &'a Topology,
+    site_limit: usize,
+    sites: BTreeMap<SiteId, Site<'a>>,
+    slot_counts: BTreeMap<NodeId, usize>,
+    may_rebalance: bool,
+}
+
+impl<'a> MovePlanner<'a> {
+    /// `slot_counts` are the slots of each node once the transfers under way have committed. Nodes
+    /// that fail `is_usable` receive nothing. Without `may_rebalance`, only drains move slots.
+    pub fn new(
+        profile: Profile,
+        topology: &'a Topology,
+        slot_counts: BTreeMap<NodeId, usize>,
+        is_usable: impl Fn(&Node) -> bool,
+        may_rebalance: bool,
+    ) -> Self {
+        let mut sites = BTreeMap::<_, Site>::new();
+        for node in topology.nodes() {
+            let site = sites.entry(node.site).or_default();
+            site.member_count += usize::from(node.membership == Membership::Active);
+            if node.is_writable() && is_usable(node) {
+                site.writable_nodes.push(node);
+                site.slot_count += slot_counts.get(&node.id).unwrap_or(&0);
+                site.capacity += get_capacity(node);
+            }
+        }
+        Self {
+            profile,
+            topology,
+            site_limit: topology.get_site_slot_limit(profile),
+            sites,
+            slot_counts,
+            may_rebalance,
+        }
+    }
+
+    /// Returns the next moves of `volume`, which must be healthy. Together they satisfy I3.
+    pub fn plan_moves(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
+        let mut moves = self.plan_drain(volume, rng);
+        if moves.is_empty() && self.may_rebalance {
+            moves = self.plan_returns(volume, rng);
+        }
+        if moves.is_empty() && self.may_rebalance {
+            let sites = self.sites.keys();
+            moves.extend(sites.filter_map(|&site| self.plan_balancing_move(volume, site, rng)));
+        }
+        moves
+    }
+
+    /// Returns whether an interrupted transfer to `newcomer` is worth resuming although its slot
+    /// needs no repair.
+    pub fn is_move_useful(&self, volume: &Volume, newcomer: Newcomer) -> bool {
+        let index = newcomer.slot.as_usize();
+        let source = self.topology.get_node(volume.slots[index].node);
+        let mut writable_nodes = self.sites.values().flat_map(|site| &site.writable_nodes);
+        let target = writable_nodes.find(|node| node.id == newcomer.node);
+        let (Some(source), Some(target)) = (source, target) else {
+            return false;
+        };
+        let is_improvement = if source.site == target.site {
+            source.id != target.id && self.get_load(target, 0) < self.get_load(source, 1)
+        } else {
+            self.assign_home_sites(volume)[self.profile.group_of(index)] == Some(target.site)
+        };
+        source.is_draining() || (self.may_rebalance && is_improvement)
+    }
+
+    fn plan_drain(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
+        let is_usable = |node: &Node| {
+            let mut usable_nodes = self.sites[&node.site].writable_nodes.iter();
+            can_store(node, volume.committed_length)
+                && usable_nodes.any(|usable| usable.id == node.id)
+        };
+        choose_newcomers(
+            self.profile,
+            self.topology,
+            volume,
+            &list_draining_slots(self.topology, volume),
+            is_usable,
+            |node| self.get_slot_count(node),
+            rng,
+        )
+    }
+
+    /// Moves borrowed slots to the home sites of their groups.
+    fn plan_returns(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
+        let home_sites = self.assign_home_sites(volume);
+        let mut slot_sites = self.list_slot_sites(volume);
+        let mut moves: Vec<Newcomer> = Vec::new();
+        for (slot, _) in volume.iter_slots() {
+            let index = slot.as_usize();
+            let home = home_sites[self.profile.group_of(index)];
+            let Some(site) = home.filter(|_| slot_sites[index] != home) else {
+                continue;
+            };
+            if slot_sites.iter().filter(|&&site| site == home).count() >= self.site_limit {
+                continue;
+            }
+            let spare_nodes = self
+                .iter_spare_nodes(volume, site)
+                .filter(|node| moves.iter().all(|other| other.node != node.id));
+            if let Some(node) = self.choose_emptiest_node(spare_nodes, rng) {
+                moves.push(Newcomer {
+                    slot,
+                    node: node.id,
+                });
+                slot_sites[index] = home;
+            }
+        }
+        moves
+    }
+
+    /// Gives each group a site that is large enough for it: a site of its own where possible, and
+    /// among those the one that already holds most of the group.
+    fn assign_home_sites(&self, volume: &Volume) -> Vec<Option<SiteId>> {
+        let group_size = self.profile.group_size();
+        let mut candidates = Vec::new();
+        for (group, slot_sites) in self.list_slot_sites(volume).chunks(group_size).enumerate() {
+            for (&id, site) in &self.sites {
+                let held_count = slot_sites.iter().filter(|&&site| site == Some(id)).count();
+                // Spreads the groups of different volumes over equally suitable sites.
+                let rotation = (volume.id.0 + u64::from(id.0)) % self.sites.len() as u64;
+                let lacks_nodes = site.writable_nodes.len() < group_size;
+                if site.member_count >= group_size {
+                    candidates.push((Reverse(held_count), lacks_nodes, rotation, group, id));
+                }
+            }
+        }
+        candidates.sort_unstable();
+        let mut home_sites = vec![None; self.profile.group_count()];
+        for max_group_count in 1..=self.site_limit / group_size {
+            for &(.., group, site) in &candidates {
+                let groups = home_sites.iter().filter(|&&home| home == Some(site));
+                if home_sites[group].is_none() && groups.count() < max_group_count {
+                    home_sites[group] = Some(site);
+                }
+            }
+        }
+        home_sites
+    }
+
+    /// Moves a slot from the volume's fullest holder in `site` to the site's emptiest spare node,
+    /// if one is above its share, the other below, and either beyond the tolerance.
+    fn plan_balancing_move(
+        &self,
+        volume: &Volume,
+        site: SiteId,
+        rng: &mut impl Rng,
+    ) -> Option<Newcomer> {
+        let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > 1.0;
+        let nodes = &self.sites[&site].writable_nodes;
+        if !nodes.iter().any(is_unbalanced) {
+            return None;
+        }
+        let mut holders: Vec<_> = volume
+            .iter_slots()
+            .filter_map(|(index, slot)| Some((index, self.topology.get_node(slot.node)?)))
+            .filter(|(_, node)| node.site == site)
+            .collect();
+        holders.shuffle(rng);
+        let (slot, source) = holders
+            .into_iter()
+            .max_by_key(|(_, node)| self.get_load(node, 0))?;
+        let target = self.choose_emptiest_node(self.iter_spare_nodes(volume, site), rng)?;
+        let is_needed = self.get_deviation(source) > 0.0
+            && self.get_deviation(target) < 0.0
+            && [source, target].iter().any(is_unbalanced)
+            && self.get_load(target, 1) < self.get_load(source, 0);
+        is_needed.then_some(Newcomer {
+            slot,
+            node: target.id,
+        })
+    }
+
+    /// Breaks ties at random, so that gateways with one view choose differently.
+    fn choose_emptiest_node(
+        &self,
+        nodes: impl Iterator<Item = &'a Node>,
+        rng: &mut impl Rng,
+    ) -> Option<&'a Node> {
+        nodes.min_by_key(|node| (self.get_load(node, 1), rng.random::<u32>()))
+    }
+
+    fn iter_spare_nodes(&self, volume: &Volume, site: SiteId) -> impl Iterator<Item = &'a Node> {
+        self.sites[&site]
+            .writable_nodes
+            .iter()
+            .copied()
+            .filter(|node| {
+                can_store(node, volume.committed_length)
+                    && volume.slots.iter().all(|slot| slot.node != node.id)
+            })
+    }
+
+    fn list_slot_sites(&self, volume: &Volume) -> Vec<Option<SiteId>> {
+        let slots = volume.slots.iter();
+        slots
+            .map(|slot| get_site(self.topology, slot.node))
+            .collect()
+    }
+
+    fn get_slot_count(&self, node: NodeId) -> usize {
+        self.slot_counts.get(&node).copied().unwrap_or(0)
+    }
+
+    /// Returns a key that orders nodes by slots per byte of capacity, with `extra_count` more slots.
+    fn get_load(&self, node: &Node, extra_count: usize) -> u64 {
+        ((self.get_slot_count(node.id) + extra_count) as f64 / get_capacity(node)).to_bits()
+    }
+
+    /// Returns the excess of `node` over its share of its site, in multiples of the tolerance.
+    fn get_deviation(&self, node: &Node) -> f64 {
+        let site = &self.sites[&node.site];
+        let share = site.slot_count as f64 * get_capacity(node) / site.capacity;
+        (self.get_slot_count(node.id) as f64 - share) / (share * BALANCE_TOLERANCE).max(1.0)
+    }
+}
+
+fn get_capacity(node: &Node) -> f64 {
+    node.capacity_bytes.max(1) as f64
+}
+
+/// Returns the slots of `volume` whose holders are draining or being removed.
+pub fn list_draining_slots(topology: &Topology, volume: &Volume) -> Vec<SlotIndex> {
+    volume
+        .iter_slots()
+        .filter(|(_, slot)| topology.get_node(slot.node).is_some_and(Node::is_draining))
+        .map(|(index, _)| index)
+        .collect()
+}

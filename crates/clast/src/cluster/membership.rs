@@ -1,0 +1,120 @@
+//! `clast cluster drain`, `remove` and `activate`.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Args;
+use clast_client::Client;
+use clast_gateway::membership::{MembershipReport, MembershipRequest};
+use clast_gateway::status::{NodeReport, StatusReport};
+
+use crate::output::{Report, ReportArguments};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// Node names
+    #[arg(value_name = "NAME", required = true)]
+    names: Vec<String>,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+#[derive(Args)]
+pub struct EvacuationArguments {
+    /// Only check, and show what would move
+    #[arg(long, conflicts_with = "wait")]
+    dry_run: bool,
+    /// Return when the nodes can be switched off
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    nodes: NodeArguments,
+}
+
+impl NodeArguments {
+    /// Posts the nodes to the admin API's `path`, and prints the report.
+    pub async fn post_request(&self, path: &str, dry_run: bool) -> anyhow::Result<()> {
+        let names = self.names.iter().cloned().collect();
+        let client = self.report.connection.create_client()?;
+        let report: MembershipReport = client
+            .post_command(path, &MembershipRequest { names, dry_run })
+            .await?;
+        self.report.output.print_report(&report)
+    }
+}
+
+impl EvacuationArguments {
+    pub async fn run(self, path: &str) -> anyhow::Result<()> {
+        self.nodes.post_request(path, self.dry_run).await?;
+        if self.wait {
+            let client = self.nodes.report.connection.create_client()?;
+            wait_until_evacuated(&client, &self.nodes.names).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Result<()> {
+    let mut last_progress = String::new();
+    loop {
+        let status: StatusReport = client.get_report("status", &[]).await?;
+        let nodes: Vec<_> = status
+            .nodes
+            .iter()
+            .filter(|node| names.contains(&node.name))
+            .collect();
+        let find_node = |membership| -> Option<&NodeReport> {
+            nodes
+                .iter()
+                .copied()
+                .find(|node| node.membership == membership)
+        };
+        let slot_count: usize = nodes.iter().map(|node| node.slot_count).sum();
+        let voters = status.raft_groups.iter().flat_map(|group| &group.voters);
+        let seat_count = voters.filter(|voter| names.contains(voter)).count();
+        if status.is_current {
+            if let Some(node) = find_node("active") {
+                anyhow::bail!("node {} was activated again", node.name);
+            }
+            if slot_count + seat_count == 0 && find_node("removing").is_none() {
+                return Ok(());
+            }
+        }
+        let progress = format!(
+            "{slot_count} slots and {seat_count} Raft seats left; {} volumes stuck",
+            status.stuck_volume_count
+        );
+        if progress != last_progress {
+            eprintln!("{progress}");
+            last_progress = progress;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Report for MembershipReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(
+            output,
+            "NODE\tNEW STATE\tSLOTS TO MOVE\tTO OTHER SITES\tDATA"
+        )?;
+        for node in &self.nodes {
+            writeln!(
+                output,
+                "{}\t{}\t{}\t{}\t{}",
+                node.name,
+                self.membership,
+                node.slot_count,
+                node.cross_site_slot_count,
+                ByteSize(node.byte_count)
+            )?;
+        }
+        if !self.is_applied {
+            writeln!(output, "\nThis was a dry run. Nothing has changed.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! `clast cluster set`.
+
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use clap::Args;
+use clap::builder::BoolishValueParser;
+use clast_gateway::membership::{SettingsReport, SettingsUpdate};
+use humantime::Duration;
+
+use crate::output::{Report, ReportArguments};
+
+#[derive(Args)]
+pub struct SetArguments {
+    /// Most repair traffic per second that one node sends, and receives, such as 100MiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
+    node_repair_rate: Option<u64>,
+    /// Most repair traffic per second from one site to another
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
+    site_repair_rate: Option<u64>,
+    /// Whether slots move to balance a site and to reunite a group
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    rebalance: Option<bool>,
+    /// Duration of one audit pass over all stored fragments; overrides the gateways' option
+    #[arg(long, value_name = "DURATION")]
+    scrub_interval: Option<Duration>,
+    /// Time after which a node that is down and holds nothing leaves the node table
+    #[arg(long, value_name = "DURATION")]
+    retirement_delay: Option<Duration>,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+impl SetArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let update = SettingsUpdate {
+            node_repair_rate: self.node_repair_rate,
+            site_repair_rate: self.site_repair_rate,
+            rebalance: self.rebalance,
+            scrub_interval_seconds: self.scrub_interval.map(|interval| interval.as_secs()),
+            retirement_delay_seconds: self.retirement_delay.map(|delay| delay.as_secs()),
+        };
+        let client = self.report.connection.create_client()?;
+        let report: SettingsReport = client.post_command("settings", &update).await?;
+        self.report.output.print_report(&report)
+    }
+}
+
+fn parse_rate(text: &str) -> Result<u64, String> {
+    let size = text.strip_suffix("/s").unwrap_or(text);
+    size.parse().map(|ByteSize(byte_count)| byte_count)
+}
+
+impl Report for SettingsReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let format_seconds = |seconds| Duration::from(std::time::Duration::from_secs(seconds));
+        writeln!(
+            output,
+            "node-repair-rate\t{}/s\nsite-repair-rate\t{}/s\nrebalance\t{}\nscrub-interval\t{}\nretirement-delay\t{}",
+            ByteSize(self.node_repair_rate),
+            ByteSize(self.site_repair_rate),
+            if self.rebalance { "on" } else { "off" },
+            format_seconds(self.scrub_interval_seconds),
+            format_seconds(self.retirement_delay_seconds),
+        )
+    }
+}
