@@ -10,13 +10,19 @@ use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
 use clast_node::protocol::{Audit, AuditReport, RecordSpan, SlotError};
-use clast_node::record::get_record_length;
+use clast_node::record::{ChunkIdentity, get_record_length};
 use clast_planner::{SlotFileId, Volume};
 use clast_rpc::{CallError, Payload, Peer};
 
 use crate::context::Context;
 
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a node may take for the proof of one batch.
+pub const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the length of a batch of 1,024 full records, whose proof is under 1% of its data.
+pub fn get_batch_length(profile: Profile) -> u64 {
+    1024 * profile.max_symbol_length() as u64
+}
 
 /// A slot file and what it should contain.
 pub struct AuditSubject<'a> {
@@ -58,6 +64,8 @@ pub enum AuditError {
     InvalidProof {
         /// The range that the proof claimed to cover.
         range: Range<u64>,
+        /// The number of records that it claimed to cover.
+        record_count: usize,
     },
 }
 
@@ -76,49 +84,69 @@ pub async fn audit_range(
         proof_bytes: 0,
     };
     while outcome.end < stop_offset {
-        let request = Audit {
-            slot_file: subject.slot_file,
-            row: subject.row.to_vec(),
-            span: RecordSpan {
-                range: outcome.end..range.end,
-                length_limit: stop_offset - outcome.end,
-                write_epochs: subject.volume.write_epochs.clone(),
-            },
-            seed: AuditSeed::generate(),
-        };
-        let (report, proof) = context
-            .rpc
-            .call(&subject.peer, &request, Payload::empty(), AUDIT_TIMEOUT)
-            .await?;
-        check_layout(
-            context.profile,
-            subject.volume,
-            &request.span.range,
-            &report,
-        )?;
-        let records = report.records.iter().map(|record| {
-            (
-                record.get_tag_context(),
-                context
-                    .profile
-                    .symbol_length(record.address.length as usize),
-            )
-        });
-        if !report.records.is_empty()
-            && !context
-                .keys
-                .tag
-                .verify_audit(&request.seed, subject.row, records, &proof)
-        {
-            return Err(AuditError::InvalidProof {
-                range: outcome.end..report.end,
-            });
-        }
+        let length_limit = stop_offset - outcome.end;
+        let (report, proof_length) = audit_batch(
+            context,
+            subject,
+            outcome.end..range.end,
+            length_limit,
+            AUDIT_TIMEOUT,
+        )
+        .await?;
         outcome.end = report.end;
         outcome.damaged.extend(report.damaged);
-        outcome.proof_bytes += proof.len() as u64;
+        outcome.proof_bytes += proof_length as u64;
     }
     Ok(outcome)
+}
+
+/// Requests one proof of a prefix of `range`, and returns the verified report and the proof's length.
+pub async fn audit_batch(
+    context: &Context,
+    subject: &AuditSubject<'_>,
+    range: Range<u64>,
+    length_limit: u64,
+    timeout: Duration,
+) -> Result<(AuditReport, usize), AuditError> {
+    let request = Audit {
+        slot_file: subject.slot_file,
+        row: subject.row.to_vec(),
+        span: RecordSpan {
+            range: range.clone(),
+            length_limit,
+            write_epochs: subject.volume.write_epochs.clone(),
+        },
+        seed: AuditSeed::generate(),
+    };
+    let (report, proof) = context
+        .rpc
+        .call(&subject.peer, &request, Payload::empty(), timeout)
+        .await?;
+    check_layout(context.profile, subject.volume, &range, &report)?;
+    if !verify_proof(context, &request.seed, subject.row, &report.records, &proof) {
+        return Err(AuditError::InvalidProof {
+            range: range.start..report.end,
+            record_count: report.records.len(),
+        });
+    }
+    Ok((report, proof.len()))
+}
+
+/// Returns whether `proof` shows that each of `records` is the valid fragment for `row`.
+pub fn verify_proof(
+    context: &Context,
+    seed: &AuditSeed,
+    row: &[u8],
+    records: &[ChunkIdentity],
+    proof: &[u8],
+) -> bool {
+    let fragments = records.iter().map(|record| {
+        let payload_length = context
+            .profile
+            .symbol_length(record.address.length as usize);
+        (record.get_tag_context(), payload_length)
+    });
+    records.is_empty() || context.keys.tag.verify_audit(seed, row, fragments, proof)
 }
 
 /// Checks that the records and damaged ranges of `report` tile a nonempty prefix of `range`, and

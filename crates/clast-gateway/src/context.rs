@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::certifier::Certifier;
 use crate::config::GatewayConfig;
+use crate::integrity::FindingCounters;
 use crate::keys::Keys;
 use crate::read::CircuitBreakers;
 use crate::release::AbandonedChunks;
@@ -43,6 +44,7 @@ pub struct Context {
     /// Cancelled when the gateway stops.
     pub shutdown: CancellationToken,
     pub(crate) abandoned_chunks: AbandonedChunks,
+    pub(crate) finding_counters: FindingCounters,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,
 }
 

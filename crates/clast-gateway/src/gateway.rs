@@ -62,6 +62,7 @@ impl Gateway {
 
         crate::repair::spawn(&context);
         crate::release::spawn(&context);
+        crate::integrity::spawn(&context);
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());
         let writer = Writer::new(context.clone());
@@ -166,6 +167,7 @@ async fn join_cluster(
         metrics: Mutex::new(Registry::with_prefix("clast")),
         shutdown: CancellationToken::new(),
         abandoned_chunks: Default::default(),
+        finding_counters: Default::default(),
         damage_sender,
     })
 }

@@ -13,6 +13,7 @@ pub mod context;
 mod export;
 mod gateway;
 mod health;
+pub mod integrity;
 pub mod keys;
 pub mod membership;
 pub mod object;

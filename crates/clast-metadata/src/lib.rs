@@ -24,6 +24,8 @@ pub use catalog::volume_files::FileName;
 use clast_codec::Profile;
 use clast_raft::Machines;
 pub use client::{MetadataClient, Transport};
+pub use cluster::findings::{Finding, FindingKind, NodeFindings};
+pub use cluster::scrub::{ScrubProgress, ScrubRequest};
 pub use cluster::settings::ClusterSettings;
 pub use cluster::stuck_volumes::StuckVolumes;
 pub use cluster::types::*;

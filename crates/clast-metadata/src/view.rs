@@ -12,6 +12,8 @@ use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 
 use crate::cluster::changes::{Change, ChangePage};
+use crate::cluster::findings::NodeFindings;
+use crate::cluster::scrub::{ScrubProgress, ScrubRequest};
 use crate::{
     AccessKey, Bucket, ClusterSettings, GatewayRecord, MetadataError, RepairCounters, StuckVolumes,
 };
@@ -27,6 +29,9 @@ pub struct ClusterView {
     volumes_with_transfers: OrdSet<VolumeId>,
     stuck_volumes: OrdMap<GatewayId, StuckVolumes>,
     settings: ClusterSettings,
+    findings: OrdMap<NodeId, Arc<NodeFindings>>,
+    scrub_request: ScrubRequest,
+    scrub_progress: OrdMap<VolumeId, ScrubProgress>,
     buckets: OrdMap<String, Bucket>,
     access_keys: OrdMap<String, AccessKey>,
     template_matrix: Option<Arc<Matrix>>,
@@ -132,6 +137,21 @@ impl ClusterView {
         &self.settings
     }
 
+    /// Looks up the evidence about a node.
+    pub fn get_findings(&self, node: NodeId) -> Option<&NodeFindings> {
+        self.findings.get(&node).map(Arc::as_ref)
+    }
+
+    /// Returns the latest request for an immediate scrub.
+    pub fn scrub_request(&self) -> ScrubRequest {
+        self.scrub_request
+    }
+
+    /// Looks up the state of the latest scrub pass over a volume.
+    pub fn get_scrub_progress(&self, volume: VolumeId) -> Option<&ScrubProgress> {
+        self.scrub_progress.get(&volume)
+    }
+
     /// Looks up a bucket.
     pub fn get_bucket(&self, name: &str) -> Option<&Bucket> {
         self.buckets.get(name)
@@ -211,6 +231,9 @@ impl ClusterView {
             }
             Change::TemplateMatrix(matrix) => self.template_matrix = Some(matrix),
             Change::RepairCounters(counters) => self.repair_counters = counters,
+            Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
+            Change::ScrubRequest(request) => self.scrub_request = request,
+            Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
             Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),
             Change::AccessKey(key) => drop(self.access_keys.insert(key.id.clone(), key)),
         }

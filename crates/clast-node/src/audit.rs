@@ -45,7 +45,7 @@ pub fn build_proof(
     ))
 }
 
-fn fold_records(prover: &mut AuditProver, records: &[Record]) {
+pub fn fold_records(prover: &mut AuditProver, records: &[Record]) {
     let fragments = records
         .iter()
         .map(|record| (record.payload(), record.tag()));

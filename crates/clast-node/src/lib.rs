@@ -5,6 +5,8 @@
 
 mod audit;
 mod chain;
+#[cfg(feature = "fault-injection")]
+pub mod forgery;
 pub mod fragment;
 mod metrics;
 pub mod protocol;

@@ -1,6 +1,6 @@
 //! The storage node's RPC handlers.
 //!
-//! They have no timer and no background task: they work only while a request is in progress.
+//! They have no periodic task: they work only while a request is in progress.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,12 +13,12 @@ use clast_planner::SlotFileId;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
-use crate::chain::{self, TicketLog};
+use crate::chain::{self, TicketLog, TraceTable};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, BeginTransfer, Deallocate, DeleteSlot, Deliver, FinishTransfer,
-    GetMetrics, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode,
-    RepairTraffic, RunChain, SlotError,
+    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Deallocate, DeleteSlot,
+    Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlots, MAX_READ_LENGTH, NodeMetrics,
+    NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
 };
 use crate::store::{
     DirectoryError, HEADER_LENGTH, RecordScanner, SlotFile, SlotRequirement, Store,
@@ -35,6 +35,7 @@ pub struct StorageNode {
     pub(crate) client: Client,
     pub(crate) store: Store,
     pub(crate) tickets: Mutex<TicketLog>,
+    pub(crate) traces: TraceTable,
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
     /// Set by each probe.
     pub(crate) was_probed: AtomicBool,
@@ -59,6 +60,7 @@ impl StorageNode {
             bundle,
             client,
             tickets: Mutex::default(),
+            traces: TraceTable::default(),
             repair_traffic: Mutex::default(),
             was_probed: AtomicBool::new(false),
             boot_id: rand::random(),
@@ -114,6 +116,7 @@ impl StorageNode {
             Ok((report, proof.into()))
         });
         self.register_chain_methods(router);
+        self.register_trace_methods(router);
     }
 
     fn register_chain_methods(self: &Arc<Self>, router: &mut Router) {
@@ -128,6 +131,8 @@ impl StorageNode {
             Ok((traffic, outputs.into()))
         });
         self.register_method(router, async |node, caller, request: Deliver, records| {
+            #[cfg(feature = "fault-injection")]
+            let records = crate::forgery::intercept_delivery(node.get_profile(), records);
             let slot = node.get_slot(request.slot_file)?;
             let storing = run_blocking(move || slot.store_delivery(&caller.name, request, records));
             add_empty_payload(storing.await)
@@ -135,6 +140,21 @@ impl StorageNode {
         self.register_method(router, async |node, _, request: FinishTransfer, _| {
             let slot = node.get_slot(request.slot_file)?;
             add_empty_payload(run_blocking(move || slot.finish_transfer(request)).await)
+        });
+    }
+
+    fn register_trace_methods(self: &Arc<Self>, router: &mut Router) {
+        self.register_method(router, async |node, _, BeginTrace { trace }, _| {
+            node.traces.begin_trace(trace);
+            add_empty_payload(Ok(()))
+        });
+        self.register_method(router, async |node, _, request: AuditTrace, _| {
+            let (report, proofs) = run_blocking(move || node.traces.build_proofs(request)).await?;
+            Ok((report, proofs.into()))
+        });
+        self.register_method(router, async |node, _, EndTrace { trace }, _| {
+            node.traces.end_trace(trace);
+            add_empty_payload(Ok(()))
         });
     }
 
@@ -190,6 +210,8 @@ impl StorageNode {
                 *node.last_directory_refresh.lock() = Some(Instant::now());
             });
         }
+        #[cfg(feature = "fault-injection")]
+        crate::forgery::lose_slots(&self.store);
         let usage = self.store.get_space_usage();
         NodeReport {
             // Read before `lost_slots`, so that a ready report has the restart check's findings.
@@ -251,6 +273,9 @@ impl StorageNode {
             HEADER_LENGTH + offset,
             length as usize,
         );
+        #[cfg(feature = "fault-injection")]
+        let payload =
+            crate::forgery::intercept_read(self.get_profile(), file.as_reader(), offset, payload);
         Ok(payload)
     }
 

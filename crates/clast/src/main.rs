@@ -47,6 +47,11 @@ enum Command {
     Bucket(operator::BucketCommand),
     /// Show whether the data is safe, and the state of nodes, repair and metadata
     Status(output::ReportArguments),
+    /// Audit all stored data now, and repair any damage
+    Scrub(operator::ScrubArguments),
+    /// List damaged and forged data, and manage quarantine
+    #[command(subcommand)]
+    Integrity(operator::IntegrityCommand),
     /// Inspect volumes
     #[command(subcommand)]
     Volume(operator::VolumeCommand),
@@ -81,6 +86,8 @@ fn run_command() -> anyhow::Result<()> {
         Command::Verify(arguments) => run_async(arguments.run()),
         Command::Bucket(command) => run_async(command.run()),
         Command::Status(arguments) => run_async(operator::show_status(arguments)),
+        Command::Scrub(arguments) => run_async(arguments.run()),
+        Command::Integrity(command) => run_async(command.run()),
         Command::Volume(command) => run_async(command.run()),
         Command::Cluster(command) => run_async(command.run()),
         Command::Node(arguments) => arguments.run(),

@@ -3,6 +3,7 @@
 //! It is a custom route of the S3 service, so its requests are signed like S3 requests.
 
 mod access;
+mod integrity;
 mod membership;
 mod objects;
 mod request;
@@ -44,6 +45,10 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,
+        ("GET", ["findings"]) => integrity::list_findings(request).await,
+        ("POST", ["quarantine"]) => integrity::set_quarantine(request).await,
+        ("GET", ["scrub"]) => integrity::describe_scrub(request).await,
+        ("POST", ["scrub"]) => integrity::request_scrub(request).await,
         ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
         ("GET", ["volumes"]) => volumes::list_volumes(request).await,
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,

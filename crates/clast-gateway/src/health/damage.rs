@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use clast_metadata::MetadataError;
+use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
 use tokio::sync::mpsc;
 
+use crate::audit::AUDIT_TIMEOUT;
 use crate::context::{Context, DamageReport};
+use crate::integrity::ObservedSlot;
 
-/// Commits the reports of reads and audits.
+/// Commits the reports of reads.
 pub(super) async fn commit_reports(
     context: Arc<Context>,
     mut reports: mpsc::Receiver<DamageReport>,
@@ -20,22 +22,54 @@ pub(super) async fn commit_reports(
     }
 }
 
-async fn commit_report(context: &Context, report: &DamageReport) -> Result<(), MetadataError> {
+async fn commit_report(context: &Arc<Context>, report: &DamageReport) -> Result<(), MetadataError> {
     let view = context.cluster.get_view();
-    let is_new = view
-        .get_volume(report.file.volume)
-        .and_then(|volume| find_active_slot(volume, report.file))
-        .is_some_and(|slot| !slot.damaged.covers(&report.range));
-    if is_new {
-        tracing::warn!(file = ?report.file, range = ?report.range, "found a damaged range");
+    let volume = view.get_volume(report.file.volume).filter(|volume| {
+        find_active_slot(volume, report.file)
+            .is_some_and(|slot| !slot.damaged.covers(&report.range))
+    });
+    if let Some(volume) = volume.cloned() {
         context
             .metadata
             .mark_range_damaged(report.file, report.range.clone())
             .await?;
+        context.spawn(classify_report(
+            Arc::clone(context),
+            view,
+            volume,
+            report.clone(),
+        ));
         // The refreshed view filters out the queued duplicates of this report.
         context.cluster.refresh().await?;
     }
     Ok(())
+}
+
+/// Nodes serve reads unverified, so only an audit tells bit rot from a lie.
+async fn classify_report(
+    context: Arc<Context>,
+    view: Arc<ClusterView>,
+    volume: Arc<Volume>,
+    report: DamageReport,
+) {
+    let observed = ObservedSlot {
+        context: &context,
+        view: &view,
+        volume: &volume,
+        slot: report.file.slot,
+    };
+    let kind = match observed
+        .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)
+        .await
+    {
+        Ok(Some(inspection)) if inspection.damaged.is_empty() => FindingKind::FalseRead,
+        Ok(None) => FindingKind::Damage,
+        // The inspection has recorded its own finding.
+        Ok(Some(_)) | Err(_) => return,
+    };
+    observed
+        .record_finding(observed.build_finding(kind, report.range))
+        .await;
 }
 
 /// Commits the slot files that `node` reports as lost. The next probe repeats a failed commit.

@@ -11,11 +11,12 @@
 //! | `stuck` | Publish the volumes whose repair fails |
 //! | `coordinator` | One volume: plan, certify, begin, commit |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
-//! | `failures` | Turn failures into exclusions for the planner |
+//! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
 //! | `collector` | Delete slot files that can never be current again |
 
 mod collector;
 mod coordinator;
+mod diagnosis;
 mod failures;
 mod metrics;
 mod queue;
@@ -70,7 +71,10 @@ fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedul
 }
 
 /// Completes when `find` returns a value for the current view or a later one.
-async fn wait_for_view<T>(context: &Context, find: impl Fn(&ClusterView) -> Option<T>) -> T {
+pub(crate) async fn wait_for_view<T>(
+    context: &Context,
+    find: impl Fn(&ClusterView) -> Option<T>,
+) -> T {
     let mut views = context.cluster.subscribe();
     loop {
         let view = Arc::clone(&views.borrow_and_update());

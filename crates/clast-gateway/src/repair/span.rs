@@ -1,143 +1,148 @@
 //! The network steps of a transfer, for one span of records: stream it, and audit it.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::RepairCounters;
+use clast_metadata::{ClusterView, RepairCounters};
 use clast_node::protocol::{
-    ChainError, ChainHop, ChainPlan, ChainTarget, RecordSpan, SlotError, run_chain,
+    BeginTrace, ChainError, ChainHop, ChainPlan, ChainTarget, EndTrace, RecordSpan, TraceId,
+    run_chain,
 };
-use clast_planner::repair::{Chain, Hop, RangePlan, Target};
-use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume};
-use clast_rpc::CallError;
-use futures::future::{join_all, try_join_all};
+use clast_planner::repair::{Chain, RangePlan, Target};
+use clast_planner::{Node, NodeId, SlotFileId, Volume};
+use clast_rpc::Payload;
+use futures::future::try_join_all;
 
 use super::coordinator::Coordinator;
-use super::failures::Suspect;
 use super::wait_for_view;
-use crate::audit::{AuditError, AuditSubject, audit_range};
+use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
 use crate::context::get_peer;
 
-/// The length of a span in full records. Its audit proof is then under 1% of its data.
-const SPAN_RECORD_COUNT: u64 = 1024;
-const HOP_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const HOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
+const TRACE_LENGTH: u64 = 8 << 20;
 
 /// Why a span must be streamed again.
 pub(super) struct SpanFailure {
-    pub message: String,
-    /// Stored ranges of helpers that an audit has shown to be bad. They explain the failure.
-    pub damage: Vec<(SlotIndex, Range<u64>)>,
-    /// The presumed cause if `damage` is empty.
-    pub suspect: Suspect,
+    pub chain_index: usize,
+    pub error: ChainError,
+    /// A node that failed a request which involves no other node.
+    pub unreachable_node: Option<NodeId>,
+}
+
+impl SpanFailure {
+    pub fn has_invalid_data(&self) -> bool {
+        matches!(
+            self.error,
+            ChainError::BadEdge { .. } | ChainError::BadDelivery { .. }
+        )
+    }
 }
 
 /// A prefix of `plan.range`. The helpers choose its end, because only they know record boundaries.
 pub(super) struct Span<'a> {
     pub coordinator: &'a Coordinator,
-    pub topology: Arc<Topology>,
+    pub view: Arc<ClusterView>,
     pub volume: Arc<Volume>,
     pub plan: RangePlan,
+    /// One for each chain if the span is traced, otherwise empty.
+    pub traces: Vec<TraceId>,
 }
 
 impl Span<'_> {
-    /// Runs the chains, and returns the offset up to which all targets are durable.
-    pub async fn stream_records(&self) -> Result<u64, SpanFailure> {
-        let ends = try_join_all(
-            self.plan
-                .chains
-                .iter()
-                .map(|chain| self.stream_chain(chain)),
-        )
-        .await?;
-        Ok(ends.into_iter().fold(self.plan.range.end, u64::min))
+    pub fn is_traced(&self) -> bool {
+        !self.traces.is_empty()
     }
 
-    /// Audits every target from the start of the span to `end` (I5).
-    pub async fn audit_targets(&self, end: u64) -> Result<(), SpanFailure> {
+    /// Runs the chains, and returns the unverified offset at which each ended.
+    pub async fn stream_records(&self) -> Result<Vec<u64>, SpanFailure> {
+        try_join_all((0..self.plan.chains.len()).map(|index| self.stream_chain(index)))
+            .await
+            .inspect_err(|_| {
+                self.coordinator.metrics.chain_failures.inc();
+            })
+    }
+
+    /// Audits every target up to the end of its own chain (I5), so that a false end fails only the
+    /// chain that reported it. Returns the record boundary up to which all targets are audited.
+    pub async fn audit_targets(&self, ends: &[u64]) -> Result<u64, SpanFailure> {
         let mut audits = Vec::new();
-        for chain in &self.plan.chains {
-            audits.extend(
-                chain
-                    .targets
-                    .iter()
-                    .map(|target| self.audit_target(chain, target, end)),
-            );
+        for (chain_index, chain) in self.plan.chains.iter().enumerate() {
+            for target in 0..chain.targets.len() {
+                audits.push(self.audit_target(chain_index, target, ends[chain_index]));
+            }
         }
-        try_join_all(audits).await.map(drop)
+        #[cfg(feature = "fault-injection")]
+        audits.retain(|_| !clast_faults::is_fault_set("skip_repair_audit"));
+        try_join_all(audits).await?;
+        Ok(ends.iter().copied().fold(self.plan.range.end, u64::min))
     }
 
-    async fn stream_chain(&self, chain: &Chain) -> Result<u64, SpanFailure> {
+    /// Returns the index of a hop once its node is down. The failure detector notices a paused
+    /// helper long before a request times out.
+    pub async fn wait_for_helper_failure(&self, chain: &Chain) -> usize {
+        wait_for_view(&self.coordinator.context, |view| {
+            let is_up = |node| view.topology().get_node(node).is_some_and(Node::is_up);
+            chain.hops.iter().position(|hop| !is_up(hop.node))
+        })
+        .await
+    }
+
+    async fn stream_chain(&self, chain_index: usize) -> Result<u64, SpanFailure> {
         let context = &self.coordinator.context;
-        let plan = self.build_chain_plan(chain);
-        // The failure detector notices a paused helper long before the chain times out.
-        let helper_failure = wait_for_view(context, |view| {
-            chain
-                .hops
-                .iter()
-                .position(|hop| !view.topology().is_readable(hop.node))
-        });
-        let result = tokio::select! {
-            result = run_chain(&context.rpc, &context.keys.gateway, &plan) => result,
-            hop = helper_failure => Err(ChainError::HopUnreachable { hop, message: "node is down".to_owned() }),
+        let chain = &self.plan.chains[chain_index];
+        let plan = self.build_chain_plan(chain_index);
+        let run = async {
+            self.begin_trace(chain_index, &plan).await?;
+            run_chain(&context.rpc, &context.keys.gateway, &plan)
+                .await
+                .map_err(|error| self.build_failure(chain_index, error))
         };
-        match result {
-            Ok(report) => {
-                *self.coordinator.unreported_traffic.lock() += RepairCounters {
-                    transferred_bytes: report.traffic.transferred_bytes,
-                    cross_site_bytes: report.traffic.cross_site_bytes,
-                    chain_count: u64::from(!chain.hops.is_empty()),
-                    helper_count: chain.hops.len() as u64,
-                    ..RepairCounters::default()
-                };
-                Ok(report.end)
+        let report = tokio::select! {
+            result = run => result?,
+            hop = self.wait_for_helper_failure(chain) => {
+                return Err(self.build_helper_failure(chain_index, hop, "node is down".to_owned()));
             }
-            Err(error) => Err(self.diagnose_chain_error(chain, &error).await),
-        }
+        };
+        *self.coordinator.unreported_traffic.lock() += RepairCounters {
+            transferred_bytes: report.traffic.transferred_bytes,
+            cross_site_bytes: report.traffic.cross_site_bytes,
+            chain_count: u64::from(!chain.hops.is_empty()),
+            helper_count: chain.hops.len() as u64,
+            ..RepairCounters::default()
+        };
+        Ok(report.end)
     }
 
-    async fn diagnose_chain_error(&self, chain: &Chain, error: &ChainError) -> SpanFailure {
-        self.coordinator.metrics.chain_failures.inc();
-        let mut damage = Vec::new();
-        let suspect = match *error {
-            ChainError::InvalidPlan { .. } => {
-                unreachable!("the planner solved for the target rows: {error}")
-            }
-            ChainError::HopUnreachable { hop, .. } => Suspect::Helper(chain.hops[hop].node),
-            ChainError::HopFailed { hop, .. } | ChainError::HopDamaged { hop, .. } => {
-                // Other nodes relayed this error, so only the helper's own answer counts as damage.
-                damage = self.find_helper_damage(&chain.hops[hop]).await;
-                Suspect::Helper(chain.hops[hop].node)
-            }
-            ChainError::BadEdge { sender, .. } => Suspect::Edge {
-                sender: chain.hops[sender].node,
-                receiver: chain.hops[sender + 1].node,
-            },
-            ChainError::BadDelivery { target, .. } => {
-                get_delivery_suspect(chain, &chain.targets[target])
-            }
-            ChainError::TargetUnreachable { target, .. }
-            | ChainError::TargetFailed { target, .. } => {
-                Suspect::Newcomer(chain.targets[target].node)
-            }
+    async fn begin_trace(&self, chain_index: usize, plan: &ChainPlan) -> Result<(), SpanFailure> {
+        let Some(trace) = plan.trace else {
+            return Ok(());
         };
-        SpanFailure {
-            message: error.to_string(),
-            damage,
-            suspect,
-        }
+        let rpc = &self.coordinator.context.rpc;
+        let calls = (0..plan.hops.len()).map(|hop| async move {
+            rpc.call(
+                &plan.hops[hop].peer,
+                &BeginTrace { trace },
+                Payload::empty(),
+                HOP_TIMEOUT,
+            )
+            .await
+            .map_err(|error| self.build_helper_failure(chain_index, hop, error.to_string()))
+        });
+        try_join_all(calls).await.map(drop)
     }
 
     async fn audit_target(
         &self,
-        chain: &Chain,
-        target: &Target,
+        chain_index: usize,
+        target: usize,
         end: u64,
     ) -> Result<(), SpanFailure> {
+        let entry = &self.plan.chains[chain_index].targets[target];
         let subject = AuditSubject {
-            peer: get_peer(self.get_node(target.node)),
-            slot_file: self.get_staged_file(target),
-            row: &target.row,
+            peer: get_peer(self.get_node(entry.node)),
+            slot_file: self.get_staged_file(entry),
+            row: &entry.row,
             volume: &self.volume,
         };
         let range = self.plan.range.start..end;
@@ -148,56 +153,44 @@ impl Span<'_> {
                 return Ok(());
             }
             Ok(outcome) => format!("staged file is damaged in range {:?}", outcome.damaged[0]),
-            Err(AuditError::Call(error)) => format!("audit request failed: {error}"),
-            Err(error) => {
-                self.coordinator.metrics.audit_failures.inc();
-                let damage =
-                    join_all(chain.hops.iter().map(|hop| self.find_helper_damage(hop))).await;
-                let suspect = get_delivery_suspect(chain, target);
-                return Err(SpanFailure {
-                    message: error.to_string(),
-                    damage: damage.concat(),
-                    suspect,
-                });
+            Err(AuditError::Call(error)) => {
+                let message = format!("audit request failed: {error}");
+                return Err(self.build_failure(
+                    chain_index,
+                    ChainError::TargetUnreachable { target, message },
+                ));
             }
+            Err(error) => error.to_string(),
         };
-        Err(SpanFailure {
-            message,
-            damage: Vec::new(),
-            suspect: Suspect::Newcomer(target.node),
-        })
+        self.coordinator.metrics.audit_failures.inc();
+        Err(self.build_failure(chain_index, ChainError::BadDelivery { target, message }))
     }
 
-    /// Audits a helper's stored slot over the longest possible span. The end that a failed chain
-    /// reported is not used, because it need not be a record boundary.
-    async fn find_helper_damage(&self, hop: &Hop) -> Vec<(SlotIndex, Range<u64>)> {
-        let subject = AuditSubject {
-            peer: get_peer(self.get_node(hop.node)),
-            slot_file: self.volume.get_slot_file(hop.slot),
-            row: self.volume.matrix.row(hop.slot.as_usize()),
-            volume: &self.volume,
+    fn build_failure(&self, chain_index: usize, error: ChainError) -> SpanFailure {
+        let Chain { hops, targets } = &self.plan.chains[chain_index];
+        let unreachable_target = match error {
+            ChainError::TargetUnreachable { target, .. }
+            | ChainError::TargetFailed { target, .. } => Some(target),
+            ChainError::BadDelivery { target, .. } if hops.is_empty() => Some(target),
+            _ => None,
         };
-        let range = self.plan.range.clone();
-        let result = audit_range(
-            &self.coordinator.context,
-            &subject,
-            range.clone(),
-            self.get_length_limit(),
-        )
-        .await;
-        let damaged = match result {
-            Ok(outcome) => outcome.damaged,
-            Err(
-                AuditError::InvalidLayout { .. }
-                | AuditError::InvalidProof { .. }
-                | AuditError::Call(CallError::Remote(SlotError::NotFound)),
-            ) => vec![range],
-            Err(AuditError::Call(_)) => Vec::new(),
-        };
-        damaged.into_iter().map(|range| (hop.slot, range)).collect()
+        SpanFailure {
+            chain_index,
+            error,
+            unreachable_node: unreachable_target.map(|target| targets[target].node),
+        }
     }
 
-    fn build_chain_plan(&self, chain: &Chain) -> ChainPlan {
+    fn build_helper_failure(&self, chain_index: usize, hop: usize, message: String) -> SpanFailure {
+        SpanFailure {
+            chain_index,
+            error: ChainError::HopUnreachable { hop, message },
+            unreachable_node: Some(self.plan.chains[chain_index].hops[hop].node),
+        }
+    }
+
+    pub fn build_chain_plan(&self, chain_index: usize) -> ChainPlan {
+        let chain = &self.plan.chains[chain_index];
         let hops = chain.hops.iter().map(|hop| ChainHop {
             peer: get_peer(self.get_node(hop.node)),
             site: self.get_node(hop.node).site,
@@ -221,17 +214,30 @@ impl Span<'_> {
                 write_epochs: self.volume.write_epochs.clone(),
             },
             hop_timeout: HOP_TIMEOUT,
+            trace: self.traces.get(chain_index).copied(),
         }
     }
 
     fn get_length_limit(&self) -> u64 {
-        SPAN_RECORD_COUNT * self.coordinator.context.profile.max_symbol_length() as u64
+        let batch_length = get_batch_length(self.coordinator.context.profile);
+        let target_count: usize = self
+            .plan
+            .chains
+            .iter()
+            .map(|chain| chain.targets.len())
+            .sum();
+        if self.is_traced() {
+            batch_length.min(TRACE_LENGTH / target_count as u64)
+        } else {
+            batch_length
+        }
     }
 
     fn get_node(&self, id: NodeId) -> &Node {
-        self.topology
+        self.view
+            .topology()
             .get_node(id)
-            .expect("nodes are never deleted from the topology")
+            .expect("the span was planned from this view")
     }
 
     fn get_staged_file(&self, target: &Target) -> SlotFileId {
@@ -245,12 +251,20 @@ impl Span<'_> {
     }
 }
 
-fn get_delivery_suspect(chain: &Chain, target: &Target) -> Suspect {
-    match chain.hops.last() {
-        Some(hop) => Suspect::Edge {
-            sender: hop.node,
-            receiver: target.node,
-        },
-        None => Suspect::Newcomer(target.node),
+impl Drop for Span<'_> {
+    /// Frees the traces. A hop that misses the request frees its trace after a timeout.
+    fn drop(&mut self) {
+        let context = &self.coordinator.context;
+        for (chain, &trace) in self.plan.chains.iter().zip(&self.traces) {
+            for hop in &chain.hops {
+                let (rpc, peer) = (context.rpc.clone(), get_peer(self.get_node(hop.node)));
+                context.spawn(async move {
+                    drop(
+                        rpc.call(&peer, &EndTrace { trace }, Payload::empty(), HOP_TIMEOUT)
+                            .await,
+                    );
+                });
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod cluster;
+mod integrity;
 mod membership;
 mod secondary;
 mod volumes;

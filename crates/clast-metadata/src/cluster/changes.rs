@@ -15,11 +15,13 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{Identity, encoding};
 use serde::{Deserialize, Serialize};
 
+use super::findings::NodeFindings;
 use super::schema::{
-    ACCESS_KEYS, BUCKETS, CHANGES, ENTITY_REVISIONS, GATEWAYS, MATRICES, NODES, REPAIR_COUNTERS,
-    SITES, STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS,
-    get_next_generation,
+    ACCESS_KEYS, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS, MATRICES, NODES,
+    REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES, Sequence, StoredVolume,
+    TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
 };
+use super::scrub::{ScrubProgress, ScrubRequest};
 use super::settings::{ClusterSettings, load_settings};
 use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
@@ -43,6 +45,9 @@ pub(super) enum Entity {
     CommittedLength(VolumeId),
     TemplateMatrix,
     RepairCounters,
+    Findings(NodeId),
+    ScrubRequest,
+    ScrubProgress(VolumeId),
     Bucket(String),
     AccessKey(String),
 }
@@ -61,6 +66,9 @@ pub(crate) enum Change {
     CommittedLength(VolumeId, u64),
     TemplateMatrix(Arc<Matrix>),
     RepairCounters(RepairCounters),
+    Findings(NodeId, NodeFindings),
+    ScrubRequest(ScrubRequest),
+    ScrubProgress(VolumeId, ScrubProgress),
     Bucket(Bucket),
     AccessKey(AccessKey),
 }
@@ -103,6 +111,11 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         }
         Entity::TemplateMatrix => Change::TemplateMatrix(TEMPLATE_MATRIX.get_referenced(view, ())?),
         Entity::RepairCounters => Change::RepairCounters(REPAIR_COUNTERS.get_referenced(view, ())?),
+        Entity::Findings(id) => Change::Findings(id, FINDINGS.get_referenced(view, id)?),
+        Entity::ScrubRequest => Change::ScrubRequest(SCRUB_REQUEST.get_referenced(view, ())?),
+        Entity::ScrubProgress(id) => {
+            Change::ScrubProgress(id, SCRUB_PROGRESS.get_referenced(view, id)?)
+        }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
         Entity::AccessKey(id) => Change::AccessKey(ACCESS_KEYS.get_referenced(view, id)?),
     })

@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod changes;
+pub(crate) mod findings;
 pub(crate) mod gateways;
 pub(crate) mod nodes;
 mod placement;
@@ -9,6 +10,7 @@ pub(crate) mod registration;
 pub(crate) mod repair;
 pub(crate) mod retirement;
 mod schema;
+pub(crate) mod scrub;
 pub(crate) mod settings;
 pub(crate) mod slots;
 pub(crate) mod stuck_volumes;
@@ -19,11 +21,13 @@ pub(crate) mod volumes;
 use access::{CreateAccessKey, CreateBucket, GetBucket, RevokeAccessKey, SetAnonymousRead};
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
+use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use nodes::{GetNode, RegisterNode, UpdateNodes};
 use registration::DescribeCaller;
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use retirement::{IsCallerRetired, RetireNode};
+use scrub::{RecordScrubProgress, RequestScrub};
 use settings::{GetSettings, ReplaceSettings};
 use slots::{ListOwnSlots, MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
@@ -52,6 +56,10 @@ crate::request::define_machine! {
         MarkSlotsLost,
         MarkRangeDamaged,
         MarkRangeVerified,
+        RecordFinding,
+        LiftQuarantine,
+        RequestScrub,
+        RecordScrubProgress,
         BeginRepair,
         RecordRepairProgress,
         CommitRepair,

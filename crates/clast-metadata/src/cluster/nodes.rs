@@ -126,7 +126,7 @@ impl Command for UpdateNodes {
 }
 
 /// Returns whether the entry has the values of `update` afterwards.
-fn update_node(transaction: &mut Transaction, update: &NodeUpdate) -> Outcome<bool> {
+pub(super) fn update_node(transaction: &mut Transaction, update: &NodeUpdate) -> Outcome<bool> {
     let Some(previous) = NODES.get(transaction, update.node)? else {
         return Ok(false);
     };

@@ -8,6 +8,8 @@ use clast_raft::{ReadView, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Entity;
+use super::findings::NodeFindings;
+use super::scrub::{ScrubProgress, ScrubRequest};
 use super::settings::ClusterSettings;
 use super::stuck_volumes::StuckVolumes;
 use crate::error::Outcome;
@@ -60,6 +62,12 @@ pub(super) const SETTINGS: Table<ClusterSettings> = Table::new(30);
 pub(super) const STUCK_VOLUMES: Table<StuckVolumes> = Table::new(31);
 /// The entries that have left [`NODES`], by ID.
 pub(super) const RETIRED_NODES: Table<Node> = Table::new(32);
+/// By node.
+pub(super) const FINDINGS: Table<NodeFindings> = Table::new(40);
+/// One row.
+pub(super) const SCRUB_REQUEST: Table<ScrubRequest> = Table::new(41);
+/// By volume.
+pub(super) const SCRUB_PROGRESS: Table<ScrubProgress> = Table::new(42);
 
 /// A volume that refers to its matrix by hash.
 pub(crate) type StoredVolume = Volume<Hash>;

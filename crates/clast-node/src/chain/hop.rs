@@ -8,11 +8,13 @@ use bytes::Bytes;
 use clast_codec::BufferPool;
 use clast_planner::{SiteId, Timestamp};
 use clast_rpc::{Payload, Peer, Ticket};
+use parking_lot::Mutex;
 
+use super::trace::Trace;
 use crate::protocol::{
-    ChainClaims, ChainError, ChainHop, ChainPlan, Recode, RepairTraffic, SlotError,
+    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
 };
-use crate::record::{Record, recode_records};
+use crate::record::{Record, parse_records, recode_records};
 use crate::service::StorageNode;
 use crate::store::{RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;
@@ -26,6 +28,7 @@ pub struct Hop {
     /// The coefficient vectors that the previous hop must send.
     input_rows: Vec<Vec<u8>>,
     buffers: Arc<BufferPool>,
+    trace: Option<Arc<Mutex<Trace>>>,
 }
 
 /// Returns the error for a request that its ticket does not authorize.
@@ -60,7 +63,9 @@ impl Hop {
         })?;
         // Also checks the shape of this hop's own weights.
         claims.plan.compute_rows(index + 1)?;
+        let trace = claims.plan.trace.map(|id| node.traces.get_trace(id));
         Ok(Arc::new(Self {
+            trace: trace.transpose().map_err(refuse_request)?,
             input_rows: claims.plan.compute_rows(index)?,
             buffers: node.share_buffer_pool(),
             node,
@@ -76,6 +81,11 @@ impl Hop {
 
     /// Uses up `range` of the ticket.
     pub fn claim_range(&self, range: Range<u64>) -> Result<(), ChainError> {
+        if self.trace.is_some() && range.start >= self.plan().span.get_stop_offset() {
+            return Err(refuse_request(format!(
+                "range {range:?} is beyond the trace's length limit"
+            )));
+        }
         let mut tickets = self.node.tickets.lock();
         tickets
             .record_use(&self.claims, range, Timestamp::now())
@@ -134,13 +144,19 @@ impl Hop {
             .call(peer, &Recode { ticket, range }, Payload::empty(), timeout)
             .await
             .map_err(|error| ChainError::from_hop_call(plan, sender, error))
+            .inspect_err(|_| self.record_input_fault(InputFault::Missing))
     }
 
     /// Verifies `inputs` and combines them with `stored`, which is not empty. Returns the outputs
     /// one after another. Computes for too long to run on the runtime's threads.
     pub fn combine_batch(&self, inputs: Bytes, stored: &[Record]) -> Result<Bytes, ChainError> {
         let batch_length: usize = stored.iter().map(Record::length).sum();
-        let input_records = self.verify_inputs(inputs, stored, batch_length)?;
+        let profile = self.node.get_profile();
+        #[cfg(feature = "fault-injection")]
+        let inputs = crate::forgery::intercept_input(profile, inputs);
+        let input_records = self
+            .verify_inputs(inputs, stored, batch_length)
+            .inspect_err(|_| self.record_input_fault(InputFault::Invalid))?;
         let weight_rows = &self.get_entry().weights;
         let weights = weight_rows.concat();
         let mut buffer = self.buffers.acquire(weight_rows.len() * batch_length);
@@ -155,7 +171,27 @@ impl Hop {
             recode_records(&weights, &inputs, &mut outputs);
             start += record.length();
         }
-        Ok(buffer.into_bytes())
+        let outputs = buffer.into_bytes();
+        #[cfg(feature = "fault-injection")]
+        let outputs = crate::forgery::intercept_computed_output(profile, outputs);
+        if let Some(trace) = &self.trace {
+            let parse_row = |row| {
+                parse_records(&profile, outputs.slice_ref(row))
+                    .flatten()
+                    .collect()
+            };
+            let output_records = outputs.chunks(batch_length).map(parse_row).collect();
+            trace.lock().retain_batch(input_records, output_records);
+        }
+        #[cfg(feature = "fault-injection")]
+        let outputs = crate::forgery::intercept_sent_output(profile, self.plan(), outputs);
+        Ok(outputs)
+    }
+
+    fn record_input_fault(&self, fault: InputFault) {
+        if let Some(trace) = &self.trace {
+            trace.lock().record_input_fault(fault);
+        }
     }
 
     /// Adds `length` bytes sent to `receiver` in `site` to this node's counters, and returns them.

@@ -1,10 +1,11 @@
 //! A helper's side of a recode chain. [`crate::protocol::ChainPlan`] describes the chain.
 //!
-//! Hops keep no state between batches. The last hop has several batches in flight, so all hops
-//! read, compute and send at the same time.
+//! Except for a trace, hops keep no state between batches. The last hop has several batches in
+//! flight, so all hops read, compute and send at the same time.
 
 mod hop;
 mod tickets;
+mod trace;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use futures::{Stream, TryStreamExt, stream};
 
 use self::hop::{Hop, refuse_request};
 pub use self::tickets::TicketLog;
+pub use self::trace::TraceTable;
 use crate::protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
 use crate::record::{Record, get_record_length};
 use crate::run_blocking;
@@ -53,7 +55,11 @@ pub async fn serve_batch(
         let (hop, range) = (Arc::clone(&hop), range.clone());
         move || hop.read_records(&mut hop.open_scanner(range.clone())?, range.end)
     });
-    let (records, (mut traffic, inputs)) = tokio::try_join!(reading, hop.fetch_inputs(range))?;
+    let (records, (mut traffic, inputs)) = match hop.plan().trace {
+        // Forwarding a range that is not on record boundaries would make an honest hop fail too.
+        Some(_) => (reading.await?, hop.fetch_inputs(range).await?),
+        None => tokio::try_join!(reading, hop.fetch_inputs(range))?,
+    };
     let outputs = compute_outputs(&hop, inputs, records).await?;
     let successor = &hop.plan().hops[hop.index + 1];
     traffic += hop.count_traffic(&successor.peer, successor.site, outputs.len());
@@ -77,7 +83,7 @@ pub async fn drive_chain(
         end: plan.span.range.start,
         traffic: RepairTraffic::default(),
     };
-    read_batches(&hop, scanner.await?)
+    let report = read_batches(&hop, scanner.await?)
         .map_ok(|batch| complete_batch(&hop, batch))
         .try_buffer_unordered(MAX_CONCURRENT_BATCH_COUNT)
         .try_fold(empty_report, |mut total, report| {
@@ -85,7 +91,10 @@ pub async fn drive_chain(
             total.traffic += report.traffic;
             future::ok(total)
         })
-        .await
+        .await?;
+    #[cfg(feature = "fault-injection")]
+    let report = crate::forgery::intercept_report(plan, report)?;
+    Ok(report)
 }
 
 /// Splits the span into batches. It stops early on a slow chain, so that the gateway's timeout
@@ -135,7 +144,7 @@ async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, Cha
                 .client
                 .call(&target.peer, &request, records.into(), plan.hop_timeout)
                 .await
-                .map_err(|error| ChainError::from_target_call(index, error))
+                .map_err(|error| ChainError::from_delivery(index, error))
         });
     }
     try_join_all(deliveries).await?;

@@ -19,7 +19,7 @@ use clast_planner::{SiteId, SlotFileId, Timestamp, VolumeEpoch};
 use clast_rpc::{CallError, Peer, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::{RecordSpan, RepairTraffic, SlotError};
+use super::{RecordSpan, RepairTraffic, SlotError, TraceId};
 
 /// A helper: it combines the previous hop's outputs with its own stored fragment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub struct ChainPlan {
     pub span: RecordSpan,
     /// How long one node may take for one batch.
     pub hop_timeout: Duration,
+    /// The trace, open at every hop, that retains the records of this run.
+    #[serde(default)]
+    pub trace: Option<TraceId>,
 }
 
 impl ChainPlan {
@@ -128,6 +131,10 @@ pub enum ChainError {
     BadEdge { sender: usize, message: String },
     #[error("target {target} received invalid data from the last hop: {message}")]
     BadDelivery { target: usize, message: String },
+    /// The last hop claims that the target failed.
+    #[error("the delivery to target {target} failed: {message}")]
+    DeliveryFailed { target: usize, message: String },
+    /// Observed by the gateway itself, like [`Self::TargetFailed`].
     #[error("target {target} is unreachable: {message}")]
     TargetUnreachable { target: usize, message: String },
     #[error("target {target} failed: {error}")]
@@ -163,15 +170,24 @@ impl ChainError {
         }
     }
 
+    /// Converts the last hop's failed delivery to target `target`.
+    pub(crate) fn from_delivery(target: usize, error: CallError<SlotError>) -> Self {
+        let message = error.to_string();
+        match Self::from_target_call(target, error) {
+            error @ Self::BadDelivery { .. } => error,
+            _ => Self::DeliveryFailed { target, message },
+        }
+    }
+
     fn is_observable_by(&self, plan: &ChainPlan, reporter: usize) -> bool {
         match self {
-            Self::InvalidPlan { .. } => false,
+            Self::InvalidPlan { .. }
+            | Self::TargetUnreachable { .. }
+            | Self::TargetFailed { .. } => false,
             Self::HopUnreachable { hop, .. } | Self::HopFailed { hop, .. } => *hop <= reporter,
             Self::HopDamaged { hop, range } => *hop <= reporter && plan.span.contains_range(range),
             Self::BadEdge { sender, .. } => *sender < reporter,
-            Self::BadDelivery { target, .. }
-            | Self::TargetUnreachable { target, .. }
-            | Self::TargetFailed { target, .. } => {
+            Self::BadDelivery { target, .. } | Self::DeliveryFailed { target, .. } => {
                 reporter + 1 == plan.hops.len() && *target < plan.targets.len()
             }
         }

@@ -22,8 +22,10 @@ mod chain;
 mod chain_client;
 mod metrics;
 mod slot;
+mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
 pub use metrics::*;
 pub use slot::*;
+pub use trace::*;

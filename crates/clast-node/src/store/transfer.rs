@@ -90,6 +90,8 @@ impl SlotFile {
         transfer
             .validator
             .verify_records(records.clone(), range.start)?;
+        #[cfg(feature = "fault-injection")]
+        let records = crate::forgery::intercept_staged_write(records);
         transfer
             .file
             .write_all_at(&records, HEADER_LENGTH + range.start)

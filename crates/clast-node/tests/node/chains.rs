@@ -57,6 +57,7 @@ impl TestChain {
             helpers.push(node);
         }
         let plan = ChainPlan {
+            trace: None,
             epoch: VolumeEpoch(5),
             hops,
             targets: Vec::new(),

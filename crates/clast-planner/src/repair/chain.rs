@@ -12,7 +12,10 @@ use clast_codec::{Profile, RankTracker, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
 use super::{Exclusions, Target, get_site};
-use crate::{NodeId, RangeSet, SlotIndex, Topology, Volume, VolumeId};
+use crate::{Membership, NodeId, RangeSet, SlotIndex, SlotState, Topology, Volume, VolumeId};
+
+/// Bounds the search for a set of helpers that can be ordered without an excluded edge.
+const MAX_HELPER_SET_COUNT: usize = 256;
 
 /// One helper's part in a chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -164,28 +167,34 @@ impl ChainPlanner<'_> {
             .fold(range.end, u64::min)
     }
 
+    /// Includes quarantined nodes, because quarantine must not make a volume unrepairable. The
+    /// audit of the target checks what they contribute.
     fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
         self.volume
             .iter_slots()
             .filter(|&(index, slot)| {
-                slot.is_available(self.topology)
+                slot.state == SlotState::Active
                     && !self.exclusions.helpers.contains(&slot.node)
                     && !self
                         .iter_damage(index)
                         .any(|damaged| damaged.overlaps(range))
             })
             .filter_map(|(index, slot)| {
-                Some(Helper {
+                let node = self.topology.get_node(slot.node)?;
+                (node.is_up() && node.membership != Membership::Removed).then_some(Helper {
                     slot: index,
-                    node: slot.node,
-                    site: get_site(self.topology, slot.node)?,
+                    node: node.id,
+                    site: node.site,
+                    is_quarantined: node.quarantined,
                 })
             })
             .collect()
     }
 
     fn plan_copy(&self, target: &Target, helpers: &[Helper]) -> Option<Chain> {
-        let holder = helpers.iter().find(|helper| helper.slot == target.slot)?;
+        let holder = helpers
+            .iter()
+            .find(|helper| helper.slot == target.slot && !helper.is_quarantined)?;
         let is_same_row = self.volume.matrix.row(target.slot.as_usize()) == target.row;
         (is_same_row && self.exclusions.allows_edge(holder.node, target.node)).then(|| Chain {
             hops: build_hops(&[*holder], &[vec![1]]),
@@ -206,9 +215,24 @@ impl ChainPlanner<'_> {
                 .map(|target| self.solve_row(target.slot, &target.row, helpers, range))
                 .collect()
         };
-        loop {
-            let weights = solve_targets(&candidates)?;
-            let helpers: Vec<_> = (0..candidates.len())
+        solve_targets(&candidates)?;
+        let error = UnrepairableRange {
+            volume: self.volume.id,
+            slot: targets[0].slot,
+            range: range.clone(),
+            helper_count: candidates.len(),
+        };
+        // The helper with the most excluded edges is omitted first. It may be an honest node that
+        // the chain needs, so the search backtracks.
+        let mut candidate_sets = vec![candidates];
+        for _ in 0..MAX_HELPER_SET_COUNT {
+            let Some(candidates) = candidate_sets.pop() else {
+                break;
+            };
+            let Ok(weights) = solve_targets(&candidates) else {
+                continue;
+            };
+            let mut helpers: Vec<_> = (0..candidates.len())
                 .filter(|&index| weights.iter().any(|row| row[index] != 0))
                 .map(|index| candidates[index])
                 .collect();
@@ -218,11 +242,17 @@ impl ChainPlanner<'_> {
                     targets: targets.iter().copied().cloned().collect(),
                 });
             }
-            let most_constrained = helpers
-                .iter()
-                .max_by_key(|helper| self.exclusions.count_edges(helper.node));
-            candidates.retain(|candidate| Some(candidate) != most_constrained);
+            helpers.retain(|helper| self.exclusions.count_edges(helper.node) > 0);
+            helpers.sort_by_cached_key(|helper| self.exclusions.count_edges(helper.node));
+            candidate_sets.extend(helpers.iter().map(|omitted| {
+                candidates
+                    .iter()
+                    .copied()
+                    .filter(|helper| helper != omitted)
+                    .collect()
+            }));
         }
+        Err(error)
     }
 
     fn solve_row(

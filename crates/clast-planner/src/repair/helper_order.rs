@@ -16,11 +16,12 @@ pub(super) struct Helper {
     pub slot: SlotIndex,
     pub node: NodeId,
     pub site: SiteId,
+    pub is_quarantined: bool,
 }
 
 /// Sorts `helpers` cheapest first for `targets`, which share a group: that group, then the sites
 /// that the chain must reach anyway, then the sites with the most helpers, so that the fewest
-/// sites are visited.
+/// sites are visited. Quarantined helpers come last, and so take part only if the others lack rank.
 pub(super) fn sort_by_cost(
     profile: Profile,
     topology: &Topology,
@@ -35,6 +36,7 @@ pub(super) fn sort_by_cost(
             - group)
             % profile.group_count();
         (
+            helper.is_quarantined,
             group_distance != 0,
             Reverse(count_site_targets(topology, targets, helper.site)),
             Reverse(sites.iter().filter(|&&site| site == helper.site).count()),

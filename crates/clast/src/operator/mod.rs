@@ -1,9 +1,13 @@
 //! Commands for operators.
 
 mod bucket;
+mod integrity;
+mod scrub;
 mod status;
 mod volume;
 
 pub use bucket::BucketCommand;
+pub use integrity::IntegrityCommand;
+pub use scrub::ScrubArguments;
 pub use status::show_status;
 pub use volume::VolumeCommand;

@@ -4,10 +4,13 @@ mod cli;
 mod consensus;
 #[cfg(feature = "fault-injection")]
 mod faults;
+#[cfg(feature = "fault-injection")]
+mod integrity;
 mod reads;
 mod repair;
 mod restarts;
 mod simulation;
+mod slot_files;
 mod writes;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");

@@ -2,21 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use bytes::Bytes;
-use clast_codec::Profile;
 use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
 use clast_harness::process::Signal;
 use clast_harness::{Content, TestCluster, wait_until};
-use clast_node::record::{RecordBuilder, parse_records};
 
 use crate::PROGRAM;
+use crate::slot_files::{get_slot_path, read_records};
 
 const BUCKET: &str = "repair";
 const OBJECT_COUNT: usize = 12;
-const SLOT_HEADER_LENGTH: usize = 4096;
 const COMMON_OPTIONS: [&str; 6] = [
     "--cache-size",
     "0",
@@ -102,11 +99,7 @@ impl Fixture {
     }
 
     fn get_slot_path(&self, volume: &VolumeReport, index: usize) -> PathBuf {
-        let slot = &volume.slots[index];
-        let relative_path = format!("volumes/{}-{index}-{}.slot", volume.id, slot.generation);
-        self.cluster
-            .get_data_directory(&slot.node)
-            .join(relative_path)
+        get_slot_path(&self.cluster, volume, index)
     }
 
     async fn wait_until_only_current_files_remain(&self) {
@@ -156,32 +149,6 @@ impl Fixture {
 
 fn has_unit_row(slot: &SlotReport) -> bool {
     slot.coefficients.trim_matches('0') == "1"
-}
-
-fn read_records(path: &Path) -> Bytes {
-    Bytes::from(fs::read(path).unwrap()).slice(SLOT_HEADER_LENGTH..)
-}
-
-fn overwrite_records(path: &Path, offset: usize, bytes: &[u8]) {
-    let file = fs::File::options().write(true).open(path).unwrap();
-    file.write_all_at(bytes, (SLOT_HEADER_LENGTH + offset) as u64)
-        .unwrap();
-}
-
-/// Changes one payload bit of every record and recomputes its CRC, so that only the tag is wrong.
-fn forge_records(path: &Path) {
-    let mut parts = Vec::new();
-    for record in parse_records(&Profile::SMALL, read_records(path)).map(Result::unwrap) {
-        let mut payload = record.payload().to_vec();
-        payload[0] ^= 1;
-        let builder = RecordBuilder::new(
-            &Profile::SMALL,
-            record.identity(),
-            &record.get_symbol_hashes(),
-        );
-        parts.extend(builder.build_record(record.coefficients(), &record.tag(), payload.into()));
-    }
-    overwrite_records(path, 0, &parts.concat());
 }
 
 async fn verify_single_loss_repair(fixture: &Fixture) {
@@ -272,29 +239,6 @@ async fn a_returning_node_costs_no_repair_unless_it_lost_its_files() {
     assert!(
         read_records(&fixture.get_slot_path(&fixture.get_longest_volume().await, 0)) == expected
     );
-}
-
-#[tokio::test]
-async fn forged_and_corrupt_helpers_are_repaired_and_pollute_nothing() {
-    let fixture = Fixture::start_small(&[]).await;
-    let volume = fixture.get_longest_volume().await;
-    let read_slots = |volume: &VolumeReport| -> Vec<_> {
-        (0..volume.slots.len())
-            .map(|slot| read_records(&fixture.get_slot_path(volume, slot)))
-            .collect()
-    };
-    let expected = read_slots(&volume);
-    overwrite_records(&fixture.get_slot_path(&volume, 1), 100_000, &[0xa5; 1000]);
-    forge_records(&fixture.get_slot_path(&volume, 2));
-
-    fixture.cluster.run_dev("destroy", &[&volume.slots[0].node]);
-    fixture.cluster.wait_until_repaired().await;
-    wait_until("both bad helpers have new files", async || {
-        let slots = fixture.get_longest_volume().await.slots;
-        (1..=2).all(|slot| slots[slot].generation != volume.slots[slot].generation)
-    })
-    .await;
-    assert!(read_slots(&fixture.get_longest_volume().await) == expected);
 }
 
 #[tokio::test]

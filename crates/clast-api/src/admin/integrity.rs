@@ -1,0 +1,34 @@
+//! Scrub, findings and quarantine.
+
+use clast_gateway::integrity::QuarantineRequest;
+use s3s::{HttpResponse, S3Result};
+
+use super::request::AdminRequest;
+use super::response::encode_report;
+use crate::s3::error::MapS3Error;
+
+pub(super) async fn describe_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    encode_report(&request.gateway.get_scrub_report().await.map_s3_error()?)
+}
+
+pub(super) async fn request_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    encode_report(&request.gateway.request_scrub().await.map_s3_error()?)
+}
+
+pub(super) async fn list_findings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    encode_report(&request.gateway.list_findings().await.map_s3_error()?)
+}
+
+pub(super) async fn set_quarantine(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let QuarantineRequest {
+        node,
+        is_quarantined,
+    } = request.parse_command()?;
+    encode_report(
+        &request
+            .gateway
+            .set_quarantine(&node, is_quarantined)
+            .await
+            .map_s3_error()?,
+    )
+}

@@ -1,0 +1,243 @@
+//! Determines which ranges of an active slot are bad.
+//!
+//! Chains start and end at the edges of damaged ranges, and an honest helper reports a partial
+//! record as damage. A false edge would therefore spread to every slot of the volume. So a damaged
+//! range ends only where a record with a valid tag starts, or at the end of the requested range.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use clast_metadata::{FindingKind, MetadataError};
+use clast_node::protocol::{AuditReport, SlotError};
+use clast_planner::RangeSet;
+use clast_rpc::CallError;
+use tokio::time::Instant;
+
+use super::ObservedSlot;
+use crate::audit::{AuditError, AuditSubject, audit_batch};
+use crate::context::get_peer;
+
+/// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
+const MAX_INVALID_PROOF_COUNT: usize = 64;
+
+/// The condition of a prefix of a range.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Inspection {
+    /// The end of the prefix, which is a record boundary.
+    pub end: u64,
+    /// The parts of the prefix without a valid proof.
+    pub damaged: RangeSet,
+    /// The number of answers in which the node vouched for invalid records.
+    invalid_proof_count: usize,
+}
+
+impl Inspection {
+    /// Applies the audit of a prefix of `self.end..range_end`, and returns the length limit of the
+    /// next audit.
+    fn apply_audit(
+        &mut self,
+        result: Result<AuditReport, AuditError>,
+        range_end: u64,
+    ) -> Result<u64, AuditError> {
+        self.invalid_proof_count +=
+            usize::from(!matches!(result, Ok(_) | Err(AuditError::Call(_))));
+        let bad_range = match result {
+            Ok(report) => {
+                report
+                    .damaged
+                    .into_iter()
+                    .for_each(|range| self.damaged.insert(range));
+                self.end = report.end;
+                return Ok(u64::MAX);
+            }
+            Err(AuditError::InvalidProof {
+                range,
+                record_count,
+            }) if self.invalid_proof_count < MAX_INVALID_PROOF_COUNT => {
+                if record_count > 1 {
+                    return Ok((range.end - range.start) / 2);
+                }
+                range
+            }
+            Err(AuditError::Call(error))
+                if self.invalid_proof_count == 0
+                    && error != CallError::Remote(SlotError::NotFound) =>
+            {
+                return Err(error.into());
+            }
+            Err(_) => self.end..range_end,
+        };
+        self.end = bad_range.end;
+        self.damaged.insert(bad_range);
+        Ok(u64::MAX)
+    }
+
+    fn is_complete(&self, stop_offset: u64, range_end: u64) -> bool {
+        self.end >= range_end || (self.end >= stop_offset && !self.damaged.contains(self.end - 1))
+    }
+}
+
+/// Inspects at least the first `min_length` bytes of `range` through `audit`, which takes a range
+/// and a length limit.
+async fn inspect_records<F: Future<Output = Result<AuditReport, AuditError>>>(
+    range: Range<u64>,
+    min_length: u64,
+    audit: impl Fn(Range<u64>, u64) -> F,
+) -> Result<Inspection, AuditError> {
+    let stop_offset = range.start.saturating_add(min_length.max(1));
+    let mut inspection = Inspection {
+        end: range.start,
+        ..Inspection::default()
+    };
+    let mut length_limit = min_length;
+    while !inspection.is_complete(stop_offset, range.end) {
+        let start = inspection.end;
+        let result = audit(start..range.end, length_limit).await;
+        let max_length = inspection.apply_audit(result, range.end)?;
+        length_limit = if inspection.end == start {
+            max_length.min(length_limit / 2)
+        } else {
+            stop_offset.saturating_sub(inspection.end)
+        };
+    }
+    Ok(inspection)
+}
+
+impl ObservedSlot<'_> {
+    /// Audits at least the first `min_length` bytes of `range`, both ends of which must be record
+    /// boundaries, and commits any damage and finding. Returns `None` if the node gave no proof.
+    pub async fn inspect_range(
+        self,
+        range: Range<u64>,
+        min_length: u64,
+        timeout: Duration,
+    ) -> Result<Option<Inspection>, MetadataError> {
+        let index = self.slot.as_usize();
+        let Some(node) = self.view.topology().get_node(self.volume.slots[index].node) else {
+            return Ok(None);
+        };
+        let subject = &AuditSubject {
+            peer: get_peer(node),
+            slot_file: self.volume.get_slot_file(self.slot),
+            row: self.volume.matrix.row(index),
+            volume: self.volume,
+        };
+        let deadline = Instant::now() + timeout;
+        let audit = |range, length_limit| async move {
+            let timeout = deadline - Instant::now();
+            Ok(
+                audit_batch(self.context, subject, range, length_limit, timeout)
+                    .await?
+                    .0,
+            )
+        };
+        let inspection = inspect_records(range, min_length, audit)
+            .await
+            .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))
+            .ok();
+        if let Some(inspection) = &inspection {
+            self.commit_inspection(inspection).await?;
+        }
+        Ok(inspection)
+    }
+
+    async fn commit_inspection(&self, inspection: &Inspection) -> Result<(), MetadataError> {
+        let (Some(first), Some(last)) = (
+            inspection.damaged.iter().next(),
+            inspection.damaged.iter().next_back(),
+        ) else {
+            return Ok(());
+        };
+        // A file that was replaced, or a range that was released, during the audit is not damage.
+        let file = self.volume.get_slot_file(self.slot);
+        let view = self.context.cluster.refresh().await?;
+        let current = view
+            .get_volume(file.volume)
+            .map_or(self.volume, |volume| volume);
+        let known_damage = &self.volume.slots[self.slot.as_usize()].damaged;
+        let mut new_ranges = Vec::from_iter(inspection.damaged.iter());
+        new_ranges.retain(|range| {
+            current.get_slot_file(self.slot) == file
+                && !current.released.covers(range)
+                && !known_damage.covers(range)
+        });
+        let kind = match inspection.invalid_proof_count {
+            0 if new_ranges.is_empty() => return Ok(()),
+            0 => FindingKind::Damage,
+            _ => FindingKind::ForgedProof,
+        };
+        self.record_finding(self.build_finding(kind, first.start..last.end))
+            .await;
+        for range in new_ranges {
+            self.context
+                .metadata
+                .mark_range_damaged(file, range)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECORD_LENGTH: u64 = 1000;
+    const SLOT_LENGTH: u64 = 1024 * RECORD_LENGTH;
+
+    /// Inspects the first half of a slot in which `is_forged` selects the records with a bad tag.
+    async fn inspect_forged_slot(is_forged: fn(u64) -> bool) -> Inspection {
+        let audit = |range: Range<u64>, length_limit: u64| async move {
+            let record_count = length_limit.max(1).div_ceil(RECORD_LENGTH);
+            let range = range.start..range.start + record_count * RECORD_LENGTH;
+            if (range.start / RECORD_LENGTH..range.end / RECORD_LENGTH).any(is_forged) {
+                let record_count = record_count as usize;
+                return Err(AuditError::InvalidProof {
+                    range,
+                    record_count,
+                });
+            }
+            Ok(AuditReport {
+                end: range.end,
+                records: Vec::new(),
+                damaged: Vec::new(),
+            })
+        };
+        inspect_records(0..SLOT_LENGTH, SLOT_LENGTH / 2, audit)
+            .await
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn bisection_isolates_forged_records_within_its_budget() {
+        let inspection = inspect_forged_slot(|index| [7, 8, 511].contains(&index)).await;
+        assert_eq!(
+            inspection.damaged,
+            vec![(7000, 9000), (511_000, 512_000)].into()
+        );
+        assert_eq!(inspection.end, 513_000);
+
+        let inspection = inspect_forged_slot(|index| index >= 100).await;
+        assert_eq!(inspection.damaged, vec![(100_000, SLOT_LENGTH)].into());
+        assert_eq!(inspection.invalid_proof_count, MAX_INVALID_PROOF_COUNT);
+    }
+
+    #[tokio::test]
+    async fn a_damaged_range_cannot_end_inside_a_record() {
+        let audit = |range: Range<u64>, _| async move {
+            let damaged = 0..1500;
+            match range.start {
+                0 => Ok(AuditReport {
+                    end: damaged.end,
+                    records: Vec::new(),
+                    damaged: vec![damaged],
+                }),
+                offset => Err(AuditError::InvalidLayout { offset }),
+            }
+        };
+        let inspection = inspect_records(0..SLOT_LENGTH, RECORD_LENGTH, audit)
+            .await
+            .unwrap();
+        assert_eq!(inspection.damaged, vec![(0, SLOT_LENGTH)].into());
+    }
+}

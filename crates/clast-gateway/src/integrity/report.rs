@@ -1,0 +1,178 @@
+//! The JSON documents about scrub and findings. Add fields, but do not rename them.
+
+use std::ops::Range;
+
+use clast_metadata::{ClusterView, Finding, FindingKind};
+use clast_planner::{Membership, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::scrub_schedule::ScrubSchedule;
+use crate::context::Context;
+
+/// The progress of the scrub. Counts of slots and bytes cover each volume's latest pass.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubReport {
+    /// The time between two passes over a volume.
+    pub interval_seconds: u64,
+    /// The number of volumes.
+    pub volume_count: usize,
+    /// The number of volumes for which the latest request for a scrub still waits.
+    pub pending_volume_count: usize,
+    /// The number of volumes without a complete pass in the last two intervals.
+    pub overdue_volume_count: usize,
+    /// The bytes that passes under way have left to audit, over all slots.
+    pub remaining_bytes: u64,
+    /// When the least recently scrubbed volume completed a pass, if any volume has.
+    pub oldest_pass_time: Option<String>,
+    /// The number of slots in which the scrub found damage.
+    pub damaged_slot_count: usize,
+    /// The number of slots that were unavailable or gave no proof.
+    pub skipped_slot_count: usize,
+    /// The number of slots that have a damaged range now.
+    pub unrepaired_slot_count: usize,
+    /// The number of slots that are being repaired or moved now.
+    pub active_transfer_count: usize,
+}
+
+/// The quarantined nodes and each node's latest findings.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FindingsReport {
+    /// The member nodes in quarantine.
+    pub quarantined_nodes: Vec<QuarantineReport>,
+    /// The pairs of nodes that chains avoid.
+    pub bad_edges: Vec<[String; 2]>,
+    /// The findings, oldest first.
+    pub findings: Vec<FindingReport>,
+}
+
+/// One quarantined node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuarantineReport {
+    /// The node's name.
+    pub node: String,
+    /// The decisive finding, or `None` if an operator imposed the quarantine.
+    pub cause: Option<FindingReport>,
+}
+
+/// One observation of damaged or forged data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindingReport {
+    /// The time in RFC 3339 format.
+    pub time: String,
+    /// What was observed.
+    pub kind: FindingKind,
+    /// The name of the slot's holder.
+    pub node: String,
+    /// The name of the receiver, if the finding is about an edge.
+    pub peer: Option<String>,
+    /// The volume ID.
+    pub volume: u64,
+    /// The slot index.
+    pub slot: usize,
+    /// The affected range of record space.
+    pub range: Range<u64>,
+}
+
+/// The command that imposes or lifts a quarantine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuarantineRequest {
+    /// The node's name.
+    pub node: String,
+    /// The new state.
+    pub is_quarantined: bool,
+}
+
+/// Reports the progress of the scrub in `view`.
+pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
+    let (schedule, now) = (
+        ScrubSchedule::new(context.get_scrub_interval(), view),
+        Timestamp::now(),
+    );
+    let mut report = ScrubReport {
+        interval_seconds: schedule.interval.as_secs(),
+        volume_count: view.volume_count(),
+        ..ScrubReport::default()
+    };
+    let mut oldest_time = None;
+    for volume in view.volumes() {
+        let progress = view.get_scrub_progress(volume.id);
+        report.pending_volume_count += usize::from(schedule.is_pending(volume.id, progress));
+        report.unrepaired_slot_count += volume
+            .slots
+            .iter()
+            .filter(|slot| !slot.damaged.is_empty())
+            .count();
+        report.active_transfer_count += volume.transfers.len();
+        if let Some(progress) = progress {
+            let remaining_length = volume
+                .committed_length
+                .saturating_sub(progress.next_offset.unwrap_or(u64::MAX));
+            report.remaining_bytes += remaining_length * volume.slots.len() as u64;
+            report.overdue_volume_count += usize::from(schedule.is_overdue(progress, now));
+            report.damaged_slot_count += progress.damaged_slots.len();
+            report.skipped_slot_count += progress.skipped_slots.len();
+            oldest_time = progress.completed_at.into_iter().chain(oldest_time).min();
+        }
+    }
+    report.oldest_pass_time = oldest_time.map(format_time);
+    report
+}
+
+/// Reports the evidence in `view` about the member nodes.
+pub fn describe_findings(view: &ClusterView) -> FindingsReport {
+    let mut report = FindingsReport::default();
+    let topology = view.topology();
+    for node in topology
+        .nodes()
+        .filter(|node| node.membership != Membership::Removed)
+    {
+        let findings = view.get_findings(node.id);
+        if node.quarantined {
+            let cause = findings.and_then(|findings| findings.quarantine_cause.as_ref());
+            report.quarantined_nodes.push(QuarantineReport {
+                node: node.name.clone(),
+                cause: cause.map(|finding| describe_finding(view, finding)),
+            });
+        }
+        if let Some(findings) = findings {
+            report.findings.extend(
+                findings
+                    .recent
+                    .iter()
+                    .map(|finding| describe_finding(view, finding)),
+            );
+            let peers = findings
+                .bad_peers
+                .range(node.id..)
+                .filter_map(|&peer| topology.get_node(peer));
+            report
+                .bad_edges
+                .extend(peers.map(|peer| [node.name.clone(), peer.name.clone()]));
+        }
+    }
+    report
+        .findings
+        .sort_by(|left, right| left.time.cmp(&right.time));
+    report
+}
+
+fn describe_finding(view: &ClusterView, finding: &Finding) -> FindingReport {
+    FindingReport {
+        time: format_time(finding.time),
+        kind: finding.kind,
+        node: get_node_name(view, finding.node),
+        peer: finding.peer.map(|peer| get_node_name(view, peer)),
+        volume: finding.file.volume.0,
+        slot: finding.file.slot.as_usize(),
+        range: finding.range.clone(),
+    }
+}
+
+pub(super) fn get_node_name(view: &ClusterView, id: NodeId) -> String {
+    let node = view.topology().get_node(id);
+    node.map_or_else(|| format!("(former node {id})"), |node| node.name.clone())
+}
+
+fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_millis(time.into()).to_string()
+}

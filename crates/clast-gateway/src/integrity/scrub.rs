@@ -1,0 +1,199 @@
+//! Audits every slot of this gateway's volumes, one batch at a time.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, FindingKind, MetadataError, ScrubProgress, ScrubRequest};
+use clast_planner::{Timestamp, Volume, VolumeId};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::{Instant, sleep};
+
+use super::scrub_schedule::ScrubSchedule;
+use super::{ObservedSlot, ScrubReport, describe_scrub};
+use crate::Gateway;
+use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
+use crate::context::Context;
+use crate::repair::{is_assigned, wait_for_view};
+
+const MAX_RUNNING_VOLUME_COUNT: usize = 8;
+/// How often progress is committed, which bounds the work that a takeover repeats.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// The time between scans of the volume table is a hundredth of the interval, within these bounds.
+const MIN_SCAN_DELAY: Duration = Duration::from_millis(100);
+const MAX_SCAN_DELAY: Duration = Duration::from_secs(10);
+/// The audit timeout of a slot that the pass has skipped before, so that it cannot stall the pass.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn run_scrubber(context: Arc<Context>) {
+    let context = &*context;
+    let overdue_volumes: Gauge = Gauge::default();
+    context.metrics.lock().register(
+        "scrub_overdue_volumes",
+        "Volumes without a complete scrub pass in the last two intervals",
+        overdue_volumes.clone(),
+    );
+    let (mut tasks, mut running_volumes) = (FuturesUnordered::new(), HashSet::new());
+    loop {
+        let view = context.cluster.get_view();
+        overdue_volumes.set(describe_scrub(context, &view).overdue_volume_count as i64);
+        for id in list_due_volumes(context, &view) {
+            if tasks.len() < MAX_RUNNING_VOLUME_COUNT && running_volumes.insert(id) {
+                tasks.push(async move {
+                    if let Err(error) = scrub_volume(context, id).await {
+                        tracing::debug!(volume = %id, %error, "cannot commit scrub progress");
+                        sleep(MAX_SCAN_DELAY).await;
+                    }
+                    id
+                });
+            }
+        }
+        let get_assignment =
+            |view: &ClusterView| (view.scrub_request(), Vec::from_iter(view.live_gateways()));
+        let assignment = get_assignment(&view);
+        tokio::select! {
+            Some(id) = tasks.next() => drop(running_volumes.remove(&id)),
+            () = wait_for_view(context, |view| (get_assignment(view) != assignment).then_some(())) => {}
+            () = sleep((context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY)) => {}
+        }
+    }
+}
+
+/// Lists this gateway's volumes that have work due, least recently scrubbed first.
+fn list_due_volumes(context: &Context, view: &ClusterView) -> Vec<VolumeId> {
+    let (schedule, now) = (
+        ScrubSchedule::new(context.get_scrub_interval(), view),
+        Timestamp::now(),
+    );
+    let mut ids: Vec<_> = view
+        .volumes()
+        .filter(|volume| {
+            schedule
+                .find_due_work(volume, view.get_scrub_progress(volume.id), now)
+                .is_some()
+        })
+        .map(|volume| volume.id)
+        .filter(|id| is_assigned(context, view, id.0))
+        .collect();
+    ids.sort_by_cached_key(|&id| {
+        view.get_scrub_progress(id)
+            .map(|progress| progress.completed_at)
+    });
+    ids
+}
+
+/// Audits the due batches of a volume until the next checkpoint, and commits the progress.
+async fn scrub_volume(context: &Context, id: VolumeId) -> Result<(), MetadataError> {
+    let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
+    let mut progress = context.cluster.get_view().get_scrub_progress(id).cloned();
+    while Instant::now() < checkpoint_time
+        && let view = context.cluster.get_view()
+        && let Some(volume) = view.get_volume(id)
+        && let Some(due) = ScrubSchedule::new(context.get_scrub_interval(), &view).find_due_work(
+            volume,
+            progress.as_ref(),
+            Timestamp::now(),
+        )
+    {
+        let progress = progress.insert(due);
+        if let Some(offset) = progress.next_offset {
+            scrub_batch(context, &view, volume, offset, progress).await?;
+        }
+        if progress.next_offset.is_none() {
+            break;
+        }
+    }
+    if let Some(mut progress) = progress {
+        progress.sequence += 1;
+        context.metadata.record_scrub_progress(id, progress).await?;
+        context.cluster.refresh().await?;
+    }
+    Ok(())
+}
+
+/// Inspects the first unreleased batch at or after `offset` in every slot, and advances `progress`.
+async fn scrub_batch(
+    context: &Context,
+    view: &ClusterView,
+    volume: &Volume,
+    offset: u64,
+    progress: &mut ScrubProgress,
+) -> Result<(), MetadataError> {
+    let mut end = volume.committed_length;
+    if let Some(range) = volume.released.find_gaps(offset..end).first() {
+        let skipped_slots = &progress.skipped_slots;
+        let inspections = join_all(volume.iter_slots().map(|(slot, entry)| async move {
+            if !entry.is_available(view.topology()) {
+                return Ok((slot, None));
+            }
+            let observed = ObservedSlot {
+                context,
+                view,
+                volume,
+                slot,
+            };
+            let was_skipped = skipped_slots.contains(&slot);
+            let timeout = if was_skipped {
+                RETRY_TIMEOUT
+            } else {
+                AUDIT_TIMEOUT
+            };
+            let inspection = observed
+                .inspect_range(range.clone(), get_batch_length(context.profile), timeout)
+                .await?;
+            if inspection.is_none() && !was_skipped {
+                observed
+                    .record_finding(
+                        observed.build_finding(FindingKind::MissingProof, range.clone()),
+                    )
+                    .await;
+            }
+            Ok::<_, MetadataError>((slot, inspection))
+        }));
+        end = range.end;
+        for result in inspections.await {
+            let (slot, inspection) = result?;
+            let Some(inspection) = inspection else {
+                progress.skipped_slots.insert(slot);
+                continue;
+            };
+            end = end.min(inspection.end);
+            if !inspection.damaged.is_empty() {
+                progress.damaged_slots.insert(slot);
+            }
+        }
+    }
+    progress.next_offset = (end < volume.committed_length).then_some(end);
+    if progress.next_offset.is_none() {
+        progress.completed_at = Some(Timestamp::now());
+    }
+    Ok(())
+}
+
+impl Gateway {
+    /// Reports the progress of the scrub. The result is linearizable.
+    pub async fn get_scrub_report(&self) -> Result<ScrubReport, MetadataError> {
+        Ok(describe_scrub(
+            &self.context,
+            &*self.context.cluster.refresh().await?,
+        ))
+    }
+
+    /// Makes the gateways audit every volume from its start, without pacing.
+    pub async fn request_scrub(&self) -> Result<ScrubReport, MetadataError> {
+        let view = self.context.cluster.refresh().await?;
+        let request = ScrubRequest {
+            number: view.scrub_request().number + 1,
+            last_volume: view
+                .volumes()
+                .next_back()
+                .map(|volume| volume.id)
+                .unwrap_or_default(),
+        };
+        self.context.metadata.request_scrub(request).await?;
+        self.get_scrub_report().await
+    }
+}

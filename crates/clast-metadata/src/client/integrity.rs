@@ -1,0 +1,39 @@
+//! Calls about findings, quarantine and the scrub.
+
+use clast_planner::{NodeId, VolumeId};
+
+use super::{MetadataClient, Result, Transport};
+use crate::cluster::findings::{LiftQuarantine, RecordFinding};
+use crate::cluster::scrub::{RecordScrubProgress, RequestScrub};
+use crate::{Finding, ScrubProgress, ScrubRequest};
+
+impl<T: Transport> MetadataClient<T> {
+    /// Stores `finding`, and returns the nodes that it puts in quarantine. `revision` is that of a
+    /// view from before the observation: a finding that predates a lift is ignored.
+    pub async fn record_finding(&self, finding: Finding, revision: u64) -> Result<Vec<NodeId>> {
+        self.propose_to_cluster(RecordFinding { finding, revision })
+            .await
+    }
+
+    /// Ends the quarantine of `node`, and clears its bad edges and its count of false reads.
+    /// `revision` is that of a refreshed view.
+    pub async fn lift_quarantine(&self, node: NodeId, revision: u64) -> Result<()> {
+        self.propose_to_cluster(LiftQuarantine { node, revision })
+            .await
+    }
+
+    /// Stores `request` unless a later one is stored.
+    pub async fn request_scrub(&self, request: ScrubRequest) -> Result<()> {
+        self.propose_to_cluster(RequestScrub { request }).await
+    }
+
+    /// Stores `progress` if its sequence number exceeds the stored one.
+    pub async fn record_scrub_progress(
+        &self,
+        volume: VolumeId,
+        progress: ScrubProgress,
+    ) -> Result<()> {
+        self.propose_to_cluster(RecordScrubProgress { volume, progress })
+            .await
+    }
+}

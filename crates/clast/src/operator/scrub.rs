@@ -1,0 +1,93 @@
+//! `clast scrub`.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::Args;
+use clast_client::Client;
+use clast_gateway::integrity::ScrubReport;
+
+use crate::output::{Report, ReportArguments};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than the longest backoff of the repair queue.
+const REPAIR_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+
+#[derive(Args)]
+pub struct ScrubArguments {
+    /// Wait until every volume is audited and all damage is repaired
+    #[arg(long)]
+    wait: bool,
+    /// Report on the current scrub instead of starting one
+    #[arg(long)]
+    status: bool,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+impl ScrubArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.report.connection.create_client()?;
+        let mut report: ScrubReport = if self.status {
+            client.get_report("scrub", &[]).await?
+        } else {
+            client.post_command("scrub", &()).await?
+        };
+        if self.wait {
+            report = wait_for_scrub(&client, report).await?;
+        }
+        self.report.output.print_report(&report)?;
+        ensure!(
+            !self.wait || report.unrepaired_slot_count == 0,
+            "{} slots are damaged and no repair is running; `clast status` shows the cause",
+            report.unrepaired_slot_count
+        );
+        Ok(())
+    }
+}
+
+/// Returns the first report without pending work, or the last one if repair does not run.
+async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Result<ScrubReport> {
+    let mut activity_time = Instant::now();
+    while report.pending_volume_count + report.unrepaired_slot_count > 0
+        && activity_time.elapsed() < REPAIR_IDLE_TIMEOUT
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        report = client.get_report("scrub", &[]).await?;
+        if report.pending_volume_count + report.active_transfer_count > 0 {
+            activity_time = Instant::now();
+        }
+    }
+    Ok(report)
+}
+
+impl Report for ScrubReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let interval = humantime::format_duration(Duration::from_secs(self.interval_seconds));
+        writeln!(output, "Interval\t{interval}")?;
+        writeln!(
+            output,
+            "Volumes\t{}, {} pending, {} overdue",
+            self.volume_count, self.pending_volume_count, self.overdue_volume_count
+        )?;
+        if self.remaining_bytes > 0 {
+            writeln!(
+                output,
+                "In progress\t{} left in the started volumes",
+                ByteSize(self.remaining_bytes)
+            )?;
+        }
+        writeln!(
+            output,
+            "Oldest pass\t{}",
+            self.oldest_pass_time.as_deref().unwrap_or("none yet")
+        )?;
+        writeln!(
+            output,
+            "Slots\t{} found damaged, {} awaiting repair, {} not audited",
+            self.damaged_slot_count, self.unrepaired_slot_count, self.skipped_slot_count
+        )
+    }
+}

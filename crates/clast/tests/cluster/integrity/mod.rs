@@ -1,0 +1,6 @@
+//! Bit rot, forging nodes, and what the participants of a repair receive.
+
+mod colluders;
+mod fixture;
+mod oracle;
+mod scrub;
