@@ -1,6 +1,7 @@
-//! The HTTP front ends of a Clast gateway: S3, the admin API, `/health` and `/metrics`.
+//! The HTTP front ends of a Clast gateway: S3, FDSN, the admin API, `/health` and `/metrics`.
 
 mod admin;
+mod fdsn;
 mod metrics;
 mod monitoring;
 mod query;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use clast_gateway::Gateway;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
 pub use crate::tls::{TlsError, TlsFiles};
 
@@ -30,6 +32,8 @@ pub struct ApiConfig {
     pub tls: Option<TlsFiles>,
     /// The region that buckets report. Requests may be signed for any region.
     pub region: String,
+    /// The upstream of `/fdsnws/station/`, if that service is offered.
+    pub station_proxy: Option<StationProxy>,
 }
 
 /// The reason why [`serve`] ended before its shutdown.
@@ -65,7 +69,11 @@ pub async fn serve(
     let tls = config.tls.map(TlsFiles::create_acceptor).transpose()?;
     tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
 
-    let router = Arc::new(Router::new(gateway.clone(), config.region));
+    let router = Arc::new(Router::new(
+        gateway.clone(),
+        config.region,
+        config.station_proxy,
+    ));
     let servers = futures::future::join(
         server::serve_endpoint(s3_listener, Endpoint::S3, &tls, &router, &shutdown),
         server::serve_endpoint(admin_listener, Endpoint::Admin, &tls, &router, &shutdown),

@@ -1,4 +1,4 @@
-//! Request metrics of the S3 endpoint.
+//! Request metrics of the S3 and FDSN services.
 
 use std::time::Duration;
 
@@ -22,11 +22,11 @@ pub(crate) struct HttpMetrics {
 }
 
 impl HttpMetrics {
-    pub(crate) fn register(registry: &mut Registry) -> Self {
+    pub(crate) fn register(registry: &mut Registry, service: &str) -> Self {
         let durations: Family<_, _> =
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16)));
         registry.register_with_unit(
-            "s3_request_duration",
+            format!("{service}_request_duration"),
             "Time from the request headers to the response headers",
             Unit::Seconds,
             durations.clone(),

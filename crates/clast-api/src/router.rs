@@ -1,4 +1,4 @@
-//! Dispatches a request to S3, the admin API, `/health` or `/metrics`.
+//! Dispatches a request to S3, FDSN, the admin API, `/health` or `/metrics`.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use s3s::{Body, HttpRequest, HttpResponse};
 
 use crate::admin::response::create_text_response;
+use crate::fdsn::{self, FdsnServices, StationProxy};
 use crate::metrics::HttpMetrics;
 use crate::s3::SignedService;
 use crate::{admin, monitoring};
@@ -26,17 +27,27 @@ pub(crate) enum Endpoint {
 pub(crate) struct Router {
     gateway: Arc<Gateway>,
     signed_service: SignedService,
-    metrics: HttpMetrics,
+    fdsn: Arc<FdsnServices>,
+    s3_metrics: HttpMetrics,
+    fdsn_metrics: HttpMetrics,
 }
 
 impl Router {
-    pub(crate) fn new(gateway: Arc<Gateway>, region: String) -> Self {
-        let metrics = HttpMetrics::register(&mut gateway.metrics().lock());
-        let admin_api = admin::AdminApi::new(gateway.clone());
+    pub(crate) fn new(
+        gateway: Arc<Gateway>,
+        region: String,
+        station_proxy: Option<StationProxy>,
+    ) -> Self {
+        let [s3_metrics, fdsn_metrics] = ["s3", "fdsn"]
+            .map(|service| HttpMetrics::register(&mut gateway.metrics().lock(), service));
+        let fdsn = Arc::new(FdsnServices::new(gateway.clone(), station_proxy));
+        let admin_api = admin::AdminApi::new(gateway.clone(), fdsn.clone());
         Self {
             signed_service: SignedService::new(gateway.clone(), region, admin_api),
             gateway,
-            metrics,
+            fdsn,
+            s3_metrics,
+            fdsn_metrics,
         }
     }
 
@@ -71,9 +82,15 @@ impl Router {
     async fn handle_s3_request(&self, request: HttpRequest) -> HttpResponse {
         let start_time = Instant::now();
         let method = request.method().clone();
-        let response = self.signed_service.handle_request(request).await;
-        self.metrics
-            .record_request(&method, response.status(), start_time.elapsed());
+        let (response, metrics) = if request.uri().path().starts_with(fdsn::PATH_PREFIX) {
+            (self.fdsn.handle_request(request).await, &self.fdsn_metrics)
+        } else {
+            (
+                self.signed_service.handle_request(request).await,
+                &self.s3_metrics,
+            )
+        };
+        metrics.record_request(&method, response.status(), start_time.elapsed());
         response
     }
 

@@ -66,7 +66,7 @@ impl ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     config: Arc<ClientConfig>,
-    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: ConnectionPool,
 }
 
 impl Client {
@@ -78,28 +78,7 @@ impl Client {
                 config.endpoint
             ))
         })?;
-        let mut roots = RootCertStore::empty();
-        if config.endpoint.starts_with("https") {
-            roots.add_parsable_certificates(load_certificates(config.ca_bundle.as_deref())?);
-        }
-        let mut tcp_connector = HttpConnector::new();
-        tcp_connector.enforce_http(false);
-        tcp_connector.set_nodelay(true);
-        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(
-                rustls::ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-                    .with_safe_default_protocol_versions()
-                    .expect("the default provider supports the default protocol versions")
-                    .with_root_certificates(roots)
-                    .with_no_client_auth(),
-            )
-            .https_or_http()
-            .enable_http1()
-            .wrap_connector(tcp_connector);
-        let pool = legacy::Client::builder(TokioExecutor::new())
-            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(connector);
+        let pool = create_pool(&config.endpoint, config.ca_bundle.as_deref())?;
         Ok(Self {
             config: Arc::new(config),
             pool,
@@ -238,6 +217,36 @@ impl Client {
             source: source.into(),
         }
     }
+}
+
+/// Pooled HTTP or HTTPS connections, without signing or retries.
+pub type ConnectionPool = legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
+/// Creates a pool for `url` that trusts `ca_bundle`, or else the operating system's certificates.
+pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool, ClientError> {
+    let mut roots = RootCertStore::empty();
+    if url.starts_with("https") {
+        roots.add_parsable_certificates(load_certificates(ca_bundle)?);
+    }
+    let mut tcp_connector = HttpConnector::new();
+    tcp_connector.enforce_http(false);
+    tcp_connector.set_nodelay(true);
+    tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    let connector = HttpsConnectorBuilder::new()
+        .with_tls_config(
+            rustls::ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .expect("the default provider supports the default protocol versions")
+                .with_root_certificates(roots)
+                .with_no_client_auth(),
+        )
+        .https_or_http()
+        .enable_http1()
+        .wrap_connector(tcp_connector);
+    let pool = legacy::Client::builder(TokioExecutor::new())
+        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .build(connector);
+    Ok(pool)
 }
 
 fn normalize_endpoint(endpoint: &str) -> Option<String> {

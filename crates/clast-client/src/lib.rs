@@ -10,7 +10,7 @@ mod error;
 mod request;
 mod s3;
 
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, ConnectionPool, create_pool};
 pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};
 pub use error::ClientError;
 pub use request::Request;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Interval, MAX_RECORD_LENGTH, Quality, SkipReason, Span, Time, join_spans};
+use crate::{Channel, Interval, Quality, SkipReason, Span, Time, join_spans};
 
 /// Keeps a file's catalog rows within one log entry.
 const MAX_SERIES_COUNT: usize = 20_000;
@@ -74,6 +74,17 @@ pub struct SeriesIndex {
 }
 
 impl SeriesIndex {
+    pub(crate) fn count_entries(&self) -> usize {
+        self.blocks.len() + self.spans.len()
+    }
+
+    pub(crate) fn append_span(&mut self, span: Span) {
+        match self.spans.last_mut() {
+            Some(last) if last.is_continued_by(&span) => last.interval.end = span.interval.end,
+            _ => self.spans.push(span),
+        }
+    }
+
     /// Returns the blocks that may have samples in `windows`, which are ascending and disjoint.
     pub fn find_blocks(&self, windows: &[Interval]) -> Vec<Block> {
         let Some((first, last)) = windows.first().zip(windows.last()) else {
@@ -146,98 +157,12 @@ impl FileIndex {
         index
     }
 
-    /// Returns the *seams* of a file that was indexed in `parts`, each given with its size: the
-    /// ranges that may hold a record that a part boundary splits.
-    pub fn find_seams(parts: &[(u64, Self)]) -> Vec<Range<u64>> {
-        const MAX_DISTANCE: u64 = MAX_RECORD_LENGTH as u64;
-        let mut seams: Vec<Range<u64>> = Vec::new();
-        let mut boundary = 0;
-        for [(left_size, left), (right_size, right)] in parts.array_windows() {
-            boundary += left_size;
-            let [left_records, right_records] =
-                [left, right].map(|index| index.summary.record_range.as_ref());
-            let tail_length = left_size - left_records.map_or(0, |range| range.end);
-            let head_length = right_records.map_or(*right_size, |range| range.start);
-            let is_unrecognized = tail_length >= MAX_DISTANCE
-                && *left == Self::from_unrecognized(*left_size)
-                && right_records.is_none();
-            if tail_length > 0 && !is_unrecognized {
-                let start = boundary - tail_length.min(MAX_DISTANCE);
-                let end = boundary + head_length.min(MAX_DISTANCE);
-                match seams.last_mut() {
-                    Some(previous) if previous.end > start => previous.end = end,
-                    _ => seams.push(start..end),
-                }
-            }
+    /// Creates an index from series whose spans are in any order.
+    pub(crate) fn new(summary: Summary, mut series: BTreeMap<SeriesId, SeriesIndex>) -> Self {
+        for SeriesIndex { spans, .. } in series.values_mut() {
+            let joined = join_spans(spans.drain(..).map(|span| (span, ())).collect());
+            spans.extend(joined.into_iter().map(|(span, ())| span));
         }
-        seams
-    }
-
-    /// Combines the indices of `parts` with those of the ranges from [`Self::find_seams`].
-    pub fn assemble(
-        parts: Vec<(u64, Self)>,
-        seams: Vec<(Range<u64>, Self)>,
-    ) -> Result<Self, IndexLimitError> {
-        let mut file = Self::default();
-        let mut seams = seams.into_iter().peekable();
-        let (mut offset, mut seam_end) = (0, 0);
-        for (size, part) in parts {
-            let seam = seams.next_if(|(range, _)| range.start < offset + size);
-            let seam_start = seam.as_ref().map_or(u64::MAX, |(range, _)| range.start);
-            file.append_index(part, offset, seam_end..seam_start);
-            if let Some((range, index)) = seam {
-                seam_end = range.end;
-                file.append_index(index, range.start, range);
-            }
-            offset += size;
-        }
-        file.normalize()
-    }
-
-    /// Appends the index of the bytes at `offset`. Its skipped ranges count only within `scope`.
-    fn append_index(&mut self, other: Self, offset: u64, scope: Range<u64>) {
-        let summary = &mut self.summary;
-        summary.record_count += other.summary.record_count;
-        summary.record_bytes += other.summary.record_bytes;
-        if let Some(range) = other.summary.record_range {
-            summary.extend_record_range(offset + range.start..offset + range.end);
-        }
-        for SkippedRange { range, reason } in other.summary.skipped {
-            let range = scope.start.max(offset + range.start)..scope.end.min(offset + range.end);
-            summary.add_skipped_range(range, reason);
-        }
-        for (id, SeriesIndex { blocks, spans }) in other.series {
-            let series = self.series.entry(id).or_default();
-            let shift_block = |block: Block| Block {
-                offset: offset + block.offset,
-                ..block
-            };
-            series.blocks.extend(blocks.into_iter().map(shift_block));
-            series.spans.extend(spans);
-        }
-    }
-
-    /// Returns the number of blocks and spans.
-    fn count_entries(&self) -> usize {
-        self.series
-            .values()
-            .map(|series| series.blocks.len() + series.spans.len())
-            .sum()
-    }
-
-    /// Adds this part's entries to `entry_count`, and fails once a file of all parts would.
-    pub fn accumulate_entries(&self, entry_count: &mut usize) -> Result<(), IndexLimitError> {
-        *entry_count += self.count_entries();
-        check_limits(self.series.len(), *entry_count)
-    }
-
-    /// Sorts and joins the spans, and checks the limits.
-    pub(crate) fn normalize(mut self) -> Result<Self, IndexLimitError> {
-        for series in self.series.values_mut() {
-            let spans = join_spans(series.spans.drain(..).map(|span| (span, ())).collect());
-            series.spans = spans.into_iter().map(|(span, ())| span).collect();
-        }
-        check_limits(self.series.len(), self.count_entries())?;
-        Ok(self)
+        Self { summary, series }
     }
 }

@@ -57,7 +57,7 @@ impl Indexer {
         check_limits(series.len(), entry_count)?;
         let take_series = |(id, index)| (id, std::mem::take(&mut series[index]));
         let series = series_by_id.into_iter().map(take_series).collect();
-        FileIndex { summary, series }.normalize()
+        Ok(FileIndex::new(summary, series))
     }
 }
 
@@ -131,13 +131,10 @@ impl Builder {
             return;
         }
         self.select_series(header);
-        let SeriesIndex { blocks, spans } = &mut self.series[self.current_series];
-        let previous_count = blocks.len() + spans.len();
+        let series = &mut self.series[self.current_series];
+        self.entry_count -= series.count_entries();
         let span = header.get_span();
-        match spans.last_mut() {
-            Some(last) if last.is_continued_by(&span) => last.interval.end = span.interval.end,
-            _ => spans.push(span),
-        }
+        series.append_span(span);
         let block = Block {
             offset,
             length,
@@ -145,8 +142,8 @@ impl Builder {
             first_second: span.interval.start.to_seconds(),
             last_second: span.interval.end.to_seconds(),
         };
-        append_block(blocks, block);
-        self.entry_count += blocks.len() + spans.len() - previous_count;
+        append_block(&mut series.blocks, block);
+        self.entry_count += series.count_entries();
     }
 
     /// Makes the series of `header` current, and creates it if it is new.

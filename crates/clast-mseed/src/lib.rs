@@ -2,6 +2,7 @@
 //!
 //! The crate does no I/O. Any input is accepted without a panic, in time linear in its length.
 
+mod assembler;
 mod convert;
 mod format;
 mod header;
@@ -12,6 +13,7 @@ mod span;
 mod steim;
 mod time;
 
+pub use assembler::Assembler;
 pub use convert::{ConversionError, convert_to_version2};
 pub use format::{Directory, DirectoryEntry, Extent, FormatError, PREAMBLE_LENGTH};
 pub use header::{Channel, Header, HeaderError, MAX_RECORD_LENGTH, Quality, parse_header};

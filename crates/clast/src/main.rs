@@ -15,6 +15,7 @@ mod repair_summary;
 mod runtime;
 mod server;
 mod simulate;
+mod waveform;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -42,6 +43,9 @@ enum Command {
     Stat(files::StatArguments),
     /// Check that a local file has the content hash of a stored file
     Verify(files::VerifyArguments),
+    /// Fetch waveforms by channel and time, and hide superseded files
+    #[command(subcommand)]
+    Waveform(waveform::WaveformCommand),
     /// Create and list buckets
     #[command(subcommand)]
     Bucket(operator::BucketCommand),
@@ -61,7 +65,7 @@ enum Command {
     /// Run a storage node
     Node(server::NodeArguments),
     /// Run a gateway
-    Gateway(server::GatewayArguments),
+    Gateway(Box<server::GatewayArguments>),
     /// Generate load on any S3 endpoint and check every byte
     Bench(bench::BenchArguments),
     /// Export the fragments of a chunk, and recode or decode them offline
@@ -84,6 +88,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Ls(arguments) => run_async(arguments.run()),
         Command::Stat(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => run_async(arguments.run()),
+        Command::Waveform(command) => run_async(command.run()),
         Command::Bucket(command) => run_async(command.run()),
         Command::Status(arguments) => run_async(operator::show_status(arguments)),
         Command::Scrub(arguments) => run_async(arguments.run()),

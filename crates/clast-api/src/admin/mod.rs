@@ -10,6 +10,7 @@ mod request;
 pub(crate) mod response;
 pub(crate) mod status;
 mod volumes;
+mod waveforms;
 
 use std::sync::Arc;
 
@@ -23,14 +24,18 @@ use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, s3_error};
 use self::membership::change_membership;
 use self::request::AdminRequest;
 use self::response::{create_error_response, encode_report};
+use crate::fdsn::FdsnServices;
 use crate::s3::auth::Requirement;
 
 pub(crate) const PATH_PREFIX: &str = "/clast-admin/v1/";
 
 /// Dispatches the routes whose handlers call [`AdminRequest::authorize_bucket`] themselves.
-async fn route_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Result<HttpResponse> {
     match (request.method(), &request.split_path()[..]) {
         ("GET", ["stat"]) => objects::describe_object(request).await,
+        ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn).await,
+        ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
+        ("POST", ["waveforms", "exclusion"]) => waveforms::set_exclusion(request).await,
         _ => route_administrator_request(request).await,
     }
 }
@@ -63,11 +68,12 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
 
 pub(crate) struct AdminApi {
     gateway: Arc<Gateway>,
+    fdsn: Arc<FdsnServices>,
 }
 
 impl AdminApi {
-    pub(crate) fn new(gateway: Arc<Gateway>) -> Self {
-        Self { gateway }
+    pub(crate) fn new(gateway: Arc<Gateway>, fdsn: Arc<FdsnServices>) -> Self {
+        Self { gateway, fdsn }
     }
 }
 
@@ -78,8 +84,13 @@ impl S3Route for AdminApi {
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
-        let result =
-            async { route_request(&AdminRequest::receive(&self.gateway, request).await?).await };
+        let result = async {
+            route_request(
+                &AdminRequest::receive(&self.gateway, request).await?,
+                &self.fdsn,
+            )
+            .await
+        };
         let response = result.await.unwrap_or_else(create_error_response);
         let (parts, body) = response.into_parts();
         Ok(S3Response {

@@ -1,15 +1,22 @@
 //! Object reports.
 
-use clast_metadata::Permission;
+use std::sync::Arc;
+
+use clast_metadata::{Manifest, Permission};
 use s3s::{HttpResponse, S3Result};
 
 use super::{AdminRequest, encode_report};
 use crate::s3::get::require_manifest;
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let manifest = find_manifest(request).await?;
+    encode_report(&request.gateway.describe_object(&manifest))
+}
+
+/// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.
+pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
     let bucket = request.get_parameter("bucket")?;
     let key = request.get_parameter("key")?;
     request.authorize_bucket(&bucket, Permission::Read).await?;
-    let manifest = require_manifest(request.gateway, &bucket, &key).await?;
-    encode_report(&request.gateway.describe_object(&manifest))
+    require_manifest(request.gateway, &bucket, &key).await
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_metadata::Permission;
+use clast_metadata::{AccessKey, Permission};
+use http::Uri;
 use s3s::{Body, S3Request, S3Result, s3_error};
 use serde::de::DeserializeOwned;
 
@@ -49,6 +50,10 @@ impl<'a> AdminRequest<'a> {
         self.signed.method.as_str()
     }
 
+    pub fn uri(&self) -> &Uri {
+        &self.signed.uri
+    }
+
     /// Returns the path segments after [`PATH_PREFIX`].
     pub fn split_path(&self) -> Vec<&str> {
         self.signed.uri.path()[PATH_PREFIX.len()..]
@@ -73,10 +78,8 @@ impl<'a> AdminRequest<'a> {
             .map_err(|error| s3_error!(InvalidArgument, "invalid command: {error}"))
     }
 
-    pub async fn authorize(&self, requirement: Requirement<'_>) -> S3Result<()> {
-        authorize_request(self.gateway, self.signed.credentials.as_ref(), requirement)
-            .await
-            .map(drop)
+    pub async fn authorize(&self, requirement: Requirement<'_>) -> S3Result<AccessKey> {
+        authorize_request(self.gateway, self.signed.credentials.as_ref(), requirement).await
     }
 
     /// Checks that the access key has `permission` on `bucket`, and that the bucket exists.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part, SecondaryRow};
-use clast_mseed::{Directory, FileIndex, index_bytes};
+use clast_mseed::{Assembler, Directory, FileIndex, index_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, derive_rows, find_index, read_attachment};
@@ -67,21 +67,20 @@ pub(crate) async fn assemble_index(
 ) -> Result<FileIndex, ObjectError> {
     let loads = Vec::from_iter(parts.iter().map(|part| load_part_index(reader, part)));
     let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_READS);
-    let (mut indices, mut entry_count) = (Vec::new(), 0);
+    let mut assembler = Assembler::default();
     while let Some((size, index)) = loads.try_next().await? {
-        index.accumulate_entries(&mut entry_count)?;
-        indices.push((size, index));
+        assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler)).await?;
     }
     let chunks: Arc<[_]> = parts
         .iter()
         .flat_map(|part| part.chunks.iter().copied())
         .collect();
-    let seams = stream::iter(FileIndex::find_seams(&indices))
+    let seams = stream::iter(assembler.find_seams())
         .map(|range| index_seam(reader, chunks.clone(), range))
         .buffered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
-    Ok(run_job(move || FileIndex::assemble(indices, seams)).await?)
+    Ok(run_job(move || assembler.finish(seams)).await?)
 }
 
 async fn load_part_index(reader: &Reader, part: &Part) -> Result<(u64, FileIndex), ObjectError> {
@@ -95,7 +94,7 @@ async fn load_part_index(reader: &Reader, part: &Part) -> Result<(u64, FileIndex
         INTERNAL_ACCESS_KEY,
     )
     .await?;
-    Ok((part.size, FileIndex::decode(&bytes)?))
+    Ok((part.size, run_job(move || FileIndex::decode(&bytes)).await?))
 }
 
 async fn index_seam(

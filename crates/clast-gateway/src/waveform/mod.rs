@@ -29,8 +29,16 @@ pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
+use crate::Gateway;
 use crate::object::ObjectError;
 use crate::read::ReadError;
+
+impl Gateway {
+    /// Returns the key of digest authentication nonces, which is the same on all gateways.
+    pub fn derive_nonce_key(&self) -> [u8; 32] {
+        blake3::derive_key("clast v1 digest nonce", &self.context.keys.manifest_mac)
+    }
+}
 
 /// Why a query has no complete answer.
 #[derive(Debug, thiserror::Error)]

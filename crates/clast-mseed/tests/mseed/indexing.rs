@@ -1,7 +1,7 @@
 //! The index finds every valid record, however the file is damaged, sliced or split into parts.
 
 use clast_mseed::{
-    Directory, FileIndex, IndexLimitError, Indexer, Interval, SkipReason, Time,
+    Assembler, Directory, FileIndex, IndexLimitError, Indexer, Interval, SkipReason, Time,
     convert_to_version2, index_bytes, iter_records, parse_header,
 };
 use rand::Rng;
@@ -34,20 +34,23 @@ fn filter_records(mut records: Vec<&[u8]>, window: Interval) -> Vec<&[u8]> {
     records
 }
 
-fn index_parts(parts: &[&[u8]]) -> Vec<(u64, FileIndex)> {
-    parts
-        .iter()
-        .map(|part| (part.len() as u64, index_bytes(part).unwrap()))
-        .collect()
+fn index_parts(parts: &[&[u8]]) -> Assembler {
+    let mut assembler = Assembler::default();
+    for part in parts {
+        assembler
+            .add_part(part.len() as u64, index_bytes(part).unwrap())
+            .unwrap();
+    }
+    assembler
 }
 
 fn assemble_parts(parts: &[&[u8]]) -> FileIndex {
-    let (file, indices) = (parts.concat(), index_parts(parts));
-    let seams = FileIndex::find_seams(&indices).into_iter().map(|range| {
+    let (file, assembler) = (parts.concat(), index_parts(parts));
+    let seams = assembler.find_seams().into_iter().map(|range| {
         let index = index_bytes(&file[range.start as usize..range.end as usize]);
         (range, index.unwrap())
     });
-    FileIndex::assemble(indices, seams.collect()).unwrap()
+    assembler.finish(seams.collect()).unwrap()
 }
 
 #[test]
@@ -116,9 +119,8 @@ fn mutated_files_index_alike_in_any_slices_and_never_panic() {
 #[test]
 fn aligned_parts_and_other_formats_have_no_seams() {
     let file = Vec::from_iter((0..8).flat_map(|index| build_version2("A", 100 * index)));
-    let find_seams = |file: &[u8], length| {
-        FileIndex::find_seams(&index_parts(&Vec::from_iter(file.chunks(length))))
-    };
+    let find_seams =
+        |file: &[u8], length| index_parts(&Vec::from_iter(file.chunks(length))).find_seams();
     assert_eq!(find_seams(&file, 1024), []);
     assert_eq!(find_seams(&vec![b'x'; 11 << 20], 5 << 20), []);
     assert_eq!(find_seams(&file, 1500), [1024..1536, 2560..3072]);

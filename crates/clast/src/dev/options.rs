@@ -51,6 +51,9 @@ pub struct UpOptions {
     /// systematic or fresh [default: systematic]
     #[arg(long, value_name = "MODE")]
     pub repair_mode: Option<RepairMode>,
+    /// Base URL of a server whose fdsnws-station service the gateways proxy
+    #[arg(long, value_name = "URL")]
+    pub station_url: Option<String>,
     /// Encrypt internal connections, as a cluster on several machines does
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub encrypt_loopback: Option<bool>,
@@ -109,6 +112,7 @@ impl UpOptions {
         set_option(gateway, "site_outage_delay", self.site_outage_delay);
         set_option(gateway, "scrub_interval", self.scrub_interval);
         set_option(gateway, "repair_mode", self.repair_mode);
+        set_option(gateway, "station_url", self.station_url.as_ref());
         settings
     }
 }

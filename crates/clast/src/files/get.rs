@@ -141,24 +141,31 @@ fn join_key(directory: &Path, relative_key: &str) -> anyhow::Result<PathBuf> {
     Ok(directory.join(relative_key))
 }
 
-async fn download_file(context: &TransferContext, transfer: &FileTransfer) -> anyhow::Result<()> {
+/// Creates a file that can replace `destination`, and returns it with the path to persist it at.
+pub fn create_temporary_file(
+    destination: &Path,
+) -> anyhow::Result<(tempfile::NamedTempFile, PathBuf)> {
     ensure!(
-        transfer.path.is_file() || !transfer.path.exists(),
+        destination.is_file() || !destination.exists(),
         "the destination is not a regular file"
     );
-    let path = transfer
-        .path
+    let path = destination
         .canonicalize()
-        .or_else(|_| std::path::absolute(&transfer.path))?;
+        .or_else(|_| std::path::absolute(destination))?;
     let directory = path
         .parent()
         .context("the destination has no parent directory")?;
     std::fs::create_dir_all(directory)?;
-    let (file, temporary_path) = tempfile::Builder::new()
+    let file = tempfile::Builder::new()
         .prefix(".clast-")
         .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(directory)?
-        .into_parts();
+        .tempfile_in(directory)?;
+    Ok((file, path))
+}
+
+async fn download_file(context: &TransferContext, transfer: &FileTransfer) -> anyhow::Result<()> {
+    let (file, path) = create_temporary_file(&transfer.path)?;
+    let (file, temporary_path) = file.into_parts();
     let file = Arc::new(file);
     let download_part = async |range: Range<u64>| {
         let _permit = context.part_permits.acquire().await?;

@@ -8,7 +8,7 @@ mod transfer;
 mod url;
 mod verify;
 
-pub use get::GetArguments;
+pub use get::{GetArguments, create_temporary_file};
 pub use list::ListArguments;
 pub use put::PutArguments;
 pub use stat::StatArguments;

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use clap::Args;
 use clast_gateway::status::StatReport;
+use clast_gateway::waveform::IndexReport;
+use serde::Serialize;
 
 use super::ObjectUrl;
 use crate::output::{Report, ReportArguments};
@@ -20,11 +22,34 @@ pub struct StatArguments {
 
 impl StatArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let stat = self
-            .url
-            .fetch_stat(&self.report.connection.create_client()?)
-            .await?;
-        self.report.output.print_report(&stat)
+        let client = self.report.connection.create_client()?;
+        let stat = self.url.fetch_stat(&client).await?;
+        let query = [("bucket", &*self.url.bucket), ("key", &self.url.key)];
+        // The volumes of a file matter most when they, and so its index, cannot be read.
+        let index = client.get_report("waveforms/index", &query).await;
+        let waveform_index = index
+            .inspect_err(|error| eprintln!("warning: cannot read the time index: {error}"))
+            .ok();
+        self.report.output.print_report(&FileReport {
+            stat,
+            waveform_index,
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct FileReport {
+    #[serde(flatten)]
+    stat: StatReport,
+    waveform_index: Option<IndexReport>,
+}
+
+impl Report for FileReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        self.stat.write_text(output)?;
+        self.waveform_index
+            .iter()
+            .try_for_each(|index| index.write_text(output))
     }
 }
 

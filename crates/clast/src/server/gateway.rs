@@ -33,6 +33,9 @@ pub struct GatewayArguments {
     /// S3 region that the gateway reports
     #[arg(long, env = "CLAST_REGION", default_value = "us-east-1")]
     region: String,
+    /// Base URL of a server whose fdsnws-station service the gateway proxies
+    #[arg(long, env = "CLAST_STATION_URL", value_name = "URL")]
+    station_url: Option<clast_api::StationProxy>,
     /// TOML file with the `access_key` and `secret_key` of the first administrator, installed once per cluster
     #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
     admin_key_file: Option<PathBuf>,
@@ -135,6 +138,7 @@ impl GatewayArguments {
             admin_listen: self.admin_listen,
             tls: check_tls_files(self.tls_certificate, self.tls_key)?,
             region: self.region,
+            station_proxy: self.station_url,
         };
         self.server.run_server(async |shutdown| {
             let Some(gateway) = shutdown

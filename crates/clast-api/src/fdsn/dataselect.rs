@@ -1,0 +1,69 @@
+//! fdsnws-dataselect.
+//!
+//! An answer of up to `BUFFER_LENGTH` is complete before its status is sent. A longer one is
+//! chunked, and a failure closes the connection without the last chunk, which clients report.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use clast_gateway::Gateway;
+use clast_gateway::waveform::{RecordOptions, RecordStream, Search};
+use futures::{StreamExt, TryStreamExt, stream};
+use http::Version;
+use http_body::Frame;
+use http_body_util::StreamBody;
+use s3s::{Body, HttpResponse};
+
+use super::admission::Permit;
+use super::create_response;
+use super::error::FdsnError;
+use super::request::Query;
+
+const CONTENT_TYPE: &str = "application/vnd.fdsn.mseed";
+const BUFFER_LENGTH: usize = 1 << 20;
+
+/// Returns the records of `search`, or `None` if there are none.
+pub(super) async fn select_records(
+    gateway: &Arc<Gateway>,
+    search: &Search,
+    mut query: Query,
+    http_version: Version,
+    permit: Permit,
+) -> Result<Option<HttpResponse>, FdsnError> {
+    let formats = [("miniseed", true), ("mseed", true), ("original", false)];
+    let options = RecordOptions {
+        minimum_length: query.take_number("minimumlength")?.unwrap_or(0.0),
+        is_longest_only: query.take_boolean("longestonly")?.unwrap_or(false),
+        converts_to_version2: query.take_choice("format", &formats)?,
+    };
+    query.finish()?;
+    let mut records = gateway.read_records(search, options).await?;
+    let mut buffer = Vec::new();
+    while let Some(bytes) = records.try_next().await? {
+        buffer.extend_from_slice(&bytes);
+        if buffer.len() <= BUFFER_LENGTH {
+            continue;
+        }
+        if http_version < Version::HTTP_11 {
+            return Err(FdsnError::from_too_large(format!(
+                "an answer above {BUFFER_LENGTH} bytes needs HTTP/1.1, which can signal truncation"
+            )));
+        }
+        return Ok(Some(create_response(
+            CONTENT_TYPE,
+            stream_records(buffer.into(), records, permit),
+        )));
+    }
+    Ok((!buffer.is_empty()).then(|| create_response(CONTENT_TYPE, buffer)))
+}
+
+fn stream_records(first_records: Bytes, later_records: RecordStream, permit: Permit) -> Body {
+    let frames = stream::iter([Ok(first_records)])
+        .chain(later_records)
+        .map_ok(Frame::data)
+        .inspect_err(move |error| {
+            let _permit = &permit;
+            tracing::warn!(%error, "aborting a dataselect response");
+        });
+    Body::http_body_unsync(StreamBody::new(frames))
+}

@@ -1,0 +1,96 @@
+//! Error responses in the plain-text layout that the FDSN services share.
+
+use std::fmt::Display;
+
+use clast_gateway::waveform::WaveformError;
+use clast_planner::Timestamp;
+use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode, Uri};
+use s3s::HttpResponse;
+
+use super::service::Service;
+use super::table::format_timestamp;
+use super::{TEXT_TYPE, create_response};
+
+#[derive(Debug)]
+pub(super) struct FdsnError {
+    status: StatusCode,
+    detail: String,
+    challenge: Option<HeaderValue>,
+}
+
+impl FdsnError {
+    pub(super) fn new(status: StatusCode, detail: impl Display) -> Self {
+        Self {
+            status,
+            detail: detail.to_string(),
+            challenge: None,
+        }
+    }
+
+    pub(super) fn from_invalid(detail: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    pub(super) fn from_too_large(detail: impl Display) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
+    }
+
+    pub(super) fn from_unavailable(detail: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+    }
+
+    pub(super) fn from_unknown_resource(resource: &str) -> Self {
+        Self::new(
+            StatusCode::NOT_FOUND,
+            format!("the service has no resource {resource:?}"),
+        )
+    }
+
+    pub(super) fn from_challenge(challenge: HeaderValue, detail: &str) -> Self {
+        Self {
+            challenge: Some(challenge),
+            ..Self::new(StatusCode::UNAUTHORIZED, detail)
+        }
+    }
+
+    pub(super) fn into_response(self, uri: &Uri) -> HttpResponse {
+        let service = Service::from_path(uri.path()).unwrap_or(Service::Dataselect);
+        let detail = format!(
+            "Error {}: {}\n\n{}\n\nUsage details are available from {}\n\nRequest:\n{uri}\n\n\
+             Request Submitted:\n{}\n\nService version:\n{}\n",
+            self.status.as_u16(),
+            self.status.canonical_reason().unwrap_or_default(),
+            self.detail,
+            service.get_path(),
+            format_timestamp(Timestamp::now()),
+            service.get_version(),
+        );
+        Self { detail, ..self }.into_brief_response()
+    }
+
+    /// Returns a response whose body is the detail alone.
+    pub(super) fn into_brief_response(self) -> HttpResponse {
+        let mut response = match self.status {
+            StatusCode::NO_CONTENT => HttpResponse::default(),
+            _ => create_response(TEXT_TYPE, self.detail),
+        };
+        *response.status_mut() = self.status;
+        let headers = response.headers_mut();
+        headers.extend(self.challenge.map(|value| (WWW_AUTHENTICATE, value)));
+        if self.status == StatusCode::SERVICE_UNAVAILABLE {
+            headers.insert(RETRY_AFTER, 1.into());
+        }
+        response
+    }
+}
+
+impl From<WaveformError> for FdsnError {
+    fn from(error: WaveformError) -> Self {
+        match error {
+            WaveformError::TooLarge { .. } => Self::from_too_large(error),
+            WaveformError::Unconvertible { .. } => Self::from_invalid(error),
+            WaveformError::Unavailable(_) => Self::from_unavailable(error),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The FDSN web services: dataselect, availability, and a proxy for station.
+
+mod admission;
+mod availability;
+mod dataselect;
+mod digest;
+mod error;
+mod request;
+mod service;
+mod station;
+mod table;
+
+use std::sync::Arc;
+
+use clast_gateway::Gateway;
+use clast_metadata::{AccessKey, KeyScope};
+use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderValue, StatusCode, Uri};
+use s3s::{Body, HttpRequest, HttpResponse};
+
+use self::admission::Admission;
+use self::digest::DigestAuthenticator;
+use self::error::FdsnError;
+use self::request::Query;
+use self::service::Service;
+pub use self::station::StationProxy;
+
+pub(crate) const PATH_PREFIX: &str = "/fdsnws/";
+
+const TEXT_TYPE: &str = "text/plain; charset=utf-8";
+const ANONYMOUS_ACCESS_KEY: &str = "(anonymous)";
+
+/// A resource that takes a query.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Operation {
+    Records,
+    Spans,
+    Extents,
+}
+
+pub(crate) struct FdsnServices {
+    gateway: Arc<Gateway>,
+    authenticator: DigestAuthenticator,
+    admission: Arc<Admission>,
+    station_proxy: Option<StationProxy>,
+}
+
+impl FdsnServices {
+    pub(crate) fn new(gateway: Arc<Gateway>, station_proxy: Option<StationProxy>) -> Self {
+        Self {
+            authenticator: DigestAuthenticator::new(gateway.clone()),
+            gateway,
+            admission: Arc::default(),
+            station_proxy,
+        }
+    }
+
+    /// Answers a request whose path starts with [`PATH_PREFIX`].
+    pub(crate) async fn handle_request(&self, request: HttpRequest) -> HttpResponse {
+        let uri = request.uri().clone();
+        let segments = Vec::from_iter(uri.path()[PATH_PREFIX.len()..].split_terminator('/'));
+        let result = match (
+            Service::from_path(uri.path()),
+            &segments[..],
+            &self.station_proxy,
+        ) {
+            (Some(service), [_, "1"], _) => {
+                Ok(create_response(TEXT_TYPE, service.describe_usage()))
+            }
+            (Some(service), [_, "1", resource], _) => {
+                self.handle_resource(service, resource, request).await
+            }
+            (None, ["station", "1", resource], Some(proxy)) => {
+                proxy.forward_request(resource, request).await
+            }
+            _ => Err(FdsnError::new(
+                StatusCode::NOT_FOUND,
+                "this gateway has no such service",
+            )),
+        };
+        result.unwrap_or_else(|error| error.into_response(&uri))
+    }
+
+    /// Answers a dataselect query whose S3 signature has identified `key`.
+    pub(crate) async fn handle_signed_query(&self, key: AccessKey, uri: &Uri) -> HttpResponse {
+        let mut request = HttpRequest::default();
+        *request.uri_mut() = uri.clone();
+        let result = self.run_query(Operation::Records, Some(key), request).await;
+        result.unwrap_or_else(FdsnError::into_brief_response)
+    }
+
+    async fn handle_resource(
+        &self,
+        service: Service,
+        resource: &str,
+        request: HttpRequest,
+    ) -> Result<HttpResponse, FdsnError> {
+        let operation = match (service, resource) {
+            (_, "version") => {
+                return Ok(create_response(TEXT_TYPE, service.get_version().to_owned()));
+            }
+            (_, "application.wadl") => {
+                return Ok(create_response("application/xml", service.build_wadl()));
+            }
+            (Service::Dataselect, "query" | "queryauth") => Operation::Records,
+            (Service::Availability, "query" | "queryauth") => Operation::Spans,
+            (Service::Availability, "extent" | "extentauth") => Operation::Extents,
+            _ => return Err(FdsnError::from_unknown_resource(resource)),
+        };
+        let mut key = None;
+        if resource.ends_with("auth") {
+            key = Some(self.authenticator.authenticate_request(&request).await?);
+        }
+        self.run_query(operation, key, request).await
+    }
+
+    async fn run_query(
+        &self,
+        operation: Operation,
+        key: Option<AccessKey>,
+        request: HttpRequest,
+    ) -> Result<HttpResponse, FdsnError> {
+        let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
+        let permit = self.admission.admit_query(access_key)?;
+        let buckets = self.list_readable_buckets(key.as_ref()).await?;
+        let http_version = request.version();
+        let mut query = Query::receive(request).await?;
+        let no_data_status = query.take_choice(
+            "nodata",
+            &[
+                ("204", StatusCode::NO_CONTENT),
+                ("404", StatusCode::NOT_FOUND),
+            ],
+        )?;
+        let search = query.take_search(access_key, buckets, operation == Operation::Records)?;
+        let response = match operation {
+            Operation::Records => {
+                dataselect::select_records(&self.gateway, &search, query, http_version, permit)
+                    .await?
+            }
+            _ => {
+                availability::list_availability(
+                    &self.gateway,
+                    &search,
+                    query,
+                    operation == Operation::Extents,
+                )
+                .await?
+            }
+        };
+        response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
+    }
+
+    /// Returns patterns of the buckets that `key`, or a caller without one, may read.
+    async fn list_readable_buckets(
+        &self,
+        key: Option<&AccessKey>,
+    ) -> Result<Vec<String>, FdsnError> {
+        let mut names = match key.map(|key| &key.scope) {
+            Some(KeyScope::Admin) => return Ok(vec!["*".to_owned()]),
+            Some(KeyScope::Buckets(grants)) => grants.keys().cloned().collect(),
+            None => Vec::new(),
+        };
+        // A stale list could omit a bucket that has just become public.
+        let buckets = self
+            .gateway
+            .list_buckets()
+            .await
+            .map_err(FdsnError::from_unavailable)?;
+        names.retain(|name| buckets.iter().any(|bucket| bucket.name == *name));
+        names.extend(
+            buckets
+                .into_iter()
+                .filter(|bucket| bucket.anonymous_read)
+                .map(|bucket| bucket.name),
+        );
+        if key.is_none() && names.is_empty() {
+            let detail = "no bucket is public; use queryauth with an access key and its secret as user and password";
+            return Err(FdsnError::new(StatusCode::FORBIDDEN, detail));
+        }
+        Ok(names)
+    }
+}
+
+fn create_response(content_type: &'static str, body: impl Into<Body>) -> HttpResponse {
+    let mut response = HttpResponse::new(body.into());
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}

@@ -1,0 +1,211 @@
+//! `clast waveform`.
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use clast_client::Request;
+use clast_gateway::waveform::{ExclusionCommand, IndexReport};
+use http::Method;
+use serde::Serialize;
+
+use crate::files::{ObjectUrl, create_temporary_file};
+use crate::output::{Report, ReportArguments};
+
+/// The text form of `stat` lists at most this many channels, and as many skipped ranges.
+const MAX_LISTED_COUNT: usize = 20;
+
+#[derive(Subcommand)]
+pub enum WaveformCommand {
+    /// Download the miniSEED records of a time window
+    Get(GetArguments),
+    /// Hide a file from time queries; its bytes stay readable through S3
+    Exclude(FileArguments),
+    /// Show an excluded file in time queries again
+    Include(FileArguments),
+}
+
+impl WaveformCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Get(arguments) => arguments.run().await,
+            Self::Exclude(arguments) => arguments.set_exclusion(true).await,
+            Self::Include(arguments) => arguments.set_exclusion(false).await,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct GetArguments {
+    /// The channels, such as CH.BALST..LHE; each code may have *, ? and commas
+    #[arg(value_name = "NET.STA.LOC.CHA", value_parser = parse_codes)]
+    codes: [String; 4],
+    /// The first time, in UTC, such as 2025-11-10T12:00:00
+    start: String,
+    /// The last time
+    end: String,
+    /// The file to write
+    file: PathBuf,
+    /// R, D, Q or M, or B for the best that is stored
+    #[arg(long, value_name = "CODE", default_value = "B")]
+    quality: String,
+    /// Do not convert miniSEED 3 records to version 2
+    #[arg(long)]
+    original: bool,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+fn parse_codes(text: &str) -> anyhow::Result<[String; 4]> {
+    let codes = Vec::from_iter(text.split('.').map(str::to_owned));
+    codes
+        .try_into()
+        .ok()
+        .context("expected four codes separated by dots")
+}
+
+#[derive(Serialize)]
+struct DownloadReport {
+    file: String,
+    size: u64,
+}
+
+impl Report for DownloadReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(output, "Wrote {} to {}", ByteSize(self.size), self.file)
+    }
+}
+
+impl GetArguments {
+    async fn run(self) -> anyhow::Result<()> {
+        let mut query = vec![
+            ("start", self.start.as_str()),
+            ("end", &self.end),
+            ("quality", &self.quality),
+            (
+                "format",
+                if self.original {
+                    "original"
+                } else {
+                    "miniseed"
+                },
+            ),
+        ];
+        query.extend(
+            ["net", "sta", "loc", "cha"]
+                .into_iter()
+                .zip(self.codes.iter().map(String::as_str)),
+        );
+        let request = Request::for_admin(Method::GET, "waveforms", &query);
+        let client = self.report.connection.create_client()?;
+        let describe_write = || format!("cannot write {}", self.file.display());
+        let (file, path) = create_temporary_file(&self.file).with_context(describe_write)?;
+        let mut output = BufWriter::new(file);
+        let mut written = Ok(0);
+        let write_bytes = |bytes: &[u8]| {
+            if let Ok(size) = written {
+                written = output.write_all(bytes).map(|()| size + bytes.len() as u64);
+            }
+        };
+        client.stream_response(&request, write_bytes).await?;
+        let size = written.with_context(describe_write)?;
+        ensure!(
+            size > 0,
+            "no data for {} from {} to {}",
+            self.codes.join("."),
+            self.start,
+            self.end
+        );
+        let file = output.into_inner().with_context(describe_write)?;
+        file.as_file().sync_data().with_context(describe_write)?;
+        file.persist(path).with_context(describe_write)?;
+        let file = self.file.display().to_string();
+        self.report
+            .output
+            .print_report(&DownloadReport { file, size })
+    }
+}
+
+#[derive(Args)]
+pub struct FileArguments {
+    /// The stored file
+    #[arg(value_name = "s3://BUCKET/KEY")]
+    url: ObjectUrl,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+impl FileArguments {
+    async fn set_exclusion(self, excluded: bool) -> anyhow::Result<()> {
+        let ObjectUrl { bucket, key } = self.url;
+        let command = ExclusionCommand {
+            bucket,
+            key,
+            excluded,
+        };
+        let client = self.report.connection.create_client()?;
+        let applied: ExclusionCommand =
+            client.post_command("waveforms/exclusion", &command).await?;
+        self.report.output.print_report(&applied)
+    }
+}
+
+impl Report for ExclusionCommand {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let url = ObjectUrl {
+            bucket: self.bucket.clone(),
+            key: self.key.clone(),
+        };
+        let state = if self.excluded {
+            "excluded from"
+        } else {
+            "included in"
+        };
+        writeln!(output, "{url} is {state} time queries")
+    }
+}
+
+impl Report for IndexReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let state = if self.excluded {
+            "; excluded from time queries"
+        } else {
+            ""
+        };
+        writeln!(
+            output,
+            "Time index\t{} miniSEED records in {} bytes{state}",
+            self.record_count, self.indexed_bytes
+        )?;
+        let channels = self.channels.iter().map(|found| {
+            format!(
+                "{} {} {} to {}",
+                found.channel, found.quality, found.start, found.end
+            )
+        });
+        write_list(output, "Channel", channels)?;
+        let ranges = self.skipped.iter().map(|range| {
+            format!(
+                "{} bytes at offset {}: {}",
+                range.length, range.offset, range.reason
+            )
+        });
+        write_list(output, "Not indexed", ranges)
+    }
+}
+
+fn write_list(
+    output: &mut dyn Write,
+    label: &str,
+    mut lines: impl Iterator<Item = String>,
+) -> io::Result<()> {
+    for line in lines.by_ref().take(MAX_LISTED_COUNT) {
+        writeln!(output, "{label}\t{line}")?;
+    }
+    match lines.count() {
+        0 => Ok(()),
+        omitted_count => writeln!(output, "{label}\t--json lists {omitted_count} more"),
+    }
+}
