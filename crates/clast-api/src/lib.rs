@@ -50,8 +50,8 @@ pub enum ServeError {
     /// The HTTPS certificate is unusable.
     #[error(transparent)]
     Tls(#[from] TlsError),
-    /// The gateway lost its session.
-    #[error("another process has registered with this gateway's bundle")]
+    /// The gateway lost its session, or lacks the current tag key. It has logged which.
+    #[error("another process has registered with this gateway's bundle, or the bundle is outdated")]
     Superseded,
 }
 
@@ -66,14 +66,14 @@ pub async fn serve(
     };
     let s3_listener = bind_address(config.listen)?;
     let admin_listener = bind_address(config.admin_listen)?;
-    let tls = config.tls.map(TlsFiles::create_acceptor).transpose()?;
+    let tls = config
+        .tls
+        .clone()
+        .map(TlsFiles::create_acceptor)
+        .transpose()?;
     tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
 
-    let router = Arc::new(Router::new(
-        gateway.clone(),
-        config.region,
-        config.station_proxy,
-    ));
+    let router = Arc::new(Router::new(gateway.clone(), &config));
     let servers = futures::future::join(
         server::serve_endpoint(s3_listener, Endpoint::S3, &tls, &router, &shutdown),
         server::serve_endpoint(admin_listener, Endpoint::Admin, &tls, &router, &shutdown),

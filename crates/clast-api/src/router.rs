@@ -11,11 +11,12 @@ use http_body::Body as _;
 use hyper::body::Incoming;
 use s3s::{Body, HttpRequest, HttpResponse};
 
+use crate::admin::basic_auth::BasicAuth;
 use crate::admin::response::create_text_response;
-use crate::fdsn::{self, FdsnServices, StationProxy};
+use crate::fdsn::{self, FdsnServices};
 use crate::metrics::HttpMetrics;
 use crate::s3::SignedService;
-use crate::{admin, monitoring};
+use crate::{ApiConfig, admin, monitoring};
 
 /// The listener on which a request arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,24 +31,25 @@ pub(crate) struct Router {
     fdsn: Arc<FdsnServices>,
     s3_metrics: HttpMetrics,
     fdsn_metrics: HttpMetrics,
+    basic_auth: BasicAuth,
 }
 
 impl Router {
-    pub(crate) fn new(
-        gateway: Arc<Gateway>,
-        region: String,
-        station_proxy: Option<StationProxy>,
-    ) -> Self {
+    pub(crate) fn new(gateway: Arc<Gateway>, config: &ApiConfig) -> Self {
         let [s3_metrics, fdsn_metrics] = ["s3", "fdsn"]
             .map(|service| HttpMetrics::register(&mut gateway.metrics().lock(), service));
-        let fdsn = Arc::new(FdsnServices::new(gateway.clone(), station_proxy));
+        let fdsn = Arc::new(FdsnServices::new(
+            gateway.clone(),
+            config.station_proxy.clone(),
+        ));
         let admin_api = admin::AdminApi::new(gateway.clone(), fdsn.clone());
         Self {
-            signed_service: SignedService::new(gateway.clone(), region, admin_api),
+            signed_service: SignedService::new(gateway.clone(), config.region.clone(), admin_api),
             gateway,
             fdsn,
             s3_metrics,
             fdsn_metrics,
+            basic_auth: BasicAuth::new(config),
         }
     }
 
@@ -100,18 +102,22 @@ impl Router {
             path if path.starts_with(admin::PATH_PREFIX) => {
                 self.signed_service.handle_request(request).await
             }
-            _ if !peer.to_canonical().is_loopback() => create_text_response(
-                StatusCode::FORBIDDEN,
-                "this path answers loopback clients only",
-            ),
-            path => monitoring::get_resource(&self.gateway, path)
-                .await
-                .unwrap_or_else(|| {
-                    create_text_response(
-                        StatusCode::NOT_FOUND,
-                        "the admin endpoint has no such path",
-                    )
-                }),
+            path => {
+                let check = self
+                    .basic_auth
+                    .find_refusal(&self.gateway, peer, request.headers());
+                match check.await {
+                    Some(refusal) => refusal,
+                    None => self.get_monitoring_resource(path).await,
+                }
+            }
         }
+    }
+
+    async fn get_monitoring_resource(&self, path: &str) -> HttpResponse {
+        let response = monitoring::get_resource(&self.gateway, path).await;
+        response.unwrap_or_else(|| {
+            create_text_response(StatusCode::NOT_FOUND, "the admin endpoint has no such path")
+        })
     }
 }

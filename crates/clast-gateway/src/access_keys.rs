@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::gateway::Gateway;
+use crate::security::CreateKey;
 
 /// An access key ID with its secret in plain text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,30 +47,80 @@ pub enum AccessKeyError {
     /// A linearizable read found no such key.
     #[error("access key {0:?} does not exist or was revoked")]
     NotFound(String),
-    /// The stored secret fails authentication.
-    #[error("the stored secret of access key {0:?} cannot be decrypted")]
+    /// The key's expiry time has passed.
+    #[error("access key {0:?} has expired")]
+    Expired(String),
+    /// The stored secret, scope or expiry fails authentication.
+    #[error("the stored entry of access key {0:?} fails authentication")]
     Undecryptable(String),
-    /// The key is not in the local view, and the `cluster` group did not answer.
+    /// The local view lacks the key or is too old, and the `cluster` group did not answer.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
 }
 
 impl Gateway {
-    /// Returns the record of `access_key`. A known key costs no metadata request.
+    /// Returns the authenticated record of `access_key`, unless it has expired or was revoked more
+    /// than `access_cache_ttl` ago. A known key normally costs no metadata request.
     pub async fn get_access_key(&self, access_key: &str) -> Result<AccessKey, AccessKeyError> {
-        self.find_in_view(|view| view.get_access_key(access_key).cloned())
-            .await?
-            .ok_or_else(|| AccessKeyError::NotFound(access_key.to_owned()))
+        self.context.require_recent_view().await?;
+        Ok(self.decrypt_access_key(access_key).await?.0)
     }
 
-    /// Returns the decrypted secret of `access_key`.
-    pub async fn get_secret_key(&self, access_key: &str) -> Result<String, AccessKeyError> {
-        let record = self.get_access_key(access_key).await?;
-        let cipher = &self.context.keys.secret_cipher;
-        cipher
-            .decrypt_secret(access_key, &record.encrypted_secret)
-            .ok_or_else(|| AccessKeyError::Undecryptable(access_key.to_owned()))
+    /// Does what [`Self::get_access_key`] does, for a request that returns no file data. Monitor
+    /// keys and this gateway's `initial_access_key` outlast `access_cache_ttl`, so that an operator
+    /// can observe a long metadata outage and recover from it.
+    pub async fn get_operator_key(&self, access_key: &str) -> Result<AccessKey, AccessKeyError> {
+        let (key, _) = self.decrypt_access_key(access_key).await?;
+        let initial_key = self.context.config.initial_access_key.as_ref();
+        if key.scope == KeyScope::Monitor
+            || initial_key.is_some_and(|pair| pair.access_key == key.id)
+        {
+            return Ok(key);
+        }
+        self.get_access_key(access_key).await
     }
+
+    /// Returns the secret of `access_key` for a signature check, which authorization must follow.
+    pub async fn get_secret_key(&self, access_key: &str) -> Result<String, AccessKeyError> {
+        Ok(self.decrypt_access_key(access_key).await?.1)
+    }
+
+    async fn decrypt_access_key(
+        &self,
+        access_key: &str,
+    ) -> Result<(AccessKey, String), AccessKeyError> {
+        let key = self
+            .find_in_view(|view| view.get_access_key(access_key).cloned())
+            .await?
+            .ok_or_else(|| AccessKeyError::NotFound(access_key.to_owned()))?;
+        if key.expires_at.is_some_and(|time| time <= Timestamp::now()) {
+            return Err(AccessKeyError::Expired(key.id));
+        }
+        match self.context.keys.secret_cipher.decrypt_secret(&key) {
+            Some(secret_key) => Ok((key, secret_key)),
+            None => Err(AccessKeyError::Undecryptable(key.id)),
+        }
+    }
+}
+
+/// Stores a key unless its ID exists, and returns the stored record.
+pub(crate) async fn store_access_key(
+    context: &Context,
+    pair: &AccessKeyPair,
+    settings: CreateKey,
+) -> Result<AccessKey, MetadataError> {
+    let mut key = AccessKey {
+        id: pair.access_key.clone(),
+        encrypted_secret: Default::default(),
+        scope: settings.scope,
+        created_at: Timestamp::now(),
+        description: settings.description,
+        expires_at: settings.expires_at,
+        revoked: false,
+    };
+    let cipher = &context.keys.secret_cipher;
+    key.encrypted_secret = cipher.encrypt_secret(&key, &pair.secret_key);
+    context.metadata.create_access_key(key).await
 }
 
 /// Installs `initial_access_key`. The insert has no effect if the ID exists, even as a revoked key,
@@ -78,22 +129,18 @@ pub(crate) async fn install_initial_key(context: &Context) -> Result<(), Metadat
     let Some(pair) = &context.config.initial_access_key else {
         return Ok(());
     };
-    let cipher = &context.keys.secret_cipher;
-    let record = AccessKey {
-        id: pair.access_key.clone(),
-        encrypted_secret: cipher.encrypt_secret(&pair.access_key, &pair.secret_key),
+    let settings = CreateKey {
         scope: KeyScope::Admin,
-        created_at: Timestamp::now(),
-        revoked: false,
+        description: "from admin_key_file".to_owned(),
+        expires_at: None,
     };
-    let stored = context.metadata.create_access_key(record).await?;
-    let stored_secret = cipher.decrypt_secret(&stored.id, &stored.encrypted_secret);
+    let stored = store_access_key(context, pair, settings).await?;
+    let stored_secret = context.keys.secret_cipher.decrypt_secret(&stored);
     if stored.revoked || stored_secret.as_ref() != Some(&pair.secret_key) {
         tracing::warn!(
             access_key = pair.access_key,
             "initial_access_key is ignored: its ID was revoked or has another secret"
         );
     }
-    // With the key in the local view, it keeps working if the quorum is lost right after start-up.
-    context.cluster.refresh().await.map(drop)
+    Ok(())
 }

@@ -146,7 +146,10 @@ pub fn verify_proof(
             .symbol_length(record.address.length as usize);
         (record.get_tag_context(), payload_length)
     });
-    records.is_empty() || context.keys.tag.verify_audit(seed, row, fragments, proof)
+    records.is_empty()
+        || context
+            .find_tag_key(&records[0])
+            .is_some_and(|key| key.verify_audit(seed, row, fragments, proof))
 }
 
 /// Checks that the records and damaged ranges of `report` tile a nonempty prefix of `range`, and

@@ -49,11 +49,31 @@ impl Gateway {
         &self,
         command: &SetAnonymousRead,
     ) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let (metadata, bucket) = (&self.context.metadata, &command.bucket);
+        let grant = self.context.keys.compute_anonymous_grant(bucket);
         metadata
-            .set_anonymous_read(&command.bucket, command.anonymous_read)
+            .set_anonymous_read(bucket, command.anonymous_read.then_some(grant))
             .await?;
+        tracing::info!(bucket, command.anonymous_read, "set anonymous reads");
         self.context.cluster.refresh().await.map(drop)
+    }
+
+    /// Returns whether requests without credentials may read the bucket `name`, as of at most
+    /// `access_cache_ttl` ago. A refusal costs no metadata request.
+    pub async fn allows_anonymous_read(&self, name: &str) -> Result<bool, MetadataError> {
+        if self.has_anonymous_grant(name) {
+            self.context.require_recent_view().await?;
+        }
+        Ok(self.has_anonymous_grant(name))
+    }
+
+    /// Returns whether the local view, whatever its age, opens the bucket `name` to anonymous reads.
+    pub fn has_anonymous_grant(&self, name: &str) -> bool {
+        let view = self.context.cluster.get_view();
+        let grant = view
+            .get_bucket(name)
+            .and_then(|bucket| bucket.anonymous_grant);
+        grant.is_some_and(|grant| grant == self.context.keys.compute_anonymous_grant(name))
     }
 
     /// Lists all buckets in name order. The result is linearizable.

@@ -38,6 +38,8 @@ pub struct GatewayConfig {
     pub scrub_interval: Duration,
     /// Whether a lost unit row is restored exactly or replaced by a fresh row.
     pub repair_mode: RepairMode,
+    /// How long access keys and anonymous reads are honoured without contact to the `cluster` group.
+    pub access_cache_ttl: Duration,
     /// An administrator key, installed unless the cluster has ever had a key with its ID.
     pub initial_access_key: Option<AccessKeyPair>,
 }
@@ -59,6 +61,7 @@ impl GatewayConfig {
             site_outage_delay: Duration::from_hours(6),
             scrub_interval: Duration::from_hours(30 * 24),
             repair_mode: RepairMode::default(),
+            access_cache_ttl: Duration::from_mins(15),
             initial_access_key: None,
         }
     }

@@ -17,6 +17,7 @@ use crate::integrity::FindingCounters;
 use crate::keys::Keys;
 use crate::read::CircuitBreakers;
 use crate::release::AbandonedChunks;
+use crate::security::AccessClock;
 
 /// The state that all subsystems of a gateway share.
 pub struct Context {
@@ -45,6 +46,7 @@ pub struct Context {
     pub shutdown: CancellationToken,
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
+    pub(crate) access_clock: AccessClock,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,
 }
 

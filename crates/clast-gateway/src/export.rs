@@ -63,12 +63,7 @@ impl Gateway {
         let identity = record.identity();
         let is_authentic = (identity.address, identity.chunk_hash) == (address, chunk.hash)
             && record.coefficients() == row
-            && context.keys.tag.verify_fragment(
-                &identity.get_tag_context(),
-                row,
-                record.payload(),
-                record.tag(),
-            );
+            && context.has_valid_tag(record, row);
         is_authentic.then_some(fragment).ok_or(ExportError::Forged)
     }
 }

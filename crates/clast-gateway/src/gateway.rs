@@ -21,6 +21,7 @@ use crate::keys::Keys;
 use crate::object::Objects;
 use crate::read::CircuitBreakers;
 use crate::read::Reader;
+use crate::security::{self, AccessClock};
 use crate::status::ActivityLog;
 use crate::waveform::SectionCache;
 use crate::write::Writer;
@@ -39,6 +40,17 @@ pub enum StartError {
         /// The name in the bundle's certificate.
         name: String,
     },
+    /// The bundle lacks the secret of the current tag key.
+    #[error(
+        "the tag key was rotated; this gateway needs a bundle issued with --secret-generation {secret_generation}"
+    )]
+    OutdatedBundle {
+        /// The generation of the current key's secret.
+        secret_generation: u16,
+    },
+    /// The stored certificate revocations are unreadable.
+    #[error(transparent)]
+    Revocations(#[from] clast_rpc::CredentialError),
     /// The `cluster` group rejected a command.
     #[error("cannot register the gateway: {0}")]
     Registration(MetadataError),
@@ -59,6 +71,11 @@ impl Gateway {
         let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
         let context = Arc::new(join_cluster(config, damage_sender).await?);
         retry_while_unavailable(|| install_initial_key(&context)).await?;
+        retry_while_unavailable(|| security::report_secret_generation(&context)).await?;
+        // With the keys in the local view, they keep working if the quorum is lost right away.
+        retry_while_unavailable(|| context.confirm_view()).await?;
+        security::check_secret_generation(&context)?;
+        security::spawn(&context);
 
         crate::repair::spawn(&context);
         crate::release::spawn(&context);
@@ -144,6 +161,11 @@ async fn join_cluster(
         name: bundle.identity().name.clone(),
     })?;
     let keys = Keys::new(profile, gateway_keys);
+    if let Some(path) = &config.peer_cache {
+        bundle
+            .revocations()
+            .attach_file(path.with_added_extension("revocations"))?;
+    }
     let rpc = Client::new(bundle, config.transport);
     let raft = RaftClient::new(
         rpc.clone(),
@@ -168,6 +190,7 @@ async fn join_cluster(
         shutdown: CancellationToken::new(),
         abandoned_chunks: Default::default(),
         finding_counters: Default::default(),
+        access_clock: AccessClock::default(),
         damage_sender,
     })
 }

@@ -20,6 +20,7 @@ pub mod object;
 pub mod read;
 mod release;
 mod repair;
+pub mod security;
 pub mod status;
 pub mod waveform;
 pub mod write;

@@ -65,6 +65,7 @@ impl Transport for DirectTransport {
 
 fn connect_client(machine: &Arc<Mutex<LocalMachine>>, role: Role, index: usize) -> Client {
     let caller = Identity {
+        may_vote: false,
         cluster_id: ClusterId([0; 16]),
         role,
         name: format!("{role}-{index}"),

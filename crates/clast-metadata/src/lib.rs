@@ -26,6 +26,7 @@ use clast_raft::Machines;
 pub use client::{MetadataClient, Transport};
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::scrub::{ScrubProgress, ScrubRequest};
+pub use cluster::security::{SecurityState, UpdateSecurity};
 pub use cluster::settings::ClusterSettings;
 pub use cluster::stuck_volumes::StuckVolumes;
 pub use cluster::types::*;

@@ -14,6 +14,7 @@ use imbl::{OrdMap, OrdSet};
 use crate::cluster::changes::{Change, ChangePage};
 use crate::cluster::findings::NodeFindings;
 use crate::cluster::scrub::{ScrubProgress, ScrubRequest};
+use crate::cluster::security::SecurityState;
 use crate::{
     AccessKey, Bucket, ClusterSettings, GatewayRecord, MetadataError, RepairCounters, StuckVolumes,
 };
@@ -34,6 +35,7 @@ pub struct ClusterView {
     scrub_progress: OrdMap<VolumeId, ScrubProgress>,
     buckets: OrdMap<String, Bucket>,
     access_keys: OrdMap<String, AccessKey>,
+    security: Arc<SecurityState>,
     template_matrix: Option<Arc<Matrix>>,
     repair_counters: RepairCounters,
     next_generation: Generation,
@@ -172,6 +174,11 @@ impl ClusterView {
         self.access_keys.values()
     }
 
+    /// Returns the certificate revocations and tag key rotations.
+    pub fn security(&self) -> &SecurityState {
+        &self.security
+    }
+
     /// Returns the certified matrix for new volumes, once a gateway has drawn it.
     pub fn template_matrix(&self) -> Option<&Arc<Matrix>> {
         self.template_matrix.as_ref()
@@ -234,6 +241,7 @@ impl ClusterView {
             Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
             Change::ScrubRequest(request) => self.scrub_request = request,
             Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
+            Change::Security(state) => self.security = Arc::new(state),
             Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),
             Change::AccessKey(key) => drop(self.access_keys.insert(key.id.clone(), key)),
         }

@@ -18,12 +18,19 @@ pub fn build_proof(
 ) -> Result<(AuditReport, Vec<u8>), SlotError> {
     let mut prover = AuditProver::new(seed);
     let (mut records, mut damaged, mut unfolded) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut key_id, mut key_change_offset) = (None, None);
     while records.len() + damaged.len() < MAX_AUDIT_ENTRY_COUNT
         && let Some(entry) = scanner.read_entry(stop_offset)?
     {
         match entry {
             ScanEntry::Damaged(range) => damaged.push(range),
             ScanEntry::Record(record) => {
+                // One proof cannot cover two tag keys.
+                let identity = record.identity();
+                if *key_id.get_or_insert(identity.key_id) != identity.key_id {
+                    key_change_offset = Some(identity.address.offset);
+                    break;
+                }
                 records.push(*record.identity());
                 unfolded.push(record);
             }
@@ -34,7 +41,7 @@ pub fn build_proof(
         }
     }
     fold_records(&mut prover, &unfolded);
-    let end = scanner.position();
+    let end = key_change_offset.unwrap_or(scanner.position());
     Ok((
         AuditReport {
             end,

@@ -12,15 +12,17 @@ use clast_metadata::{
     create_machines,
 };
 use clast_raft::{HostConfig, HostError, RaftHost, Timing};
-use clast_rpc::{Bundle, Client, Role, Router, TransportConfig};
+use clast_rpc::{Bundle, Client, CredentialError, Role, Router, TransportConfig};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::protocol::AddRevocations;
 use crate::released::deallocate_periodically;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const RAFT_DIRECTORY_NAME: &str = "raft";
+const REVOCATION_FILE_NAME: &str = "revocations.toml";
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A node that gets no probe for this long asks whether it was retired.
 const RETIREMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -35,8 +37,6 @@ pub struct NodeConfig {
     pub seeds: Vec<SocketAddr>,
     /// Usually one per disk. The first also gets the Raft store.
     pub data_directories: Vec<PathBuf>,
-    /// Whether Raft groups may choose this node as a voter.
-    pub may_vote: bool,
     /// Whether this node may take part in creating a new cluster.
     pub may_bootstrap: bool,
     pub transport: TransportConfig,
@@ -51,6 +51,8 @@ pub enum NodeError {
     WrongRole { name: String },
     #[error(transparent)]
     Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Revocations(#[from] CredentialError),
     #[error("cannot listen on {address}: {error}")]
     Listen {
         address: SocketAddr,
@@ -76,13 +78,18 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
     let (listener, address) = bind_listener(&config).await?;
 
+    bundle.revocations().attach_file(
+        node.find_subdirectory(RAFT_DIRECTORY_NAME)
+            .with_file_name(REVOCATION_FILE_NAME),
+    )?;
+
     let mut router = Router::new();
+    AddRevocations::register_handler(&mut router, bundle.clone());
     node.register_methods(&mut router);
     let host_config = HostConfig {
         directory: node.find_subdirectory(RAFT_DIRECTORY_NAME),
         advertised_address: address,
         seeds: config.seeds,
-        may_vote: config.may_vote,
         may_bootstrap: config.may_bootstrap,
         timing: Timing {
             voter_replacement_delay: config.voter_replacement_delay,

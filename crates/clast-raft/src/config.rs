@@ -13,8 +13,6 @@ pub struct HostConfig {
     pub advertised_address: SocketAddr,
     /// Addresses of a few nodes. A seed lists itself too, and first bootstrap needs every seed.
     pub seeds: Vec<SocketAddr>,
-    /// Whether the node accepts a seat in a Raft group.
-    pub may_vote: bool,
     /// Whether the node, as a seed, may create a cluster when it finds none.
     pub may_bootstrap: bool,
     /// Delays and log retention.

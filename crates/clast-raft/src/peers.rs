@@ -1,13 +1,14 @@
 //! Calls to other nodes by name, at their most recently reported addresses.
 //!
 //! A reported address is only a hint: the transport checks the certified name of whoever answers.
+//! A node whose certificate does not allow voting is believed only about addresses.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use clast_rpc::{CallError, Client, Method, Payload, Peer};
+use clast_rpc::{CallError, Client, Method, Payload, Peer, TransportError};
 use parking_lot::Mutex;
 
 use crate::GroupId;
@@ -95,10 +96,14 @@ impl Peers {
     ) -> Result<M::Response, CallError<M::Error>> {
         let call_address = async |address| {
             let peer = Peer::new(member.name.as_str(), address);
-            let (response, _) = self
+            let (response, _, responder) = self
                 .rpc
-                .call(&peer, request, Payload::empty(), timeout)
+                .call_and_identify(&peer, request, Payload::empty(), timeout)
                 .await?;
+            if !responder.may_vote {
+                let reason = format!("{} may not vote", responder.name);
+                return Err(CallError::OutcomeUnknown(TransportError::Protocol(reason)));
+            }
             Ok(response)
         };
         let Some(changed_address) = self.get_changed_address(member) else {
@@ -128,11 +133,17 @@ impl Peers {
         };
         let result = self
             .rpc
-            .call(&peer, &request, Payload::empty(), INSPECT_TIMEOUT)
+            .call_and_identify(&peer, &request, Payload::empty(), INSPECT_TIMEOUT)
             .await;
-        let (report, _) = result
+        let (mut report, _, responder) = result
             .inspect_err(|error| tracing::trace!(%peer, %error, "inspection failed"))
             .ok()?;
+        report.member.name.clone_from(&responder.name);
+        report.member.site.clone_from(&responder.site);
+        report.may_vote = responder.may_vote;
+        if !responder.may_vote {
+            (report.replica, report.tombstone) = (None, None);
+        }
         if report.has_seen_cluster {
             self.mark_cluster_seen();
         }

@@ -83,6 +83,9 @@ pub(crate) struct Inspect {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
+    /// Taken from the responder's certificate.
+    #[serde(skip)]
+    pub may_vote: bool,
     pub member: Member,
     pub has_seen_cluster: bool,
     pub replica: Option<ReplicaReport>,
@@ -212,6 +215,7 @@ macro_rules! define_methods {
             const ID: u16 = $id;
             const LANE: Lane = Lane::$lane;
             const CALLERS: &'static [Role] = $callers;
+            const VOTERS_ONLY: bool = matches!($callers, [Role::Node]);
             $(const $option: bool = true;)?
             type Response = $response;
             type Error = Refusal;
@@ -219,20 +223,20 @@ macro_rules! define_methods {
     )*};
 }
 
-const NODES: &[Role] = &[Role::Node];
+const VOTERS: &[Role] = &[Role::Node];
 const ALL_ROLES: &[Role] = &[Role::Node, Role::Gateway];
 
 define_methods! {
-    100, Control, NODES, Addressed<AppendEntriesRequest<TypeConfig>> => StreamAppendResult<TypeConfig>;
-    101, Control, NODES, Addressed<RequestVote> => VoteResponse<TypeConfig>;
-    102, Control, NODES, Addressed<TransferLeaderRequest<TypeConfig>> => TransferLeaderResponse<TypeConfig>;
-    103, Bulk, NODES, Addressed<SnapshotChunk> => ();
-    104, Bulk, NODES, Addressed<InstallSnapshot> => SnapshotResponse<TypeConfig>;
-    105, Control, NODES, Addressed<Campaign> => ();
-    110, Control, NODES, Enlist => ReplicaId;
-    111, Control, NODES, Initialize => ();
-    112, Control, NODES, Fence => ReplicaReport;
-    113, Control, NODES, Resume => ();
+    100, Control, VOTERS, Addressed<AppendEntriesRequest<TypeConfig>> => StreamAppendResult<TypeConfig>;
+    101, Control, VOTERS, Addressed<RequestVote> => VoteResponse<TypeConfig>;
+    102, Control, VOTERS, Addressed<TransferLeaderRequest<TypeConfig>> => TransferLeaderResponse<TypeConfig>;
+    103, Bulk, VOTERS, Addressed<SnapshotChunk> => ();
+    104, Bulk, VOTERS, Addressed<InstallSnapshot> => SnapshotResponse<TypeConfig>;
+    105, Control, VOTERS, Addressed<Campaign> => ();
+    110, Control, VOTERS, Enlist => ReplicaId;
+    111, Control, VOTERS, Initialize => ();
+    112, Control, VOTERS, Fence => ReplicaReport;
+    113, Control, VOTERS, Resume => ();
     120, Control, ALL_ROLES, Inspect => NodeReport;
     121, Control, ALL_ROLES, Execute => u64, CANCELLABLE;
 }

@@ -23,7 +23,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    Identity,
+    Certificate, RevocationList,
     socket::{Socket, configure_socket},
 };
 
@@ -34,6 +34,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const ENCRYPTED_PROTOCOL: &[u8] = b"clast/1";
 const PLAIN_PROTOCOL: &[u8] = b"clast/1+plain";
 const ACCEPTED: u8 = 1;
+const REVOKED: u8 = 2;
 
 /// Transport settings of one process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,10 +63,12 @@ impl TransportConfig {
 pub(crate) struct TlsEndpoint {
     client: ClientConfig,
     server: ServerConfig,
+    pub revocations: RevocationList,
 }
 
 impl TlsEndpoint {
     pub fn new(
+        revocations: RevocationList,
         authority: CertificateDer<'static>,
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
@@ -90,7 +93,11 @@ impl TlsEndpoint {
             .with_single_cert(vec![certificate], key)?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Self { client, server })
+        Ok(Self {
+            client,
+            server,
+            revocations,
+        })
     }
 
     /// Runs the client side. The server must be a node, named `expected_name` if that is given.
@@ -99,7 +106,7 @@ impl TlsEndpoint {
         stream: TcpStream,
         config: TransportConfig,
         expected_name: Option<&str>,
-    ) -> io::Result<Socket> {
+    ) -> io::Result<(Certificate, Socket)> {
         configure_socket(&stream)?;
         let mut client = self.client.clone();
         client.alpn_protocols = config.list_protocols(&stream)?;
@@ -107,36 +114,43 @@ impl TlsEndpoint {
         run_with_timeout(async {
             let connector = TlsConnector::from(Arc::new(client));
             let mut stream = TlsStream::from(connector.connect(server_name, stream).await?);
-            let name = get_peer_identity(&stream)?.name;
+            let certificate = get_peer_certificate(&stream)?;
+            self.revocations.check_certificate(&certificate)?;
+            let name = &certificate.identity.name;
             if let Some(expected) = expected_name.filter(|expected| *expected != name) {
                 return Err(io::Error::other(format!(
                     "peer is {name}, expected {expected}"
                 )));
             }
-            if stream.read_u8().await? != ACCEPTED {
-                return Err(io::Error::other("peer did not accept the connection"));
+            match stream.read_u8().await? {
+                ACCEPTED => Ok((certificate, apply_negotiated_protocol(stream)?)),
+                REVOKED => Err(io::Error::other("this process's certificate is revoked")),
+                _ => Err(io::Error::other("peer did not accept the connection")),
             }
-            apply_negotiated_protocol(stream)
         })
         .await
     }
 
-    /// Runs the server side and returns the caller's certified identity.
+    /// Runs the server side and returns the caller's certificate.
     pub async fn accept_handshake(
         &self,
         stream: TcpStream,
         config: TransportConfig,
-    ) -> io::Result<(Identity, Socket)> {
+    ) -> io::Result<(Certificate, Socket)> {
         configure_socket(&stream)?;
         let mut server = self.server.clone();
         server.alpn_protocols = config.list_protocols(&stream)?;
         run_with_timeout(async {
             let acceptor = TlsAcceptor::from(Arc::new(server));
             let mut stream = TlsStream::from(acceptor.accept(stream).await?);
-            let identity = get_peer_identity(&stream)?;
-            stream.write_u8(ACCEPTED).await?;
+            let certificate = get_peer_certificate(&stream)?;
+            let verdict = self.revocations.check_certificate(&certificate);
+            stream
+                .write_u8(if verdict.is_ok() { ACCEPTED } else { REVOKED })
+                .await?;
             stream.flush().await?;
-            Ok((identity, apply_negotiated_protocol(stream)?))
+            verdict?;
+            Ok((certificate, apply_negotiated_protocol(stream)?))
         })
         .await
     }
@@ -150,19 +164,19 @@ fn run_with_timeout<T>(
     async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await? }
 }
 
-fn get_peer_identity(stream: &TlsStream<TcpStream>) -> io::Result<Identity> {
+fn get_peer_certificate(stream: &TlsStream<TcpStream>) -> io::Result<Certificate> {
     let certificate = stream
         .get_ref()
         .1
         .peer_certificates()
         .and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| io::Error::other("peer sent no certificate"))?;
-    Identity::from_certificate(certificate).map_err(io::Error::other)
+    Certificate::parse(certificate).map_err(io::Error::other)
 }
 
 fn apply_negotiated_protocol(stream: TlsStream<TcpStream>) -> io::Result<Socket> {
     #[cfg(feature = "fault-injection")]
-    let peer = get_peer_identity(&stream)?;
+    let peer = get_peer_certificate(&stream)?.identity;
     let socket: io::Result<Socket> = match stream.get_ref().1.alpn_protocol() {
         Some(ENCRYPTED_PROTOCOL) => Ok(Socket::from_encrypted(stream)),
         Some(PLAIN_PROTOCOL) => Ok(Socket::from_plain(match stream {

@@ -25,11 +25,12 @@ mod socket;
 pub use buffer_pool::PooledBuffer;
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
-    Authority, Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
-    KeyPurpose, Role, Ticket, TicketError,
+    Authority, Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys,
+    Identity, IssueOptions, KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET,
+    Ticket, TicketError, get_secret_generation, read_secret_file,
 };
 pub use error::{CallError, TransportError};
-pub use frame::{MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
+pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
 pub use handshake::TransportConfig;
 pub use method::{Lane, Method};
 pub use payload::Payload;

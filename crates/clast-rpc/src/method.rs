@@ -23,6 +23,8 @@ pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane;
     /// The roles that may call the method. The server rejects others before it decodes the request.
     const CALLERS: &'static [Role];
+    /// Whether the caller's certificate must also grant the right to vote.
+    const VOTERS_ONLY: bool = false;
     /// Whether the server drops the handler's future when the caller cancels, times out or
     /// disconnects. Otherwise the handler runs to completion.
     const CANCELLABLE: bool = false;

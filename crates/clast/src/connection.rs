@@ -58,6 +58,24 @@ impl ConnectionArguments {
         Ok(Client::new(self.get_client_configs()?.swap_remove(0))?)
     }
 
+    /// Creates a client of the first endpoint that the cluster file does not list under one of `gateway_names`.
+    pub fn create_client_excluding(&self, gateway_names: &[String]) -> anyhow::Result<Client> {
+        let mut configs = self.get_client_configs()?;
+        for gateway in self
+            .load_cluster_file()?
+            .iter()
+            .flat_map(|file| &file.gateways)
+        {
+            if gateway_names.contains(&gateway.name) {
+                configs.retain(|config| config.endpoint != gateway.endpoint);
+            }
+        }
+        let config = configs.into_iter().next();
+        Ok(Client::new(
+            config.context("this command needs another running gateway")?,
+        )?)
+    }
+
     fn read_environment(&self) -> anyhow::Result<Vec<ClientConfig>> {
         let mut endpoints = self.endpoint.clone();
         if endpoints.is_empty() {

@@ -15,6 +15,7 @@ mod repair_summary;
 mod runtime;
 mod server;
 mod simulate;
+mod validity;
 mod waveform;
 
 use std::io::ErrorKind;
@@ -49,6 +50,9 @@ enum Command {
     /// Create and list buckets
     #[command(subcommand)]
     Bucket(operator::BucketCommand),
+    /// Create, list and revoke access keys
+    #[command(subcommand)]
+    Key(operator::KeyCommand),
     /// Show whether the data is safe, and the state of nodes, repair and metadata
     Status(output::ReportArguments),
     /// Audit all stored data now, and repair any damage
@@ -89,6 +93,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Stat(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => run_async(arguments.run()),
         Command::Waveform(command) => run_async(command.run()),
+        Command::Key(command) => run_async(command.run()),
         Command::Bucket(command) => run_async(command.run()),
         Command::Status(arguments) => run_async(operator::show_status(arguments)),
         Command::Scrub(arguments) => run_async(arguments.run()),

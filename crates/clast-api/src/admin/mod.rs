@@ -3,6 +3,8 @@
 //! It is a custom route of the S3 service, so its requests are signed like S3 requests.
 
 mod access;
+pub(crate) mod basic_auth;
+mod fragments;
 mod integrity;
 mod membership;
 mod objects;
@@ -32,6 +34,7 @@ pub(crate) const PATH_PREFIX: &str = "/clast-admin/v1/";
 /// Dispatches the routes whose handlers call [`AdminRequest::authorize_bucket`] themselves.
 async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Result<HttpResponse> {
     match (request.method(), &request.split_path()[..]) {
+        ("GET", ["fragment"]) => fragments::export_fragment(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
         ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn).await,
         ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
@@ -40,11 +43,21 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     }
 }
 
-/// Dispatches the routes that need an administrator key.
+/// Dispatches the routes that need an administrator key. A monitor key may use two of them.
 async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    request.authorize(Requirement::Admin).await?;
+    let requirement = match (request.method(), &request.split_path()[..]) {
+        ("GET", ["metrics" | "status"]) => Requirement::Monitor,
+        _ => Requirement::Admin,
+    };
+    request.authorize(requirement).await?;
     match (request.method(), &request.split_path()[..]) {
         ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
+        ("GET", ["buckets", "anonymous-read"]) => access::get_anonymous_read(request).await,
+        ("POST", ["certificates", "revoke"]) => access::revoke_certificates(request).await,
+        ("GET", ["keys"]) => access::list_keys(request).await,
+        ("POST", ["keys"]) => access::create_key(request).await,
+        ("POST", ["keys", "revoke"]) => access::revoke_key(request).await,
+        ("POST", ["tag-key", "rotate"]) => access::rotate_tag_key(request).await,
         ("GET", ["metrics"]) => Ok(status::encode_metrics(request.gateway)),
         ("POST", ["nodes", "activate"]) => change_membership(request, Membership::Active).await,
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,

@@ -159,7 +159,7 @@ impl FdsnServices {
         let mut names = match key.map(|key| &key.scope) {
             Some(KeyScope::Admin) => return Ok(vec!["*".to_owned()]),
             Some(KeyScope::Buckets(grants)) => grants.keys().cloned().collect(),
-            None => Vec::new(),
+            Some(KeyScope::Monitor) | None => Vec::new(),
         };
         // A stale list could omit a bucket that has just become public.
         let buckets = self
@@ -171,7 +171,7 @@ impl FdsnServices {
         names.extend(
             buckets
                 .into_iter()
-                .filter(|bucket| bucket.anonymous_read)
+                .filter(|bucket| self.gateway.has_anonymous_grant(&bucket.name))
                 .map(|bucket| bucket.name),
         );
         if key.is_none() && names.is_empty() {

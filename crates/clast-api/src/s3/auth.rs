@@ -15,11 +15,23 @@ use super::bucket::require_bucket;
 use super::error::MapS3Error;
 use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
 
+/// What a bucket with anonymous reads offers. Unfinished uploads stay private.
+const ANONYMOUS_OPERATIONS: [&str; 7] = [
+    "GetBucketLocation",
+    "GetObject",
+    "GetObjectAttributes",
+    "HeadBucket",
+    "HeadObject",
+    "ListObjects",
+    "ListObjectsV2",
+];
+
 /// What the access key of a request must allow.
 #[derive(Clone, Copy)]
 pub(crate) enum Requirement<'a> {
     AnyKey,
     Bucket(&'a str, Permission),
+    Monitor,
     Admin,
 }
 
@@ -32,8 +44,18 @@ pub(crate) async fn authorize_request(
     let credentials =
         credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
     let id = &credentials.access_key;
-    let key = gateway.get_access_key(id).await.map_s3_error()?;
+    let key = match requirement {
+        Requirement::Admin | Requirement::Monitor => gateway.get_operator_key(id).await,
+        _ => gateway.get_access_key(id).await,
+    };
+    let key = key.map_s3_error()?;
     match requirement {
+        Requirement::Monitor if !matches!(key.scope, KeyScope::Admin | KeyScope::Monitor) => {
+            Err(s3_error!(
+                AccessDenied,
+                "access key {id:?} is not a monitor or administrator key"
+            ))
+        }
         Requirement::Admin if !matches!(key.scope, KeyScope::Admin) => Err(s3_error!(
             AccessDenied,
             "access key {id:?} is not an administrator key"
@@ -46,6 +68,28 @@ pub(crate) async fn authorize_request(
         }
         _ => Ok(key),
     }
+}
+
+async fn authorize_operation(
+    gateway: &Gateway,
+    credentials: Option<&Credentials>,
+    operation: &str,
+    requirement: Requirement<'_>,
+) -> S3Result<()> {
+    if let (None, Requirement::Bucket(bucket, _)) = (credentials, requirement)
+        && ANONYMOUS_OPERATIONS.contains(&operation)
+        && gateway.allows_anonymous_read(bucket).await.map_s3_error()?
+    {
+        return Ok(());
+    }
+    authorize_request(gateway, credentials, requirement).await?;
+    // rclone creates its bucket before each upload, which changes nothing if the bucket exists.
+    if let ("CreateBucket", Requirement::Bucket(bucket, _)) = (operation, requirement)
+        && gateway.find_bucket(bucket).await.map_s3_error()?.is_none()
+    {
+        authorize_request(gateway, credentials, Requirement::Admin).await?;
+    }
+    Ok(())
 }
 
 #[derive(Clone)]
@@ -77,15 +121,16 @@ impl S3Access for Authorizer {
         let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
         let requirement = match context.s3_path().get_bucket_name() {
             None => Requirement::AnyKey,
-            Some(_) if operation == "CreateBucket" => Requirement::Admin,
             Some(bucket) if is_read => Requirement::Bucket(bucket, Permission::Read),
             Some(bucket) => Requirement::Bucket(bucket, Permission::ReadWrite),
         };
-        authorize_request(&self.gateway, context.credentials(), requirement).await?;
+        authorize_operation(&self.gateway, context.credentials(), operation, requirement).await?;
         reject_unsupported_headers(context.headers())?;
         reject_unknown_parameters(operation, context.uri())?;
         check_xml_length(operation, context.headers())?;
-        if let Requirement::Bucket(bucket, _) = requirement {
+        if let Requirement::Bucket(bucket, _) = requirement
+            && operation != "CreateBucket"
+        {
             require_bucket(&self.gateway, bucket).await?;
         }
         Ok(())

@@ -141,10 +141,9 @@ impl<'a> Attempt<'a> {
                 .metrics
                 .decoded_symbols
                 .inc_by(decode_plan.symbols().len() as u64);
-            let tag_key = &fetcher.context.keys.tag;
             match self
                 .fragments
-                .decode_symbols(decode_plan, &fetcher.buffer_pool, tag_key)
+                .decode_symbols(decode_plan, &fetcher.buffer_pool, &fetcher.context)
             {
                 Ok(()) => break,
                 Err(DecodeMismatch { corrupt_slots }) if corrupt_slots.is_empty() => {

@@ -5,9 +5,11 @@
 //! while it is still in the CPU cache. Tags only attribute a mismatch after decoding to its inputs.
 
 use bytes::Bytes;
-use clast_codec::{BufferPool, DecodePlan, Hash, Matrix, Profile, TagKey, hash_chunk, hash_symbol};
+use clast_codec::{BufferPool, DecodePlan, Hash, Matrix, Profile, hash_chunk, hash_symbol};
 use clast_metadata::ChunkRef;
 use clast_node::record::Record;
+
+use crate::context::Context;
 
 /// A record is malformed, belongs to another chunk, or does not match the hash tree.
 #[derive(Debug)]
@@ -105,7 +107,7 @@ impl<'a> FragmentSet<'a> {
         &mut self,
         plan: &DecodePlan,
         pool: &BufferPool,
-        tag_key: &TagKey,
+        context: &Context,
     ) -> Result<(), DecodeMismatch> {
         let inputs: Vec<_> = plan
             .input_slots()
@@ -117,7 +119,8 @@ impl<'a> FragmentSet<'a> {
             return Ok(());
         }
         let mut corrupt_slots = plan.input_slots().to_vec();
-        corrupt_slots.retain(|&slot| !self.has_valid_tag(slot, tag_key));
+        corrupt_slots
+            .retain(|&slot| !context.has_valid_tag(self.get_record(slot), self.matrix.row(slot)));
         corrupt_slots
             .iter()
             .for_each(|&slot| self.records[slot] = None);
@@ -128,16 +131,5 @@ impl<'a> FragmentSet<'a> {
         self.records[slot]
             .as_ref()
             .expect("every input of the plan has a record")
-    }
-
-    fn has_valid_tag(&self, slot: usize, tag_key: &TagKey) -> bool {
-        let record = self.get_record(slot);
-        let context = record.identity().get_tag_context();
-        tag_key.verify_fragment(
-            &context,
-            self.matrix.row(slot),
-            record.payload(),
-            record.tag(),
-        )
     }
 }

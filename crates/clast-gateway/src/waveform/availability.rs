@@ -38,16 +38,15 @@ impl Gateway {
         });
         let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
         let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        let view = self.context.cluster.get_view();
         while let Some((channel, source, spans)) = loads.try_next().await? {
             span_count += spans.len() as u64;
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
-            let bucket = view.get_bucket(&source.bucket);
+            let is_open = self.has_anonymous_grant(&source.bucket);
             let spans = spans.into_iter().map(|span| AvailableSpan {
                 span,
                 quality: source.quality,
                 created_at: source.created_at,
-                is_open: bucket.is_some_and(|bucket| bucket.anonymous_read),
+                is_open,
             });
             available.entry(channel.clone()).or_default().extend(spans);
         }

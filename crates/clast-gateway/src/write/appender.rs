@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_codec::{BufferPool, Encoder, hash_chunk, hash_symbol, split_chunk};
+use clast_codec::{BufferPool, Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
 use clast_metadata::ChunkRef;
 use clast_node::protocol::{Append, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
@@ -17,7 +17,6 @@ use tokio::time::{Instant, timeout_at};
 use super::compute::run_job;
 use super::memory::ChunkData;
 use crate::context::{Context, get_peer};
-use crate::keys::TAG_KEY_ID;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -47,6 +46,8 @@ pub(super) struct Appender {
     pub(super) volume: Volume,
     peers: Vec<Peer>,
     encoder: Encoder,
+    key_id: u32,
+    tag_key: Arc<TagKey>,
     buffers: BufferPool,
 }
 
@@ -57,6 +58,7 @@ impl Appender {
         topology: &Topology,
         volume: Volume,
         buffers: BufferPool,
+        (key_id, tag_key): (u32, Arc<TagKey>),
     ) -> Result<Self, HolderError> {
         let peers = volume.slots.iter().map(|slot| {
             let peer = topology.get_node(slot.node).map(get_peer);
@@ -72,6 +74,8 @@ impl Appender {
             context,
             volume,
             buffers,
+            key_id,
+            tag_key,
         };
         let build_request = |slot_file| OpenSlot {
             slot_file,
@@ -114,7 +118,7 @@ impl Appender {
         let symbol_hashes: Vec<_> = symbols.iter().map(|symbol| hash_symbol(symbol)).collect();
         let identity = ChunkIdentity {
             kind: chunk.kind,
-            key_id: TAG_KEY_ID,
+            key_id: self.key_id,
             address: ChunkAddress {
                 volume: self.volume.id,
                 write_epoch: self.volume.current_write_epoch(),
@@ -124,7 +128,7 @@ impl Appender {
             chunk_hash: hash_chunk(length, &symbol_hashes),
         };
         let tag_context = identity.get_tag_context();
-        let tags = (self.context.keys.tag).tag_fragments(&tag_context, matrix, &symbols);
+        let tags = self.tag_key.tag_fragments(&tag_context, matrix, &symbols);
         let fragments = self.encoder.encode(&symbols, &self.buffers);
         let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
         for (slot, fragment) in fragments.into_iter().enumerate() {

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_codec::{BufferPool, Matrix};
+use clast_codec::{BufferPool, Matrix, TagKey};
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
     PlacementError, accepts_data, has_one_site_per_group, place_volume,
@@ -35,6 +35,8 @@ const SEAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum OpenError {
     #[error("storage nodes are still starting")]
     Starting,
+    #[error("this gateway's bundle lacks tag key {0}")]
+    MissingTagKey(u32),
     #[error(transparent)]
     Placement(#[from] PlacementError),
     #[error(transparent)]
@@ -94,14 +96,30 @@ impl Opener {
             self.suspects.lock().clear();
         })?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
+        let tag_key = self.fetch_tag_key(id).await?;
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
         let context = Arc::clone(&self.context);
-        let result = Appender::open(context, view.topology(), volume, self.buffers.clone()).await;
+        let result = Appender::open(
+            context,
+            view.topology(),
+            volume,
+            self.buffers.clone(),
+            tag_key,
+        )
+        .await;
         Ok(result.inspect_err(|error| {
             self.suspect_nodes(&error.nodes);
             self.seal_volume(id, write_epoch);
         })?)
+    }
+
+    /// Returns the ID and tag key of `volume`. The local view may lack a recent rotation.
+    async fn fetch_tag_key(&self, volume: VolumeId) -> Result<(u32, Arc<TagKey>), OpenError> {
+        let view = self.context.cluster.refresh().await?;
+        let key_id = view.security().get_tag_key_id(volume);
+        let key = self.context.keys.get_tag_key(key_id);
+        Ok((key_id, key.ok_or(OpenError::MissingTagKey(key_id))?))
     }
 
     /// Seals `volume` in the background, however long the cluster group is unavailable.
@@ -207,6 +225,7 @@ impl Opener {
         let is_reopenable = |volume: &&Arc<Volume>| {
             has_room(&self.context, volume.committed_length)
                 && volume.owner.is_none()
+                && view.security().has_current_tag_key(volume.id)
                 && volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
                 && volume.slots.iter().all(|slot| {

@@ -42,6 +42,8 @@ pub(super) enum VolumeError {
     HolderUnusable(String),
     #[error("the volume was sealed by a repair, a holder's restart or the expiry of the lease")]
     Sealed,
+    #[error("the tag key was rotated")]
+    KeyRotated,
     #[error(transparent)]
     Commit(WriteError),
 }
@@ -203,6 +205,9 @@ impl VolumeTask {
             && current.epoch > opened.epoch
         {
             return Err(VolumeError::Sealed);
+        }
+        if !view.security().has_current_tag_key(opened.id) {
+            return Err(VolumeError::KeyRotated);
         }
         let mut holders = (opened.iter_nodes()).filter_map(|node| view.topology().get_node(node));
         match holders.find(|holder| !accepts_data(holder)) {

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use clast_codec::Hash;
 use clast_planner::{GatewaySession, Membership, NodeId, SlotFileId, Timestamp, VolumeId};
 use clast_raft::GroupId;
 
@@ -14,6 +15,7 @@ use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
 use crate::cluster::nodes::{GetNode, RegisterNode, UpdateNodes};
 use crate::cluster::registration::{DescribeCaller, RegistrationClaim};
+use crate::cluster::security::UpdateSecurity;
 use crate::cluster::slots::{ListOwnSlots, SlotPage};
 use crate::cluster::{ClusterCommand, ClusterQuery};
 use crate::request::{Command, Query};
@@ -194,8 +196,12 @@ impl<T: Transport> MetadataClient<T> {
         .await
     }
 
-    /// Allows or forbids unsigned reads of `bucket`.
-    pub async fn set_anonymous_read(&self, bucket: &str, anonymous_read: bool) -> Result<()> {
+    /// Sets or clears [`Bucket::anonymous_grant`].
+    pub async fn set_anonymous_read(
+        &self,
+        bucket: &str,
+        anonymous_grant: Option<Hash>,
+    ) -> Result<()> {
         retry_on_conflict(|| async {
             let Bucket { name, revision, .. } = self
                 .query_cluster(GetBucket {
@@ -205,7 +211,7 @@ impl<T: Transport> MetadataClient<T> {
             self.propose_to_cluster(SetAnonymousRead {
                 name,
                 revision,
-                anonymous_read,
+                anonymous_grant,
             })
             .await
         })
@@ -215,6 +221,11 @@ impl<T: Transport> MetadataClient<T> {
     /// Stores `key` unless its ID exists, and returns the stored key.
     pub async fn create_access_key(&self, key: AccessKey) -> Result<AccessKey> {
         self.propose_to_cluster(CreateAccessKey { key }).await
+    }
+
+    /// Applies `update` to the revocations and tag keys.
+    pub async fn update_security(&self, update: UpdateSecurity) -> Result<()> {
+        self.propose_to_cluster(update).await
     }
 
     /// Revokes an access key permanently.

@@ -1,6 +1,6 @@
 //! Buckets and access keys. Neither is ever deleted, so a late duplicate cannot recreate one.
 
-use clast_codec::Profile;
+use clast_codec::{Hash, Profile};
 use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::Identity;
@@ -44,7 +44,7 @@ impl Command for CreateBucket {
         let bucket = Bucket {
             name,
             created_at,
-            anonymous_read: false,
+            anonymous_grant: None,
             revision: 1,
         };
         store_bucket(transaction, &bucket)?;
@@ -69,7 +69,7 @@ impl Query for GetBucket {
 pub(crate) struct SetAnonymousRead {
     pub name: String,
     pub revision: u64,
-    pub anonymous_read: bool,
+    pub anonymous_grant: Option<Hash>,
 }
 
 impl Command for SetAnonymousRead {
@@ -81,9 +81,9 @@ impl Command for SetAnonymousRead {
             // The revision also increases when the value stays, to fence an opposite request that
             // timed out and is still in flight.
             bucket.revision += 1;
-            bucket.anonymous_read = self.anonymous_read;
+            bucket.anonymous_grant = self.anonymous_grant;
             store_bucket(transaction, &bucket)?;
-        } else if bucket.anonymous_read != self.anonymous_read {
+        } else if bucket.anonymous_grant != self.anonymous_grant {
             return Err(Rejection::Conflict.into());
         }
         Ok(())

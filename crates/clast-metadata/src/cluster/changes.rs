@@ -22,6 +22,7 @@ use super::schema::{
     TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
+use super::security::{SECURITY_STATE, SecurityState};
 use super::settings::{ClusterSettings, load_settings};
 use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
@@ -50,6 +51,7 @@ pub(super) enum Entity {
     ScrubProgress(VolumeId),
     Bucket(String),
     AccessKey(String),
+    Security,
 }
 
 /// The current value of an [`Entity`].
@@ -71,6 +73,7 @@ pub(crate) enum Change {
     ScrubProgress(VolumeId, ScrubProgress),
     Bucket(Bucket),
     AccessKey(AccessKey),
+    Security(SecurityState),
 }
 
 /// Moves `entity` to the end of the log.
@@ -117,6 +120,7 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
             Change::ScrubProgress(id, SCRUB_PROGRESS.get_referenced(view, id)?)
         }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
+        Entity::Security => Change::Security(SECURITY_STATE.get_referenced(view, ())?),
         Entity::AccessKey(id) => Change::AccessKey(ACCESS_KEYS.get_referenced(view, id)?),
     })
 }

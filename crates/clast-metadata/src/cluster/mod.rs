@@ -11,6 +11,7 @@ pub(crate) mod repair;
 pub(crate) mod retirement;
 mod schema;
 pub(crate) mod scrub;
+pub(crate) mod security;
 pub(crate) mod settings;
 pub(crate) mod slots;
 pub(crate) mod stuck_volumes;
@@ -28,6 +29,7 @@ use registration::DescribeCaller;
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use retirement::{IsCallerRetired, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
+use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
 use slots::{ListOwnSlots, MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
@@ -68,6 +70,7 @@ crate::request::define_machine! {
         SetAnonymousRead,
         CreateAccessKey,
         RevokeAccessKey,
+        UpdateSecurity,
     },
     ClusterQuery {
         DescribeCaller,

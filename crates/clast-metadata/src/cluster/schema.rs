@@ -118,7 +118,7 @@ impl Sequence {
         Ok(T::try_from(number).map_err(describe_overflow)?)
     }
 
-    fn peek_number(self, view: &ReadView) -> Outcome<u64> {
+    pub(super) fn peek_number(self, view: &ReadView) -> Outcome<u64> {
         Ok(SEQUENCES.get(view, self as u8)?.unwrap_or(0) + 1)
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::AddAssign;
 
 use bytes::Bytes;
+use clast_codec::Hash;
 use clast_planner::{
     GatewayId, GatewaySession, Generation, Liveness, Membership, Node, NodeId, RangeSet, SiteId,
     SlotFileId, SlotIndex, Timestamp, VolumeId, WriteEpoch,
@@ -189,8 +190,8 @@ pub struct Bucket {
     pub name: String,
     /// When the bucket was created.
     pub created_at: Timestamp,
-    /// Whether unsigned requests may read the bucket.
-    pub anonymous_read: bool,
+    /// A gateway's MAC of the name, if unsigned requests may read the bucket.
+    pub anonymous_grant: Option<Hash>,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
 }
@@ -209,6 +210,8 @@ pub enum Permission {
 pub enum KeyScope {
     /// Every operation on every bucket, and administration.
     Admin,
+    /// The status page, the status report and metrics, but no file.
+    Monitor,
     /// The given permission on each named bucket.
     Buckets(BTreeMap<String, Permission>),
 }
@@ -224,6 +227,11 @@ pub struct AccessKey {
     pub scope: KeyScope,
     /// When the key was created.
     pub created_at: Timestamp,
+    /// The operator's note on the key's use.
+    #[serde(default)]
+    pub description: String,
+    /// The time from which the key is refused.
+    pub expires_at: Option<Timestamp>,
     /// Revocation is permanent. The entry stays, so that its ID cannot be created again.
     pub revoked: bool,
 }
@@ -234,6 +242,7 @@ impl AccessKey {
         match &self.scope {
             _ if self.revoked => false,
             KeyScope::Admin => true,
+            KeyScope::Monitor => false,
             KeyScope::Buckets(grants) => {
                 grants.get(bucket).is_some_and(|&grant| grant >= permission)
             }

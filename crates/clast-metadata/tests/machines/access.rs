@@ -12,12 +12,16 @@ use crate::repair::{begin_repair, commit_repair};
 use crate::transport::Proposal;
 use crate::uploads::{build_part, complete_upload};
 
+const GRANT: Option<clast_codec::Hash> = Some(clast_codec::Hash([1; 32]));
+
 fn build_access_key() -> AccessKey {
     AccessKey {
         id: "READER".to_owned(),
         encrypted_secret: Bytes::from_static(b"ciphertext"),
         scope: KeyScope::Buckets([(BUCKET.to_owned(), Permission::Read)].into()),
         created_at: Timestamp(1),
+        description: String::new(),
+        expires_at: None,
         revoked: false,
     }
 }
@@ -26,7 +30,7 @@ fn build_access_key() -> AccessKey {
 async fn record_workload(fixture: &Fixture) -> Vec<Proposal> {
     let client = &fixture.client;
     client.create_bucket(BUCKET).await.unwrap();
-    client.set_anonymous_read(BUCKET, true).await.unwrap();
+    client.set_anonymous_read(BUCKET, GRANT).await.unwrap();
     client.create_access_key(build_access_key()).await.unwrap();
     client.renew_lease(fixture.session).await.unwrap();
     client.set_node_quarantined(NodeId(12), true).await.unwrap();
@@ -162,18 +166,18 @@ async fn delayed_duplicate_does_not_make_a_bucket_public_again() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
     assert_eq!(
-        expect_rejection(client.set_anonymous_read(BUCKET, true).await),
+        expect_rejection(client.set_anonymous_read(BUCKET, GRANT).await),
         Rejection::NoSuchBucket
     );
-    assert!(!client.create_bucket(BUCKET).await.unwrap().anonymous_read);
-    for anonymous_read in [true, false] {
-        client
-            .set_anonymous_read(BUCKET, anonymous_read)
-            .await
-            .unwrap();
+    assert_eq!(
+        client.create_bucket(BUCKET).await.unwrap().anonymous_grant,
+        None
+    );
+    for grant in [GRANT, None] {
+        client.set_anonymous_read(BUCKET, grant).await.unwrap();
         assert_eq!(
-            client.create_bucket(BUCKET).await.unwrap().anonymous_read,
-            anonymous_read
+            client.create_bucket(BUCKET).await.unwrap().anonymous_grant,
+            grant
         );
     }
     fixture.assert_duplicates_change_nothing().await;

@@ -26,6 +26,7 @@ pub struct Fixture {
 
 pub fn build_identity(role: Role, name: &str, site: &str) -> Arc<Identity> {
     Arc::new(Identity {
+        may_vote: false,
         cluster_id: ClusterId([1; 16]),
         role,
         name: name.to_owned(),

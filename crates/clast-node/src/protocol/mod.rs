@@ -21,11 +21,13 @@ macro_rules! define_method {
 mod chain;
 mod chain_client;
 mod metrics;
+mod revocations;
 mod slot;
 mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
 pub use metrics::*;
+pub use revocations::*;
 pub use slot::*;
 pub use trace::*;

@@ -1,7 +1,7 @@
 //! Finds the cluster when a node starts, or creates it on first start.
 //!
-//! Only the seed with the smallest name creates a cluster. It does so when every seed, and enough
-//! nodes to hold a volume, have answered that they have never seen one. A single process that has
+//! Only the voting seed with the smallest name creates a cluster, when every seed and enough
+//! nodes to hold a volume have answered that they have never seen one. A single process that has
 //! seen a cluster vetoes this, and a running cluster announces itself to its seeds.
 
 use std::sync::Arc;
@@ -102,7 +102,8 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
         .await
         .into_iter()
         .collect::<Option<_>>()?;
-    if *seeds.iter().map(|seed| &seed.member.name).min()? != host.member.name {
+    let voting_seeds = seeds.iter().filter(|seed| seed.may_vote);
+    if *voting_seeds.map(|seed| &seed.member.name).min()? != host.member.name {
         return None;
     }
     let reports = inspect_peers(host, host.peers.resolve_members(&contacts)).await;

@@ -109,7 +109,7 @@ pub(super) async fn commit_command(instance: &Instance, command: Command) -> Res
 fn check_record(host: &Host, caller: &Identity, record: &GroupRecord) -> Result<(), Refusal> {
     let group = record.group;
     let is_known_group = group < GroupId::Catalog(host.client.get_catalog_shard_count());
-    let is_voter = caller.role == Role::Node
+    let is_voter = caller.may_vote
         && record
             .voters
             .values()

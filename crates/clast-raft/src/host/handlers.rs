@@ -123,6 +123,7 @@ async fn handle_inspect(
             .collect()
     };
     Ok(NodeReport {
+        may_vote: host.may_vote,
         member: host.member.clone(),
         has_seen_cluster: host.peers.has_seen_cluster(),
         replica,

@@ -76,6 +76,7 @@ impl RaftHost {
                 site: identity.site.clone(),
                 address: config.advertised_address,
             },
+            may_vote: identity.may_vote,
             voter_count: profile.voter_count(),
             slot_count: profile.slot_count(),
             client: RaftClient::with_peers(
@@ -147,6 +148,7 @@ async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), Hos
 struct Host {
     config: HostConfig,
     member: Member,
+    may_vote: bool,
     voter_count: usize,
     /// The number of nodes without which no write can succeed.
     slot_count: usize,
@@ -220,9 +222,9 @@ impl Host {
             group,
             bootstrap_id,
         } = request;
-        if !self.config.may_vote {
+        if !self.may_vote {
             return Err(Refusal::Rejected(
-                "may_vote is false on this node".to_owned(),
+                "the certificate of this node does not allow voting".to_owned(),
             ));
         }
         let _guard = self.replica_set_lock.lock().await;

@@ -11,7 +11,7 @@ use crate::machine::encode_put;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bootstrap_waits_for_every_seed_and_then_serves() {
     let mut cluster = Cluster::new(12);
-    cluster.non_voters.insert(0);
+    cluster.forbid_voting(0);
     cluster
         .start_nodes((0..12).filter(|&index| index != 1))
         .await;

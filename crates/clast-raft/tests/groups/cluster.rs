@@ -1,6 +1,5 @@
 //! A cluster with the small profile: 9 voters in 3 sites, and one catalog shard.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
@@ -11,7 +10,7 @@ use clast_raft::{
     Candidate, GroupDescription, GroupId, HostConfig, Machines, RaftClient, RaftHost, Timing,
 };
 use clast_rpc::encoding::encode;
-use clast_rpc::{Authority, Bundle, Client, Role, Router, TransportConfig};
+use clast_rpc::{Authority, Bundle, Client, Identity, IssueOptions, Role, Router, TransportConfig};
 use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -64,7 +63,7 @@ struct Node {
 pub struct Cluster {
     pub client: RaftClient,
     pub timing: Timing,
-    pub non_voters: BTreeSet<usize>,
+    authority: Authority,
     nodes: Vec<Node>,
     seeds: Vec<SocketAddr>,
     gateway: Bundle,
@@ -106,12 +105,28 @@ impl Cluster {
                 retained_entry_count: RETAINED_ENTRY_COUNT,
                 cold_start_grace_period: Duration::from_secs(1),
             },
-            non_voters: BTreeSet::new(),
+            authority,
             nodes,
             seeds,
             gateway,
             directory,
         }
+    }
+
+    /// Gives the stopped node at `index` a certificate without the right to vote.
+    pub fn forbid_voting(&mut self, index: usize) {
+        let bundle = &mut self.nodes[index].bundle;
+        let Identity {
+            role, name, site, ..
+        } = bundle.identity();
+        let options = IssueOptions {
+            no_vote: true,
+            ..IssueOptions::default()
+        };
+        *bundle = self
+            .authority
+            .issue_with_options(*role, name, site, options)
+            .unwrap();
     }
 
     /// Starts every node that is not running, the seeds last, and registers all nodes.
@@ -174,7 +189,6 @@ impl Cluster {
             directory: self.get_directory(index),
             advertised_address: node.reservation.local_addr().unwrap(),
             seeds: self.seeds.clone(),
-            may_vote: !self.non_voters.contains(&index),
             may_bootstrap: true,
             timing: self.timing,
         };

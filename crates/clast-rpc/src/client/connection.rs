@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use super::{
     call_table::{CallOutcome, CallProgress, CallTable},
 };
 use crate::{
-    CallError, TransportError,
+    CallError, Certificate, Identity, TransportError,
     frame::{FrameKind, OutgoingFrame},
     send_queue::{SendQueue, SendQueueReceiver},
     server::MAX_RUNNING_REQUESTS,
@@ -36,6 +36,8 @@ pub(super) struct Connection {
     calls: Mutex<CallTable>,
     in_flight_limit: Semaphore,
     queue: SendQueue,
+    /// Set before the first request is written.
+    pub server: OnceLock<Arc<Identity>>,
 }
 
 impl Connection {
@@ -47,6 +49,7 @@ impl Connection {
                 calls: Mutex::default(),
                 in_flight_limit,
                 queue,
+                server: OnceLock::new(),
             }),
             receiver,
         )
@@ -83,11 +86,14 @@ impl Connection {
         peer: &Peer,
         queue: SendQueueReceiver,
     ) -> TransportError {
-        let socket = match open_socket(endpoint, peer).await {
-            Ok(socket) => socket,
+        let (certificate, socket) = match open_socket(endpoint, peer).await {
+            Ok(opened) => opened,
             Err(error) => return error,
         };
+        self.server
+            .get_or_init(|| Arc::new(certificate.identity.clone()));
         let error = tokio::select! {
+            error = endpoint.bundle.revocations().wait_until_invalid(&certificate) => error,
             Err(error) = self.read_responses(endpoint, socket.reader) => error,
             Err(error) = self.write_requests(endpoint, socket.writer, queue) => error,
         };
@@ -148,7 +154,10 @@ impl Connection {
     }
 }
 
-async fn open_socket(endpoint: &Endpoint, peer: &Peer) -> Result<Socket, TransportError> {
+async fn open_socket(
+    endpoint: &Endpoint,
+    peer: &Peer,
+) -> Result<(Certificate, Socket), TransportError> {
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(peer.address))
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()))

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 use crate::{
-    Bundle, CallError, Lane, Method, Payload, TransportConfig, TransportError,
+    Bundle, CallError, Identity, Lane, Method, Payload, TransportConfig, TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{Frame, FrameKind, IncomingFrame},
 };
@@ -120,6 +120,20 @@ impl Client {
         payload: Payload,
         timeout: Duration,
     ) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+        let (response, payload, _) = self
+            .call_and_identify(peer, request, payload, timeout)
+            .await?;
+        Ok((response, payload))
+    }
+
+    /// Does what [`Self::call`] does, and also returns the certified identity of the responder.
+    pub async fn call_and_identify<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+        payload: Payload,
+        timeout: Duration,
+    ) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
         let connection = self.get_connection(peer, M::LANE);
         let mut call = connection.register_call().map_err(CallError::NotSent)?;
         let frame = Frame {
@@ -131,7 +145,14 @@ impl Client {
         };
         let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
         match result.unwrap_or(Err(TransportError::Timeout)) {
-            Ok(response) => decode_response::<M>(response),
+            Ok(frame) => {
+                let (response, payload) = decode_response::<M>(frame)?;
+                let server = connection
+                    .server
+                    .get()
+                    .expect("a handshake precedes every response");
+                Ok((response, payload, server.clone()))
+            }
             Err(error) => Err(call.into_error(error)),
         }
     }

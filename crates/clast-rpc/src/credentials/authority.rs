@@ -1,10 +1,11 @@
 //! The root of a cluster's trust: its CA key and master secret.
 //!
-//! Certificates do not expire, so that neither a clock error nor a missed renewal can make an
-//! archive unreadable.
+//! By default certificates do not expire, so that neither a clock error nor a missed renewal can
+//! make an archive unreadable.
 
-use std::{fmt, path::Path};
+use std::{fmt, path::Path, time::SystemTime};
 
+use aws_lc_rs::{encoding::AsBigEndian, signature::Ed25519KeyPair};
 use clast_codec::Profile;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -13,9 +14,11 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity, Role,
+    Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity, Revocation, Role,
     bundle::BundleFile,
+    certificate::get_current_serial_number,
     file::{load_file, save_file},
+    identity::validate_name,
     keys::MasterSecret,
 };
 use crate::handshake::NODE_SERVER_NAME;
@@ -31,6 +34,17 @@ struct AuthorityFile {
     private_key: String,
     master_secret: MasterSecret,
     parameters: ClusterParameters,
+}
+
+/// The optional contents of a bundle.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IssueOptions {
+    /// Excludes a node from all Raft groups.
+    pub no_vote: bool,
+    /// The end of the certificate's validity, before the year 10000.
+    pub expires_at: Option<SystemTime>,
+    /// The newest generation of tag secrets that a gateway gets.
+    pub secret_generation: u16,
 }
 
 impl Authority {
@@ -80,21 +94,60 @@ impl Authority {
     /// Creates a key and certificate for the process `name` in `site`. Only a gateway's bundle
     /// contains the master secret.
     pub fn issue(&self, role: Role, name: &str, site: &str) -> Result<Bundle, CredentialError> {
+        self.issue_with_options(role, name, site, IssueOptions::default())
+    }
+
+    /// Does what [`Self::issue`] does, with `options`.
+    pub fn issue_with_options(
+        &self,
+        role: Role,
+        name: &str,
+        site: &str,
+        options: IssueOptions,
+    ) -> Result<Bundle, CredentialError> {
         let authority = &self.0;
-        let identity = Identity::new(authority.parameters.cluster_id, role, name, site)?;
+        let cluster_id = authority.parameters.cluster_id;
+        let identity = Identity::new(cluster_id, role, name, site, !options.no_vote)?;
+        let mut template = build_template(&identity)?;
+        template.serial_number = Some(get_current_serial_number().into());
+        template.not_after = options.expires_at.map_or(template.not_after, Into::into);
         let authority_key = KeyPair::from_pem(&authority.private_key)?;
+        let tag_secrets = match role {
+            Role::Gateway => derive_tag_secrets(&authority_key, options.secret_generation)
+                .map_err(|_| CredentialError::for_field("private_key", "not an Ed25519 key"))?,
+            Role::Node => Vec::new(),
+        };
         let issuer = Issuer::from_ca_cert_pem(&authority.certificate, authority_key)?;
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
-        let gateway_keys = GatewayKeys::new(authority.master_secret.clone());
+        let gateway_keys = GatewayKeys::new(authority.master_secret.clone(), Vec::new());
         Bundle::new(BundleFile {
             authority_certificate: authority.certificate.clone(),
-            certificate: build_template(&identity)?.signed_by(&key, &issuer)?.pem(),
+            certificate: template.signed_by(&key, &issuer)?.pem(),
             private_key: key.serialize_pem(),
             ticket_verification_key: gateway_keys.get_verification_key(),
             master_secret: (role == Role::Gateway).then(|| authority.master_secret.clone()),
+            tag_secrets_hash: MasterSecret::hash_secrets(&tag_secrets),
+            tag_secrets,
             parameters: authority.parameters,
         })
     }
+
+    /// Signs the revocation of every certificate issued so far for the process `name`.
+    pub fn revoke_certificates(&self, name: &str) -> Result<Revocation, CredentialError> {
+        validate_name("name", name)?;
+        let key = KeyPair::from_pem(&self.0.private_key)?;
+        Ok(Revocation::sign(name, get_current_serial_number(), &key)?)
+    }
+}
+
+fn derive_tag_secrets(
+    authority_key: &KeyPair,
+    last_generation: u16,
+) -> Result<Vec<MasterSecret>, aws_lc_rs::error::Unspecified> {
+    let key = Ed25519KeyPair::from_pkcs8(authority_key.serialized_der())?;
+    let seed = key.seed()?.as_be_bytes()?;
+    let derive_secret = |generation| MasterSecret::derive_tag_secret(seed.as_ref(), generation);
+    Ok((1..=last_generation).map(derive_secret).collect())
 }
 
 impl fmt::Debug for Authority {

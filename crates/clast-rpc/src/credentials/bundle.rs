@@ -2,11 +2,12 @@
 
 use std::{fmt, path::Path, sync::Arc};
 
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    ClusterParameters, CredentialError, GatewayKeys, Identity, Ticket, TicketError,
+    Certificate, ClusterParameters, CredentialError, GatewayKeys, Identity, RevocationList, Ticket,
+    TicketError,
     file::{load_file, save_file},
     keys::{MasterSecret, TicketVerificationKey},
 };
@@ -21,6 +22,9 @@ pub(super) struct BundleFile {
     pub private_key: String,
     pub ticket_verification_key: TicketVerificationKey,
     pub master_secret: Option<MasterSecret>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tag_secrets: Vec<MasterSecret>,
+    pub tag_secrets_hash: Option<String>,
     pub parameters: ClusterParameters,
 }
 
@@ -30,36 +34,47 @@ pub struct Bundle(Arc<ParsedBundle>);
 
 struct ParsedBundle {
     file: BundleFile,
-    identity: Identity,
+    certificate: Certificate,
     gateway_keys: Option<GatewayKeys>,
     tls_endpoint: TlsEndpoint,
 }
 
 impl Bundle {
     pub(super) fn new(file: BundleFile) -> Result<Self, CredentialError> {
-        let certificate = parse_pem("certificate", &file.certificate)?;
-        let identity = Identity::from_certificate(&certificate)?;
+        let encoded_certificate = parse_pem("certificate", &file.certificate)?;
+        let certificate = Certificate::parse(&encoded_certificate)?;
+        let identity = &certificate.identity;
         if identity.cluster_id != file.parameters.cluster_id {
             let reason = format!("the certificate belongs to cluster {}", identity.cluster_id);
             return Err(CredentialError::for_field("cluster_id", reason));
         }
         // A gateway with a corrupt secret would write tags and MACs that no other gateway accepts.
-        let gateway_keys = file.master_secret.clone().map(GatewayKeys::new);
+        let gateway_keys = file
+            .master_secret
+            .clone()
+            .map(|secret| GatewayKeys::new(secret, file.tag_secrets.clone()));
         if let Some(keys) = &gateway_keys
             && keys.get_verification_key() != file.ticket_verification_key
         {
             let reason = "it does not match ticket_verification_key";
             return Err(CredentialError::for_field("master_secret", reason));
         }
+        if MasterSecret::hash_secrets(&file.tag_secrets) != file.tag_secrets_hash {
+            let reason = "they do not match tag_secrets_hash";
+            return Err(CredentialError::for_field("tag_secrets", reason));
+        }
+        let authority: CertificateDer =
+            parse_pem("authority_certificate", &file.authority_certificate)?;
         let tls_endpoint = TlsEndpoint::new(
-            parse_pem("authority_certificate", &file.authority_certificate)?,
-            certificate,
+            RevocationList::new(&authority)?,
+            authority,
+            encoded_certificate,
             parse_pem("private_key", &file.private_key)?,
         )
         .map_err(|error| CredentialError::for_field("certificate or private_key", error))?;
         Ok(Self(Arc::new(ParsedBundle {
             file,
-            identity,
+            certificate,
             gateway_keys,
             tls_endpoint,
         })))
@@ -72,13 +87,28 @@ impl Bundle {
 
     /// Reads and validates a file that [`Self::save`] wrote.
     pub fn load(path: &Path) -> Result<Self, CredentialError> {
-        Self::new(load_file(path, FILE_FORMAT)?)
-            .map_err(|error| CredentialError::for_file(path, error))
+        let bundle = Self::new(load_file(path, FILE_FORMAT)?)
+            .map_err(|error| CredentialError::for_file(path, error))?;
+        if bundle.certificate().get_remaining_validity().is_zero() {
+            let reason = "the certificate has expired; renew it with `clast cluster issue`";
+            return Err(CredentialError::for_file(path, reason));
+        }
+        Ok(bundle)
     }
 
     /// Returns the identity in the certificate.
     pub fn identity(&self) -> &Identity {
-        &self.0.identity
+        &self.0.certificate.identity
+    }
+
+    /// Returns this process's certificate.
+    pub fn certificate(&self) -> &Certificate {
+        &self.0.certificate
+    }
+
+    /// Returns the revocations that every client and server with this bundle enforces.
+    pub fn revocations(&self) -> &RevocationList {
+        &self.0.tls_endpoint.revocations
     }
 
     /// Returns the cluster's fixed settings.

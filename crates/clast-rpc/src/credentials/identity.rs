@@ -1,5 +1,5 @@
 //! The identity of a process. Its certificate carries it as the subject alternative name
-//! `clast://CLUSTER_ID/ROLE/SITE/NAME`.
+//! `clast://CLUSTER_ID/ROLE/SITE/NAME`, followed by `?no-vote` for a node that may not vote.
 
 use std::{fmt, str::FromStr};
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::CredentialError;
 
 const URI_PREFIX: &str = "clast://";
+const NO_VOTE_SUFFIX: &str = "?no-vote";
 const MAX_NAME_LENGTH: usize = 63;
 
 /// A random identifier, drawn when the cluster is created.
@@ -67,6 +68,8 @@ pub struct Identity {
     pub name: String,
     /// The failure domain in which the process runs.
     pub site: String,
+    /// Whether the process may take part in Raft groups. False for every gateway.
+    pub may_vote: bool,
 }
 
 impl Identity {
@@ -75,6 +78,7 @@ impl Identity {
         role: Role,
         name: &str,
         site: &str,
+        may_vote: bool,
     ) -> Result<Self, CredentialError> {
         validate_name("name", name)?;
         validate_name("site", site)?;
@@ -83,6 +87,7 @@ impl Identity {
             role,
             name: name.into(),
             site: site.into(),
+            may_vote: may_vote && role == Role::Node,
         })
     }
 
@@ -95,24 +100,38 @@ impl Identity {
     }
 
     pub(super) fn to_uri(&self) -> String {
+        let is_restricted = self.role == Role::Node && !self.may_vote;
+        let suffix = if is_restricted { NO_VOTE_SUFFIX } else { "" };
         format!(
-            "{URI_PREFIX}{}/{}/{}/{}",
+            "{URI_PREFIX}{}/{}/{}/{}{suffix}",
             self.cluster_id, self.role, self.site, self.name
         )
     }
 
     fn from_uri(uri: &str) -> Option<Self> {
-        let segments: Vec<_> = uri.strip_prefix(URI_PREFIX)?.split('/').collect();
+        let restricted_uri = uri.strip_suffix(NO_VOTE_SUFFIX);
+        let segments: Vec<_> = restricted_uri
+            .unwrap_or(uri)
+            .strip_prefix(URI_PREFIX)?
+            .split('/')
+            .collect();
         let [cluster_id, role, site, name] = segments[..] else {
             return None;
         };
         let cluster_id = ClusterId(FromHex::from_hex(cluster_id).ok()?);
-        Self::new(cluster_id, role.parse().ok()?, name, site).ok()
+        Self::new(
+            cluster_id,
+            role.parse().ok()?,
+            name,
+            site,
+            restricted_uri.is_none(),
+        )
+        .ok()
     }
 }
 
 /// Names appear in URIs, file names and logs, so they are limited to what is literal in all three.
-fn validate_name(field: &'static str, value: &str) -> Result<(), CredentialError> {
+pub(super) fn validate_name(field: &'static str, value: &str) -> Result<(), CredentialError> {
     let is_valid = value.len() <= MAX_NAME_LENGTH
         && value.starts_with(|first: char| first.is_ascii_alphanumeric())
         && value

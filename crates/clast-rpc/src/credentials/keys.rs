@@ -1,6 +1,6 @@
 //! The keys that only gateways hold, and the tickets that they sign.
 //!
-//! Every key derives from one master secret, so there is one thing to back up. Tickets use Ed25519
+//! Every key derives from the authority file, so there is one thing to back up. Tickets use Ed25519
 //! and not a MAC, because the nodes that verify them must be unable to forge them.
 
 use std::{fmt, marker::PhantomData, sync::Arc};
@@ -11,12 +11,32 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::encoding::{DecodeError, decode, encode};
 
+/// The number of consecutive tag key IDs that derive from one secret.
+pub const TAG_KEYS_PER_SECRET: u32 = 1 << 16;
+
+/// Returns the generation of the secret from which the tag key `key_id` derives. Generation 0 is
+/// the master secret. Later ones derive from the CA key, so no earlier bundle reveals them.
+pub fn get_secret_generation(key_id: u32) -> u16 {
+    (key_id / TAG_KEYS_PER_SECRET) as u16
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MasterSecret(#[serde(with = "hex")] [u8; 32]);
 
 impl MasterSecret {
     pub fn generate() -> Self {
         Self(rand::random())
+    }
+
+    pub fn derive_tag_secret(authority_seed: &[u8], generation: u16) -> Self {
+        let material = [authority_seed, &generation.to_le_bytes()].concat();
+        Self(blake3::derive_key("clast v1 tag secret", &material))
+    }
+
+    /// Returns the checksum of a nonempty list.
+    pub fn hash_secrets(secrets: &[Self]) -> Option<String> {
+        let bytes: Vec<_> = secrets.iter().flat_map(|secret| secret.0).collect();
+        (!bytes.is_empty()).then(|| blake3::hash(&bytes).to_string())
     }
 
     /// The contexts and this construction are part of the stored format.
@@ -33,42 +53,54 @@ impl MasterSecret {
 /// Selects one of the independent keys that derive from the master secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyPurpose {
-    /// Homomorphic tags of fragments.
-    Tag {
-        /// The key ID in the record header, which allows rotation.
-        key_id: u32,
-    },
     /// MACs of manifests and part records.
     ManifestMac,
     /// Encryption of the S3 secret keys in the cluster state.
     SecretEncryption,
+    /// MACs of the grants of anonymous reads.
+    AnonymousGrant,
 }
 
 /// The secret keys of a gateway.
 #[derive(Clone)]
 pub struct GatewayKeys {
     master_secret: MasterSecret,
+    /// The secrets of generation 1 and later.
+    tag_secrets: Vec<MasterSecret>,
     ticket_key: Arc<Ed25519KeyPair>,
 }
 
 impl GatewayKeys {
-    pub(super) fn new(master_secret: MasterSecret) -> Self {
+    pub(super) fn new(master_secret: MasterSecret, tag_secrets: Vec<MasterSecret>) -> Self {
         let seed = master_secret.derive_key("clast v1 ticket signature", 0);
         let ticket_key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("seed has 32 bytes");
         Self {
             master_secret,
+            tag_secrets,
             ticket_key: Arc::new(ticket_key),
         }
     }
 
     /// Returns the key for `purpose`. All gateways of a cluster derive the same one.
     pub fn derive_key(&self, purpose: KeyPurpose) -> [u8; 32] {
-        let (context, key_id) = match purpose {
-            KeyPurpose::Tag { key_id } => ("clast v1 fragment tag", key_id),
-            KeyPurpose::ManifestMac => ("clast v1 manifest MAC", 0),
-            KeyPurpose::SecretEncryption => ("clast v1 secret encryption", 0),
+        let context = match purpose {
+            KeyPurpose::ManifestMac => "clast v1 manifest MAC",
+            KeyPurpose::SecretEncryption => "clast v1 secret encryption",
+            KeyPurpose::AnonymousGrant => "clast v1 anonymous grant",
         };
-        self.master_secret.derive_key(context, key_id)
+        self.master_secret.derive_key(context, 0)
+    }
+
+    /// Returns the homomorphic tag key `key_id`, if the bundle has its secret generation.
+    pub fn derive_tag_key(&self, key_id: u32) -> Option<[u8; 32]> {
+        let mut secrets = std::iter::once(&self.master_secret).chain(&self.tag_secrets);
+        let secret = secrets.nth(get_secret_generation(key_id).into())?;
+        Some(secret.derive_key("clast v1 fragment tag", key_id))
+    }
+
+    /// Returns the newest secret generation in the bundle.
+    pub fn secret_generation(&self) -> u16 {
+        self.tag_secrets.len() as u16
     }
 
     /// Signs `claims`, which must themselves limit the ticket's scope and lifetime.

@@ -2,9 +2,11 @@
 
 mod authority;
 mod bundle;
+mod certificate;
 mod file;
 mod identity;
 mod keys;
+mod revocation;
 
 use std::{io, path::PathBuf};
 
@@ -12,10 +14,15 @@ use clast_codec::Profile;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    authority::Authority,
+    authority::{Authority, IssueOptions},
     bundle::Bundle,
+    certificate::Certificate,
+    file::read_secret_file,
     identity::{ClusterId, Identity, Role},
-    keys::{GatewayKeys, KeyPurpose, Ticket, TicketError},
+    keys::{
+        GatewayKeys, KeyPurpose, TAG_KEYS_PER_SECRET, Ticket, TicketError, get_secret_generation,
+    },
+    revocation::{Revocation, RevocationList},
 };
 
 /// The settings that are fixed when a cluster is created.

@@ -74,7 +74,7 @@ impl Dispatcher<'_> {
 
     async fn dispatch_request(&self, request: IncomingFrame) {
         let call_id = request.call_id;
-        let route = match self.router.find_route(request.method_id, self.caller.role) {
+        let route = match self.router.find_route(request.method_id, &self.caller) {
             Ok(route) => route,
             Err(reason) => {
                 let rejection = OutgoingFrame::new(FrameKind::Rejected, call_id, reason);

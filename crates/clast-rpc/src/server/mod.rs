@@ -63,9 +63,13 @@ async fn serve_stream(
     config: TransportConfig,
     router: &Router,
 ) -> io::Result<()> {
-    let (caller, socket) = bundle
+    let (certificate, socket) = bundle
         .tls_endpoint()
         .accept_handshake(stream, config)
         .await?;
-    connection::serve_connection(socket, Arc::new(caller), router).await
+    let caller = Arc::new(certificate.identity.clone());
+    tokio::select! {
+        error = bundle.revocations().wait_until_invalid(&certificate) => Err(error),
+        result = connection::serve_connection(socket, caller, router) => result,
+    }
 }

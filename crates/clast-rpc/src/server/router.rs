@@ -23,6 +23,7 @@ pub struct Router {
 pub(super) struct Route {
     name: &'static str,
     callers: &'static [Role],
+    is_for_voters: bool,
     pub is_cancellable: bool,
     pub handler: ErasedHandler,
 }
@@ -51,6 +52,7 @@ impl Router {
         let route = Route {
             name: type_name::<M>(),
             callers: M::CALLERS,
+            is_for_voters: M::VOTERS_ONLY,
             is_cancellable: M::CANCELLABLE,
             handler: Box::new(move |caller, frame| {
                 run_handler(handler.clone(), caller, frame).boxed()
@@ -65,9 +67,14 @@ impl Router {
         }
     }
 
-    /// Returns the route of `method_id` if `role` may call it, or the reason for the rejection.
-    pub(super) fn find_route(&self, method_id: u16, role: Role) -> Result<&Route, String> {
+    /// Returns the route of `method_id` if `caller` may call it, or the reason for the rejection.
+    pub(super) fn find_route(&self, method_id: u16, caller: &Identity) -> Result<&Route, String> {
+        let role = caller.role;
         match self.routes.get(&method_id) {
+            Some(route) if route.is_for_voters && !caller.may_vote => Err(format!(
+                "{} may not vote, so it may not call {}",
+                caller.name, route.name
+            )),
             Some(route) if route.callers.contains(&role) => Ok(route),
             Some(route) => Err(format!("role {role} may not call {}", route.name)),
             None => Err(format!("unknown method ID {method_id}")),

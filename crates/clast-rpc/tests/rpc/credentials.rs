@@ -27,15 +27,11 @@ fn derive_keys(authority: &Authority) -> HashSet<[u8; 32]> {
         .issue(Role::Gateway, "gateway-0", "site-0")
         .unwrap();
     let bundle = parse_bundle(&serialize_bundle(&bundle)).unwrap();
-    let purposes = [
-        KeyPurpose::Tag { key_id: 0 },
-        KeyPurpose::Tag { key_id: 1 },
-        KeyPurpose::ManifestMac,
-        KeyPurpose::SecretEncryption,
-    ];
-    purposes
-        .map(|purpose| bundle.gateway_keys().unwrap().derive_key(purpose))
-        .into()
+    let purposes = [KeyPurpose::ManifestMac, KeyPurpose::SecretEncryption];
+    let keys = bundle.gateway_keys().unwrap();
+    let tag_keys = [0, 1].map(|key_id| keys.derive_tag_key(key_id).unwrap());
+    let other_keys = purposes.map(|purpose| keys.derive_key(purpose));
+    tag_keys.into_iter().chain(other_keys).collect()
 }
 
 #[test]
@@ -58,6 +54,9 @@ fn a_saved_authority_is_private_is_never_overwritten_and_keeps_its_keys() {
     assert!(keys.is_disjoint(&derive_keys(&other_authority)));
     let error = Bundle::load(&path).unwrap_err().to_string();
     assert!(error.contains(r#"expected "clast-bundle/1""#), "{error}");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    let error = Authority::load(&path).unwrap_err().to_string();
+    assert!(error.contains("chmod 600"), "{error}");
 }
 
 #[test]

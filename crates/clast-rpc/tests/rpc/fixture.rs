@@ -5,7 +5,7 @@ use std::{fs::File, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_rpc::{
-    Authority, CallError, Client, Identity, Lane, Method, Payload, Peer, Role, Router,
+    Authority, Bundle, CallError, Client, Identity, Lane, Method, Payload, Peer, Role, Router,
     TransportConfig, serve,
 };
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,8 @@ pub async fn bind_listener() -> (TcpListener, SocketAddr) {
 
 pub struct Fixture {
     pub authority: Authority,
+    pub node: Bundle,
+    pub gateway: Bundle,
     pub client: Client,
     pub peer: Peer,
     pub shutdown: CancellationToken,
@@ -114,7 +116,7 @@ impl Fixture {
         let shutdown = CancellationToken::new();
         tokio::spawn(serve(
             listener,
-            node,
+            node.clone(),
             server_config,
             router,
             shutdown.clone(),
@@ -122,6 +124,8 @@ impl Fixture {
         let client = Client::new(&gateway, client_config);
         Self {
             authority,
+            node,
+            gateway,
             client,
             peer: Peer::new("node-0", address),
             shutdown,

@@ -4,3 +4,4 @@ mod calls;
 mod credentials;
 mod fixture;
 mod handshake;
+mod revocation;

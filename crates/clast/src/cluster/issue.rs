@@ -3,15 +3,17 @@
 use std::collections::HashSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::ensure;
-use clap::Args;
-use clast_rpc::{Authority, Identity, Role};
+use clap::{Args, value_parser};
+use clast_rpc::{Authority, Identity, IssueOptions, Role};
 use serde::Serialize;
 
 use super::init::AUTHORITY_FILE;
 use crate::output::{OutputArguments, Report};
 use crate::private_file::create_private_directory;
+use crate::validity::parse_expiry;
 
 #[derive(Args)]
 pub struct IssueArguments {
@@ -27,6 +29,15 @@ pub struct IssueArguments {
     /// Process names, each unique in the cluster
     #[arg(value_name = "NAME", required = true)]
     names: Vec<String>,
+    /// Let these nodes store fragments but never take part in metadata consensus
+    #[arg(long)]
+    no_vote: bool,
+    /// Time after which the certificates expire, such as 2y [default: unlimited]
+    #[arg(long = "valid-for", value_name = "DURATION", value_parser = parse_expiry)]
+    expires_at: Option<SystemTime>,
+    /// Give gateways the tag secrets up to this generation; raise it after a gateway's bundle was exposed
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, value_parser = value_parser!(u16).range(..=1000))]
+    secret_generation: u16,
     /// Directory for the NAME.toml files [default: DIR/bundles]
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: Option<PathBuf>,
@@ -47,11 +58,16 @@ impl IssueArguments {
         let output_directory = self
             .output_directory
             .unwrap_or(self.directory.join("bundles"));
+        let options = IssueOptions {
+            no_vote: self.no_vote,
+            expires_at: self.expires_at,
+            secret_generation: self.secret_generation,
+        };
         // Every name is validated before the first file is written.
         let mut seen_names = HashSet::new();
         let mut bundles = Vec::new();
         for name in &self.names {
-            let bundle = authority.issue(self.role, name, &self.site)?;
+            let bundle = authority.issue_with_options(self.role, name, &self.site, options)?;
             let path = output_directory.join(format!("{name}.toml"));
             ensure!(seen_names.insert(name), "the name {name:?} is repeated");
             ensure!(

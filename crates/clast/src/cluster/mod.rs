@@ -3,6 +3,7 @@
 mod init;
 mod issue;
 mod membership;
+mod revoke;
 mod settings;
 
 use clap::Subcommand;
@@ -21,6 +22,10 @@ pub enum ClusterCommand {
     Activate(membership::NodeArguments),
     /// Change settings of the running cluster; without options, show them
     Set(settings::SetArguments),
+    /// Revoke every certificate issued so far for nodes or gateways, and close their connections
+    Revoke(revoke::RevokeArguments),
+    /// Switch new data to a new homomorphic tag key
+    RotateTagKey(crate::output::ReportArguments),
 }
 
 impl ClusterCommand {
@@ -32,6 +37,8 @@ impl ClusterCommand {
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
             Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,
             Self::Set(arguments) => arguments.run().await,
+            Self::Revoke(arguments) => arguments.run().await,
+            Self::RotateTagKey(arguments) => revoke::rotate_tag_key(arguments).await,
         }
     }
 }

@@ -48,6 +48,9 @@ pub struct UpOptions {
     /// Time for which a metadata voter may be unreachable before it is replaced [default: 10s]
     #[arg(long, value_name = "DURATION")]
     pub voter_replacement_delay: Option<Duration>,
+    /// Time for which a gateway that cannot reach the metadata keeps honouring access keys [default: 15m]
+    #[arg(long, value_name = "DURATION")]
+    pub access_cache_ttl: Option<Duration>,
     /// systematic or fresh [default: systematic]
     #[arg(long, value_name = "MODE")]
     pub repair_mode: Option<RepairMode>,
@@ -111,6 +114,7 @@ impl UpOptions {
         set_option(gateway, "repair_delay", self.repair_delay);
         set_option(gateway, "site_outage_delay", self.site_outage_delay);
         set_option(gateway, "scrub_interval", self.scrub_interval);
+        set_option(gateway, "access_cache_ttl", self.access_cache_ttl);
         set_option(gateway, "repair_mode", self.repair_mode);
         set_option(gateway, "station_url", self.station_url.as_ref());
         settings

@@ -2,12 +2,14 @@
 
 mod bucket;
 mod integrity;
+mod key;
 mod scrub;
 mod status;
 mod volume;
 
 pub use bucket::BucketCommand;
 pub use integrity::IntegrityCommand;
+pub use key::KeyCommand;
 pub use scrub::ScrubArguments;
 pub use status::show_status;
 pub use volume::VolumeCommand;

@@ -44,6 +44,10 @@ fn load_defaults(mut command: Command, path: &Path) -> anyhow::Result<Command> {
                 .iter()
                 .map(|option| option.get_id().as_str())
                 .collect();
+            ensure!(
+                !id.contains("secret") && id != "private_key",
+                "`{key}` belongs in a credential file, not in a configuration file"
+            );
             bail!(
                 "unknown key in `{key} = {value}`; the keys are {}",
                 keys.join(", ")

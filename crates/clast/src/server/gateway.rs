@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_api::{ApiConfig, TlsFiles};
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig};
 use clast_planner::repair::RepairMode;
-use clast_rpc::Bundle;
+use clast_rpc::{Bundle, read_secret_file};
 use humantime::Duration;
 
 use super::{ServerArguments, resolve_address};
@@ -39,7 +39,15 @@ pub struct GatewayArguments {
     /// TOML file with the `access_key` and `secret_key` of the first administrator, installed once per cluster
     #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
     admin_key_file: Option<PathBuf>,
-    /// File in which to keep known node addresses, so that a restart works without the seeds
+    /// Time for which a gateway that cannot reach the metadata keeps honouring access keys and anonymous reads
+    #[arg(
+        long,
+        env = "CLAST_ACCESS_CACHE_TTL",
+        value_name = "DURATION",
+        default_value = "15m"
+    )]
+    access_cache_ttl: Duration,
+    /// File in which to keep known node addresses, so that a restart works without the seeds. Certificate revocations go to FILE.revocations
     #[arg(long, env = "CLAST_PEER_CACHE", value_name = "FILE")]
     peer_cache: Option<PathBuf>,
     /// Size of the data cache; 0 turns it off
@@ -127,6 +135,7 @@ impl GatewayArguments {
             site_outage_delay: self.site_outage_delay.into(),
             scrub_interval: self.scrub_interval.into(),
             repair_mode: self.repair_mode,
+            access_cache_ttl: self.access_cache_ttl.into(),
             initial_access_key: self
                 .admin_key_file
                 .as_deref()
@@ -140,18 +149,19 @@ impl GatewayArguments {
             region: self.region,
             station_proxy: self.station_url,
         };
-        self.server.run_server(async |shutdown| {
-            let Some(gateway) = shutdown
-                .run_until_cancelled(Gateway::start(config))
-                .await
-                .transpose()?
-            else {
-                return Ok(());
-            };
-            let result = clast_api::serve(gateway.clone(), api_config, shutdown).await;
-            gateway.shut_down().await;
-            Ok(result?)
-        })
+        self.server
+            .run_server(config.bundle.clone(), async |shutdown| {
+                let Some(gateway) = shutdown
+                    .run_until_cancelled(Gateway::start(config))
+                    .await
+                    .transpose()?
+                else {
+                    return Ok(());
+                };
+                let result = clast_api::serve(gateway.clone(), api_config, shutdown).await;
+                gateway.shut_down().await;
+                Ok(result?)
+            })
     }
 }
 
@@ -176,8 +186,7 @@ fn check_tls_files(
 }
 
 fn load_access_key(path: &Path) -> anyhow::Result<AccessKeyPair> {
-    let text = std::fs::read_to_string(path)
-        .with_context(|| format!("cannot read key file {}", path.display()))?;
+    let text = read_secret_file(path)?;
     // The full parser error quotes the line, which may hold the secret.
     toml::from_str(&text).map_err(|error| {
         anyhow::anyhow!("invalid key file {}: {}", path.display(), error.message())

@@ -8,10 +8,11 @@ use std::io::IsTerminal;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
-use clast_rpc::TransportConfig;
+use clast_rpc::{Bundle, TransportConfig};
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -22,6 +23,8 @@ pub use node::NodeArguments;
 
 /// These libraries log routine events, such as a refused request or an unreachable peer, as errors.
 const LIBRARY_LOG_FILTER: &str = "s3s=off,openraft=off,fjall=warn,lsm_tree=error";
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(6);
 
 #[derive(Args)]
 struct ServerArguments {
@@ -70,6 +73,7 @@ impl ServerArguments {
     /// Sets up logging and a runtime, and runs `serve` with a token that a termination signal cancels.
     fn run_server(
         &self,
+        bundle: Bundle,
         serve: impl AsyncFnOnce(CancellationToken) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         #[cfg(feature = "fault-injection")]
@@ -104,10 +108,22 @@ impl ServerArguments {
                 termination.await;
                 drop(guard);
             });
+            tokio::spawn(warn_before_expiry(bundle));
             serve(shutdown).await
         });
         runtime.shutdown_background();
         result
+    }
+}
+
+async fn warn_before_expiry(bundle: Bundle) {
+    let certificate = bundle.certificate();
+    loop {
+        if certificate.get_remaining_validity() < EXPIRY_WARNING_PERIOD {
+            let expires_at = humantime::format_rfc3339_seconds(certificate.expires_at);
+            tracing::warn!(%expires_at, "renew this process's certificate with `clast cluster issue`");
+        }
+        tokio::time::sleep(EXPIRY_WARNING_INTERVAL).await;
     }
 }
 

@@ -30,9 +30,6 @@ pub struct NodeArguments {
         required = true
     )]
     data_directories: Vec<PathBuf>,
-    /// Whether this node may become a metadata voter
-    #[arg(long, env = "CLAST_MAY_VOTE", default_value_t = true, action = ArgAction::Set)]
-    may_vote: bool,
     /// Whether this node may take part in creating a new cluster
     #[arg(long, env = "CLAST_MAY_BOOTSTRAP", default_value_t = true, action = ArgAction::Set)]
     may_bootstrap: bool,
@@ -54,12 +51,13 @@ impl NodeArguments {
             advertise: self.advertise,
             seeds: self.server.seeds.clone(),
             data_directories: self.data_directories,
-            may_vote: self.may_vote,
             may_bootstrap: self.may_bootstrap,
             transport: self.server.get_transport_config(),
             voter_replacement_delay: self.voter_replacement_delay.into(),
         };
         self.server
-            .run_server(async |shutdown| Ok(run_node(config, shutdown).await?))
+            .run_server(config.bundle.clone(), async |shutdown| {
+                Ok(run_node(config, shutdown).await?)
+            })
     }
 }

@@ -1,9 +1,12 @@
 //! Tests of the `clast` program on clusters of real processes.
 
+mod access;
+mod certificates;
 mod cli;
 mod consensus;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
 mod reads;

@@ -57,7 +57,7 @@ async fn get_restored_bytes(cluster: &TestCluster) -> u64 {
 }
 
 /// Returns the records of each nonempty slot file of a data directory.
-fn read_slot_files(directory: &Path) -> Vec<Vec<u8>> {
+pub fn read_slot_files(directory: &Path) -> Vec<Vec<u8>> {
     fs::read_dir(directory.join("volumes"))
         .unwrap()
         .map(|entry| fs::read(entry.unwrap().path()).unwrap())

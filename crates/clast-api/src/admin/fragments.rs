@@ -1,0 +1,51 @@
+//! The export of single fragments.
+
+use std::str::FromStr;
+
+use clast_gateway::ExportError;
+use clast_metadata::Permission;
+use clast_planner::SlotIndex;
+use http::StatusCode;
+use s3s::{HttpResponse, S3Result, s3_error};
+
+use super::AdminRequest;
+use super::response::create_response;
+use crate::s3::error::MapS3Error;
+use crate::s3::get::require_manifest;
+
+/// Returns the fragment file of one slot of one chunk of an object.
+pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let (bucket, key) = (
+        request.get_parameter("bucket")?,
+        request.get_parameter("key")?,
+    );
+    let chunk_index: usize = parse_index(request, "chunk")?;
+    let slot = SlotIndex(parse_index(request, "slot")?);
+    request.authorize_bucket(&bucket, Permission::Read).await?;
+    let chunks = &require_manifest(request.gateway, &bucket, &key)
+        .await?
+        .chunks;
+    let chunk = chunks.get(chunk_index).ok_or_else(|| {
+        let count = chunks.len();
+        s3_error!(
+            InvalidArgument,
+            "chunk is {chunk_index}, but the object has {count} chunks"
+        )
+    })?;
+    let contents = match request.gateway.export_fragment(chunk, slot).await {
+        Ok(fragment) => fragment.encode_file(),
+        Err(ExportError::Metadata(error)) => return Err(error).map_s3_error(),
+        Err(error) => return Err(s3_error!(NoSuchResource, "{error}")),
+    };
+    Ok(create_response(
+        StatusCode::OK,
+        "application/octet-stream",
+        contents,
+    ))
+}
+
+fn parse_index<T: FromStr>(request: &AdminRequest<'_>, name: &str) -> S3Result<T> {
+    let text = request.get_parameter(name)?;
+    text.parse()
+        .map_err(|_| s3_error!(InvalidArgument, "{name} is {text:?}, which is not an index"))
+}

@@ -1,0 +1,162 @@
+//! Certificate revocation.
+//!
+//! The CA key signs each revocation, so neither a voter nor a stolen gateway bundle can forge one.
+//! A process merges what it receives by taking the maximum for each name. Order and repetition are
+//! therefore irrelevant, and no message can undo a revocation.
+
+use std::{collections::BTreeMap, io, path::PathBuf, time::Duration};
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use parking_lot::Mutex;
+use rcgen::{KeyPair, SigningKey};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{
+    Certificate, CredentialError,
+    certificate::parse_x509,
+    file::{load_file, replace_file},
+};
+
+const FILE_FORMAT: &str = "clast-revocations/1";
+/// Timers are monotonic, so a connection compares its peer's expiry with the clock this often.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The authority's statement that the certificates issued so far for one name are invalid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The name of the node or gateway.
+    pub name: String,
+    /// Certificates with this or a lower serial number are revoked.
+    pub max_serial_number: u64,
+    #[serde(with = "hex")]
+    signature: Vec<u8>,
+}
+
+impl Revocation {
+    pub(super) fn sign(
+        name: &str,
+        max_serial_number: u64,
+        key: &KeyPair,
+    ) -> Result<Self, rcgen::Error> {
+        Ok(Self {
+            name: name.into(),
+            max_serial_number,
+            signature: key.sign(&encode_statement(name, max_serial_number))?,
+        })
+    }
+
+    /// Returns whether `revocations`, which is keyed by name, lacks the effect of this one.
+    pub fn extends(&self, revocations: &BTreeMap<String, Self>) -> bool {
+        let current = revocations.get(&self.name);
+        current.is_none_or(|current| current.max_serial_number < self.max_serial_number)
+    }
+}
+
+fn encode_statement(name: &str, max_serial_number: u64) -> Vec<u8> {
+    format!("clast v1 revocation {max_serial_number} {name}").into()
+}
+
+#[derive(Serialize, Deserialize)]
+struct RevocationFile {
+    revocations: Vec<Revocation>,
+}
+
+/// The revocations that one process enforces on all its connections.
+pub struct RevocationList {
+    authority_key: UnparsedPublicKey<Vec<u8>>,
+    entries: watch::Sender<BTreeMap<String, Revocation>>,
+    file: Mutex<AttachedFile>,
+}
+
+#[derive(Default)]
+struct AttachedFile {
+    path: Option<PathBuf>,
+    is_outdated: bool,
+}
+
+impl RevocationList {
+    pub(super) fn new(authority_certificate: &[u8]) -> Result<Self, CredentialError> {
+        let authority = parse_x509(authority_certificate)?;
+        let key = authority.public_key().subject_public_key.data.to_vec();
+        Ok(Self {
+            authority_key: UnparsedPublicKey::new(&ED25519, key),
+            entries: watch::Sender::default(),
+            file: Mutex::default(),
+        })
+    }
+
+    /// Loads the file at `path` if it exists, and stores later additions there.
+    pub fn attach_file(&self, path: PathBuf) -> Result<(), CredentialError> {
+        if path.exists() {
+            let file: RevocationFile = load_file(&path, FILE_FORMAT)?;
+            self.add_revocations(&file.revocations)?;
+        }
+        self.file.lock().path = Some(path);
+        Ok(())
+    }
+
+    /// Checks that this cluster's authority signed `revocation`.
+    pub fn verify_revocation(&self, revocation: &Revocation) -> Result<(), CredentialError> {
+        let statement = encode_statement(&revocation.name, revocation.max_serial_number);
+        let result = self.authority_key.verify(&statement, &revocation.signature);
+        result.map_err(|_| {
+            let reason = format!(
+                "this cluster's authority did not sign it for {:?}",
+                revocation.name
+            );
+            CredentialError::for_field("revocation", reason)
+        })
+    }
+
+    /// Enforces and stores the authentic ones of `revocations`, and fails if any other would have
+    /// had an effect. Blocks.
+    pub fn add_revocations(&self, revocations: &[Revocation]) -> Result<(), CredentialError> {
+        let mut file = self.file.lock();
+        let mut entries = self.entries.borrow().clone();
+        let mut result = Ok(());
+        for revocation in revocations {
+            if revocation.extends(&entries) {
+                match self.verify_revocation(revocation) {
+                    Ok(()) => drop(entries.insert(revocation.name.clone(), revocation.clone())),
+                    Err(error) => result = Err(error),
+                }
+            }
+        }
+        if entries != *self.entries.borrow() {
+            self.entries.send_replace(entries.clone());
+            file.is_outdated = true;
+        }
+        if let (Some(path), true) = (&file.path, file.is_outdated) {
+            let revocations = entries.into_values().collect();
+            replace_file(path, FILE_FORMAT, &RevocationFile { revocations })?;
+            file.is_outdated = false;
+        }
+        result
+    }
+
+    /// Fails if `certificate` is revoked or has expired.
+    pub(crate) fn check_certificate(&self, certificate: &Certificate) -> io::Result<()> {
+        let name = &certificate.identity.name;
+        let defect = match self.entries.borrow().get(name) {
+            Some(entry) if certificate.serial_number <= entry.max_serial_number => "is revoked",
+            _ if certificate.get_remaining_validity().is_zero() => "has expired",
+            _ => return Ok(()),
+        };
+        Err(io::Error::other(format!(
+            "the certificate of {name} {defect}"
+        )))
+    }
+
+    /// Returns the error of [`Self::check_certificate`] as soon as there is one.
+    pub(crate) async fn wait_until_invalid(&self, certificate: &Certificate) -> io::Error {
+        let mut changes = self.entries.subscribe();
+        loop {
+            if let Err(error) = self.check_certificate(certificate) {
+                return error;
+            }
+            let timeout = EXPIRY_CHECK_INTERVAL.min(certificate.get_remaining_validity());
+            let _ = tokio::time::timeout(timeout, changes.changed()).await;
+        }
+    }
+}
