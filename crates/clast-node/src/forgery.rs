@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use clast_codec::{Profile, Tag, combine_rows, combine_tags, hash_chunk};
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::{ChainError, ChainPlan, ChainReport};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
-use crate::store::{HEADER_LENGTH, Store};
+use crate::store::{HEADER_LENGTH, SlotFile, Store};
 
 /// Where a node lies. It answers audits of its slot files honestly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub enum Behavior {
     DiscardDeliveries,
     /// As a newcomer, stores forged records.
     ForgeDeliveries,
+    /// As a newcomer, stalls and reports its staged file lost, which aborts the volume's repair.
+    AbortTransfers,
     /// Sends forged records to readers.
     ForgeReads,
 }
@@ -133,6 +136,13 @@ pub(crate) fn intercept_sent_output(profile: Profile, plan: &ChainPlan, records:
     match plan.trace {
         Some(_) => records,
         None => apply_forgery(Behavior::ForgeUntracedOutput, profile, records),
+    }
+}
+
+pub(crate) async fn intercept_transfer(slot: &SlotFile) {
+    if inject_fault(Behavior::AbortTransfers, |_| Some(())).is_some() {
+        slot.mark_lost(&"injected abort");
+        tokio::time::sleep(Duration::from_secs(10)).await;
     }
 }
 

@@ -302,6 +302,8 @@ impl StorageNode {
         let slot = self.get_store()?.get_or_insert_slot(request.slot_file);
         let (profile, volume) = (self.get_profile(), request.slot_file.volume);
         let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
+        #[cfg(feature = "fault-injection")]
+        crate::forgery::intercept_transfer(&slot).await;
         run_blocking(move || slot.begin_transfer(request, validator)).await
     }
 }

@@ -20,12 +20,14 @@ use clast_planner::repair::{
 use clast_planner::{Node, NodeId, SlotIndex, Timestamp, Topology, Volume, VolumeId};
 use parking_lot::Mutex;
 
+use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
 use super::transfer::run_transfers;
 use super::{RepairError, build_schedule, is_assigned, wait_for_view};
 use crate::context::Context;
 
-/// The number of plans tried before the volume returns to the queue.
+/// The number of plans tried before the volume returns to the queue, beyond those that
+/// `tolerance` colluding newcomers can fail.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// The number of rejected draws after which the rows are restored exactly.
 const MAX_DRAW_COUNT: u64 = 16;
@@ -62,14 +64,16 @@ impl Coordinator {
     /// Repairs the due slots of volume `id`, or else moves its misplaced ones. On success the
     /// cluster view reflects the result.
     pub async fn repair_volume(&self, id: VolumeId) -> Result<(), RepairError> {
-        let mut failed_newcomers = BTreeSet::new();
+        let mut history = NewcomerHistory::default();
+        let max_attempt_count =
+            MAX_ATTEMPT_COUNT + MAX_INTERRUPTION_COUNT * self.context.profile.tolerance();
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match self.attempt_repair(id, &failed_newcomers).await {
-                result if attempt_count == MAX_ATTEMPT_COUNT => return result,
+            match self.attempt_repair(id, &mut history).await {
+                result if attempt_count == max_attempt_count => return result,
                 Err(RepairError::NewcomerFailed { node }) => {
-                    failed_newcomers.insert(node);
+                    history.failed_newcomers.insert(node);
                     self.newcomer_failure_times
                         .lock()
                         .insert(node, Instant::now());
@@ -77,7 +81,7 @@ impl Coordinator {
                 Err(
                     RepairError::PlanObsolete
                     | RepairError::Metadata(MetadataError::Rejected(Rejection::Conflict)),
-                ) => {}
+                ) => history.record_interruption(),
                 result => return result,
             }
             self.context.cluster.refresh().await?;
@@ -87,7 +91,7 @@ impl Coordinator {
     async fn attempt_repair(
         &self,
         id: VolumeId,
-        failed_newcomers: &BTreeSet<NodeId>,
+        history: &mut NewcomerHistory,
     ) -> Result<(), RepairError> {
         let context = &self.context;
         let start_time = Instant::now();
@@ -105,7 +109,9 @@ impl Coordinator {
         let is_move = due_assessment.is_none();
         let planned = match due_assessment {
             Some((slots, assessment)) => {
-                let newcomers = self.select_newcomers(&view, volume, slots, failed_newcomers)?;
+                let newcomers = history.select_newcomers(slots, |slots, failed_newcomers| {
+                    self.select_newcomers(&view, volume, slots, failed_newcomers)
+                })?;
                 self.begin_transfers(&view, volume, &newcomers, assessment.is_critical)
                     .await?
             }

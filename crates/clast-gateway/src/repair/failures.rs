@@ -1,12 +1,16 @@
-//! Turns the diagnosed failures of one transfer into exclusions for the planner.
+//! Turns the diagnosed failures of one repair into exclusions for the planner.
 //!
 //! Every excluded edge has a faulty end, so a node with more than `tolerance` of them is faulty
 //! itself. Each of `tolerance` colluders can therefore fail at most `tolerance + 1` traced runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use clast_planner::NodeId;
-use clast_planner::repair::Exclusions;
+use clast_planner::repair::{Exclusions, Newcomer};
+use clast_planner::{NodeId, SlotIndex};
+use rand::seq::IndexedRandom;
+
+/// The number of interrupted attempts that are not taken for a coincidence.
+pub(super) const MAX_INTERRUPTION_COUNT: usize = 2;
 
 /// The part of a chain that a failure is attributed to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +43,48 @@ pub(super) fn count_failed_peers(edges: &BTreeSet<(NodeId, NodeId)>, node: NodeI
         .iter()
         .filter(|&&(sender, receiver)| sender == node && receiver != node)
         .count()
+}
+
+/// What successive attempts to repair one volume have shown about their newcomers.
+///
+/// A newcomer can abort all transfers of a volume, by registering again or by reporting its staged
+/// file lost. After repeated interruptions, slots are repaired one at a time, which isolates it.
+#[derive(Default)]
+pub(super) struct NewcomerHistory {
+    pub failed_newcomers: BTreeSet<NodeId>,
+    interruption_count: usize,
+    /// The newcomer of the current attempt, if it has only one.
+    sole_newcomer: Option<NodeId>,
+    sole_interruption_counts: BTreeMap<NodeId, usize>,
+}
+
+impl NewcomerHistory {
+    /// Returns the newcomers of the next attempt. `select` takes slots and the nodes to avoid.
+    pub fn select_newcomers<E>(
+        &mut self,
+        slots: Vec<SlotIndex>,
+        select: impl Fn(Vec<SlotIndex>, &BTreeSet<NodeId>) -> Result<Vec<Newcomer>, E>,
+    ) -> Result<Vec<Newcomer>, E> {
+        let mut newcomers = select(slots, &self.failed_newcomers)?;
+        if self.interruption_count >= MAX_INTERRUPTION_COUNT
+            && let Some(newcomer) = newcomers.choose(&mut rand::rng())
+        {
+            newcomers = select(vec![newcomer.slot], &self.failed_newcomers)?;
+        }
+        self.sole_newcomer = (newcomers.len() == 1).then(|| newcomers[0].node);
+        Ok(newcomers)
+    }
+
+    pub fn record_interruption(&mut self) {
+        self.interruption_count += 1;
+        if let Some(node) = self.sole_newcomer.take() {
+            let count = self.sole_interruption_counts.entry(node).or_default();
+            *count += 1;
+            if *count == MAX_INTERRUPTION_COUNT {
+                self.failed_newcomers.insert(node);
+            }
+        }
+    }
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use super::fixture::Fixture;
 use crate::slot_files::overwrite_records;
 
-const BEHAVIORS: [Behavior; 9] = [
+const BEHAVIORS: [Behavior; 10] = [
     Behavior::ForgeSentOutput,
     Behavior::ForgeInput,
     Behavior::DiscardDeliveries,
@@ -27,6 +27,7 @@ const BEHAVIORS: [Behavior; 9] = [
     Behavior::ForgeUntracedOutput,
     Behavior::MisreportEnd,
     Behavior::ForgeDeliveries,
+    Behavior::AbortTransfers,
 ];
 const FORGERIES: [Forgery; 5] = [
     Forgery::FlipPayloadBit,
