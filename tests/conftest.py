@@ -1,7 +1,6 @@
 """Fixtures: one default-profile cluster of 60 nodes and 2 gateways, and a bucket for each test."""
 
 import os
-import shutil
 import uuid
 from pathlib import Path
 
@@ -47,18 +46,27 @@ def clast_binary(pytestconfig):
 def cluster(clast_binary, tmp_path_factory):
     with start_cluster(clast_binary, tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
-    # The logs stay for diagnosis.
-    for node in cluster.description["nodes"]:
-        shutil.rmtree(node["data_directory"])
 
 
 @pytest.fixture(scope="session")
+def start_small_cluster(clast_binary, tmp_path_factory):
+    """For a module that overrides `cluster`: 12 nodes with the small profile."""
+
+    def start_with_options(*options: str, **environment: str):
+        profile = ["--profile", "small", "--nodes", "12", "--sites", "3"]
+        directory = tmp_path_factory.mktemp("cluster")
+        return start_cluster(clast_binary, directory, *profile, *options, **environment)
+
+    return start_with_options
+
+
+@pytest.fixture(scope="module")
 def client(cluster):
     """A client of the first gateway."""
     return cluster.create_client(0)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def other_client(cluster):
     """A client of the second gateway."""
     return cluster.create_client(1)

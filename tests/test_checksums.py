@@ -85,6 +85,37 @@ def test_object_without_a_client_checksum_has_a_crc64(cluster, client, bucket, o
     assert head["ChecksumCRC64NVME"] == encode_base64(DIGESTS["CRC64NVME"])
 
 
+@pytest.mark.parametrize("algorithm", DIGESTS)
+@pytest.mark.parametrize("signing", ["AWS4-HMAC-SHA256", "UNSIGNED"])
+def test_trailing_checksum_is_verified(cluster, object_url, algorithm, signing):
+    name, value = f"x-amz-checksum-{algorithm.lower()}", encode_base64(DIGESTS[algorithm])
+    headers = {
+        "x-amz-content-sha256": f"STREAMING-{signing}-PAYLOAD-TRAILER",
+        "x-amz-decoded-content-length": str(len(DATA)),
+        "x-amz-trailer": name,
+    }
+
+    def send_body(body: bytes):
+        request = SignedRequest(cluster, "PUT", object_url, headers)
+        return request.send(request.encode_chunks([body], f"{name}:{value}"))
+
+    assert get_error(send_body(DATA[::-1])) == (400, "BadDigest")
+    assert send_body(DATA).headers[name] == value
+
+
+@pytest.mark.parametrize("algorithm", DIGESTS)
+def test_multipart_upload_supports_the_algorithm(client, bucket, algorithm):
+    field = f"Checksum{algorithm}"
+    upload = Upload(client, bucket, "key", ChecksumAlgorithm=algorithm)
+    part = upload.upload_part(1, DATA, **{field: encode_base64(DIGESTS[algorithm])})
+    with expect_error(400, "InvalidPart", algorithm):
+        upload.complete([part | {field: encode_base64(DIGESTS[algorithm][::-1])}])
+    checksum = upload.complete([part])[field]
+    assert client.head_object(Bucket=bucket, Key="key", ChecksumMode="ENABLED")[field] == checksum
+    if algorithm.lower() in hashlib.algorithms_guaranteed:
+        assert checksum == encode_base64(hashlib.new(algorithm, DIGESTS[algorithm]).digest()) + "-1"
+
+
 def test_composite_checksum(client, bucket):
     upload = Upload(client, bucket, "key", ChecksumAlgorithm="SHA256")
     with expect_error(400, "InvalidRequest", "SHA256"):

@@ -4,13 +4,14 @@ import pytest
 from botocore import UNSIGNED
 from botocore.config import Config
 
+from support.cluster import wait_until
 from support.raw_http import SignedRequest, get_error, send_request
 from support.s3 import MIB, assert_bucket_is_empty, expect_error, read_object
 
 
-@pytest.fixture
-def presign_url(cluster, bucket):
-    client = cluster.create_client(config=Config(signature_version="s3v4"))
+@pytest.fixture(params=[None, "s3", "s3v4"])
+def presign_url(request, cluster, bucket):
+    client = cluster.create_client(config=Config(signature_version=request.param))
 
     def generate_url(operation: str, expiry_seconds: int = 600) -> str:
         parameters = {"Bucket": bucket, "Key": "key"}
@@ -47,14 +48,25 @@ def test_presigned_urls_work(presign_url):
 
 
 def test_presigned_expiry_is_limited_to_a_week(presign_url):
-    response = send_request("GET", presign_url("get_object", 604_801))
+    response = send_request("GET", presign_url("get_object", 8 * 86_400))
     assert get_error(response) == (400, "AuthorizationQueryParametersError")
 
 
-def test_sigv2_presigned_url_is_refused(cluster, bucket):
+def test_presigned_url_allows_only_its_own_request(presign_url, client, bucket):
+    url = presign_url("get_object")
+    assert get_error(send_request("PUT", url, body=b"data")) == (403, "SignatureDoesNotMatch")
+    response = send_request("GET", url.replace("/key?", "/other?"))
+    assert get_error(response) == (403, "SignatureDoesNotMatch")
+    url = presign_url("get_object", 1)
+    wait_until(lambda: get_error(send_request("GET", url))[1] == "AccessDenied", "the URL expires")
+
+
+def test_sigv2_url_cannot_be_extended_with_unsigned_parameters(cluster, bucket):
     client = cluster.create_client(config=Config(signature_version="s3"))
     url = client.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "key"})
-    assert get_error(send_request("GET", url)) == (400, "InvalidRequest")
+    listing_url = client.generate_presigned_url("list_objects", {"Bucket": bucket})
+    for refused_url in [f"{url}&attributes", f"{url}&uploadId=1&uploadId=1", listing_url]:
+        assert get_error(send_request("GET", refused_url)) == (400, "InvalidRequest")
 
 
 def test_unsigned_amz_header_is_refused(cluster, client, bucket, object_url, presign_url):
@@ -83,6 +95,12 @@ def test_form_upload_is_refused(cluster, bucket):
 )
 def test_size_limits_apply_before_the_body_is_read(cluster, object_url, headers, code):
     assert get_error(SignedRequest(cluster, "PUT", object_url, headers).send()) == (400, code)
+
+
+def test_header_section_is_not_buffered_without_bound(object_url):
+    assert (
+        send_request("GET", object_url, {f"x-{index}": "x" for index in range(200)}).status == 431
+    )
 
 
 def test_key_length_is_limited(client, bucket):

@@ -105,3 +105,10 @@ def test_uploads_are_listed_in_pages(client, other_client, bucket):
     ]
     assert [entry["UploadId"] for entry in listing["Uploads"]] == expected
     assert listing["CommonPrefixes"] == [{"Prefix": "c/"}]
+
+
+def test_completion_needs_write_permission(cluster, bucket, upload):
+    parts = upload.upload_parts([b"data"])
+    upload.client = cluster.create_client(**cluster.create_key("--read", bucket))
+    with expect_error(403, "AccessDenied"):
+        upload.complete(parts)

@@ -3,7 +3,7 @@
 import pytest
 from botocore.exceptions import IncompleteReadError, ResponseStreamingError
 
-from support.cluster import start_cluster, wait_until
+from support.cluster import wait_until
 from support.raw_http import get_report, send_request
 from support.s3 import MIB, NO_RETRIES, expect_error, generate_bytes, read_object
 
@@ -11,9 +11,8 @@ BUCKET = "outage"
 
 
 @pytest.fixture
-def small_cluster(clast_binary, tmp_path):
-    options = ["--profile", "small", "--nodes", "12", "--sites", "3", "--cache-size", "0"]
-    with start_cluster(clast_binary, tmp_path, *options) as cluster:
+def small_cluster(start_small_cluster):
+    with start_small_cluster("--cache-size", "0") as cluster:
         yield cluster
 
 

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.raw_http import SignedRequest, receive_response
 from support.s3 import MIB, Upload, expect_error, generate_bytes, read_object
 
 DATA = generate_bytes(7 * MIB)
@@ -65,3 +66,11 @@ def test_conditional_writes(client, bucket):
         for condition in ({"IfNoneMatch": "*"}, {"IfMatch": '"other"'}):
             with expect_error(412, "PreconditionFailed"):
                 client.put_object(**target, Body=body, **condition)
+
+
+def test_exactly_one_of_identical_conditional_empty_writes_succeeds(cluster, object_url):
+    for index in range(10):
+        request = SignedRequest(cluster, "PUT", f"{object_url}{index}", {"if-none-match": "*"})
+        connections = [request.begin() for _ in range(8)]
+        statuses = sorted(receive_response(connection).status for connection in connections)
+        assert statuses == [200] + [412] * 7

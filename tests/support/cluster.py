@@ -1,6 +1,8 @@
 """Runs a cluster on this machine with `clast dev`."""
 
 import json
+import os
+import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -16,12 +18,13 @@ CONDITION_TIMEOUT_SECONDS = 180
 
 
 def build_binary() -> Path:
-    """Build `clast` and return its path. `--workspace` reuses the output of `cargo test`."""
-    command = ["cargo", "build", "--workspace", "--bin", "clast"]
+    """Build `clast` and return its path. After the same `cargo test`, nothing is compiled."""
+    command = ["cargo", "test", "--workspace", "--all-features", "--locked", "--no-run"]
     command.append("--message-format=json-render-diagnostics")
     output = subprocess.check_output(command, cwd=REPOSITORY_ROOT)
     messages = map(json.loads, output.splitlines())
-    return next(Path(message["executable"]) for message in messages if message.get("executable"))
+    executables = (Path(message.get("executable") or "") for message in messages)
+    return next(path for path in executables if path.name == "clast")
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -35,9 +38,10 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
 class Cluster:
     """A development cluster in `directory`."""
 
-    def __init__(self, binary: Path, directory: Path):
+    def __init__(self, binary: Path, directory: Path, environment: dict[str, str] | None = None):
         self.binary = binary
         self.directory = directory
+        self.environment = os.environ | (environment or {})
 
     @property
     def description(self) -> dict:
@@ -54,7 +58,17 @@ class Cluster:
 
     def run_dev_command(self, subcommand: str, *arguments: str) -> None:
         command = [self.binary, "dev", subcommand, "--dir", self.directory, *arguments]
-        subprocess.run(command, check=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        subprocess.run(command, check=True, env=self.environment, timeout=COMMAND_TIMEOUT_SECONDS)
+
+    def get_report(self, *arguments: str):
+        """Run a `clast` command against this cluster and return its JSON output."""
+        command = [self.binary, *arguments, "--json", "--cluster", self.directory / "cluster.json"]
+        return json.loads(subprocess.check_output(command, timeout=COMMAND_TIMEOUT_SECONDS))
+
+    def create_key(self, *options: str) -> dict[str, str]:
+        """Create an access key and return it as overrides for `create_client`."""
+        key = self.get_report("key", "create", *options)
+        return {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
 
     def create_client(self, gateway_index: int = 0, config: Config | None = None, **overrides):
         """Return a boto3 client, with default settings unless `config` is given."""
@@ -63,16 +77,22 @@ class Cluster:
             "endpoint_url": description["gateways"][gateway_index]["endpoint"],
             "aws_access_key_id": description["access_key"],
             "aws_secret_access_key": description["secret_key"],
+            "verify": description.get("ca_bundle"),
             "config": config,
         }
         return boto3.client("s3", **(arguments | overrides))
 
 
 @contextmanager
-def start_cluster(binary: Path, directory: Path, *options: str) -> Iterator[Cluster]:
-    cluster = Cluster(binary, directory)
+def start_cluster(
+    binary: Path, directory: Path, *options: str, **environment: str
+) -> Iterator[Cluster]:
+    """Run `clast dev up` with `options`. The servers inherit `environment`."""
+    cluster = Cluster(binary, directory, environment)
     try:
         cluster.run_dev_command("up", "--port", "0", *options)
         yield cluster
     finally:
         cluster.run_dev_command("down")
+        # The logs stay for diagnosis.
+        shutil.rmtree(directory / "data")

@@ -1,6 +1,8 @@
 """Sends requests that boto3 cannot produce. botocore computes the signatures."""
 
 import hashlib
+import re
+from http.client import HTTPConnection
 from xml.etree import ElementTree
 
 import urllib3
@@ -25,6 +27,20 @@ def get_error(response: urllib3.BaseHTTPResponse) -> tuple[int, str | None]:
     return response.status, code
 
 
+def receive_response(connection: HTTPConnection) -> urllib3.HTTPResponse:
+    """Read the whole response to `SignedRequest.begin`, and close the connection."""
+    response = connection.getresponse()
+    body = response.read()
+    connection.close()
+    return urllib3.HTTPResponse(body, status=response.status)
+
+
+def read_counter(cluster: Cluster, name: str) -> int:
+    """Return a counter of the first gateway."""
+    metrics = send_request("GET", f"{cluster.admin_endpoint}/metrics").data.decode()
+    return int(re.search(rf"^clast_{name}_total (\d+)$", metrics, re.MULTILINE)[1])
+
+
 def hash_sha256(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
@@ -44,6 +60,14 @@ class SignedRequest:
 
     def send(self, body=None) -> urllib3.BaseHTTPResponse:
         return send_request(self.request.method, self.request.url, self.headers, body)
+
+    def begin(self, content_length: int = 0, body_prefix: bytes = b"") -> HTTPConnection:
+        """Send the headers and the start of the body, and return the open connection."""
+        url = urllib3.util.parse_url(self.request.url)
+        connection = HTTPConnection(url.host, url.port, timeout=REQUEST_TIMEOUT_SECONDS)
+        headers = self.headers | {"Content-Length": str(content_length)}
+        connection.request(self.request.method, url.request_uri, body_prefix, headers)
+        return connection
 
     def encode_chunks(self, chunks: list[bytes], trailer: str | None = None) -> bytes:
         """Return an aws-chunked body, signed if x-amz-content-sha256 asks for that."""

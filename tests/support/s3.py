@@ -60,6 +60,12 @@ class Upload:
         del response["ResponseMetadata"]
         return {"PartNumber": number, **response}
 
+    def copy_part(self, number: int, source: dict, **arguments) -> dict:
+        response = self.client.upload_part_copy(
+            **self.identity, PartNumber=number, CopySource=source, **arguments
+        )
+        return {"PartNumber": number, "ETag": response["CopyPartResult"]["ETag"]}
+
     def upload_parts(self, bodies: list[bytes], **arguments) -> list[dict]:
         return [self.upload_part(index + 1, body, **arguments) for index, body in enumerate(bodies)]
 

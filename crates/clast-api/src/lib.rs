@@ -5,6 +5,7 @@ mod fdsn;
 mod metrics;
 mod monitoring;
 mod query;
+mod request_body;
 mod router;
 mod s3;
 mod server;
@@ -13,12 +14,14 @@ mod tls;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_gateway::Gateway;
 use tokio_util::sync::CancellationToken;
 
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
+use crate::server::HttpServer;
 pub use crate::tls::{TlsError, TlsFiles};
 
 /// The settings of the HTTP front ends.
@@ -34,6 +37,12 @@ pub struct ApiConfig {
     pub region: String,
     /// The upstream of `/fdsnws/station/`, if that service is offered.
     pub station_proxy: Option<StationProxy>,
+    /// The domains whose subdomains name buckets.
+    pub domains: Vec<String>,
+    /// How long a client may stay idle, or stall a request or response.
+    pub client_timeout: Duration,
+    /// The number of connections that each endpoint serves. Further ones get 503 `SlowDown`.
+    pub max_connection_count: usize,
 }
 
 /// The reason why [`serve`] ended before its shutdown.
@@ -73,10 +82,21 @@ pub async fn serve(
         .transpose()?;
     tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
 
-    let router = Arc::new(Router::new(gateway.clone(), &config));
+    let server = Arc::new(HttpServer {
+        router: Router::new(gateway.clone(), &config),
+        tls,
+        client_timeout: config.client_timeout,
+        max_connection_count: config.max_connection_count,
+        refusal_count: Default::default(),
+    });
+    gateway.metrics().lock().register(
+        "refused_connections",
+        "Connections beyond the limit that got SlowDown",
+        server.refusal_count.clone(),
+    );
     let servers = futures::future::join(
-        server::serve_endpoint(s3_listener, Endpoint::S3, &tls, &router, &shutdown),
-        server::serve_endpoint(admin_listener, Endpoint::Admin, &tls, &router, &shutdown),
+        server.serve_endpoint(s3_listener, Endpoint::S3, &shutdown),
+        server.serve_endpoint(admin_listener, Endpoint::Admin, &shutdown),
     );
     tokio::select! {
         _ = servers => Ok(()),

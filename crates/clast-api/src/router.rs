@@ -15,7 +15,8 @@ use crate::admin::basic_auth::BasicAuth;
 use crate::admin::response::create_text_response;
 use crate::fdsn::{self, FdsnServices};
 use crate::metrics::HttpMetrics;
-use crate::s3::SignedService;
+use crate::request_body::BodyLimits;
+use crate::s3::{Domains, SignedService};
 use crate::{ApiConfig, admin, monitoring};
 
 /// The listener on which a request arrived.
@@ -28,6 +29,7 @@ pub(crate) enum Endpoint {
 pub(crate) struct Router {
     gateway: Arc<Gateway>,
     signed_service: SignedService,
+    body_limits: BodyLimits,
     fdsn: Arc<FdsnServices>,
     s3_metrics: HttpMetrics,
     fdsn_metrics: HttpMetrics,
@@ -44,7 +46,13 @@ impl Router {
         ));
         let admin_api = admin::AdminApi::new(gateway.clone(), fdsn.clone());
         Self {
-            signed_service: SignedService::new(gateway.clone(), config.region.clone(), admin_api),
+            signed_service: SignedService::new(
+                gateway.clone(),
+                config.region.clone(),
+                Domains::new(&config.domains),
+                admin_api,
+            ),
+            body_limits: BodyLimits::new(config.client_timeout),
             gateway,
             fdsn,
             s3_metrics,
@@ -61,7 +69,10 @@ impl Router {
     ) -> HttpResponse {
         let has_body = !request.body().is_end_stream();
         let expects_continue = request.headers().contains_key(EXPECT);
-        let request = request.map(Body::from);
+        let mut request = request.map(Body::from);
+        if has_body {
+            request = self.body_limits.limit_body(request);
+        }
         let mut response = match endpoint {
             Endpoint::S3 => self.handle_s3_request(request).await,
             Endpoint::Admin => self.handle_admin_request(peer, request).await,
@@ -84,7 +95,12 @@ impl Router {
     async fn handle_s3_request(&self, request: HttpRequest) -> HttpResponse {
         let start_time = Instant::now();
         let method = request.method().clone();
-        let (response, metrics) = if request.uri().path().starts_with(fdsn::PATH_PREFIX) {
+        let is_fdsn_request = request.uri().path().starts_with(fdsn::PATH_PREFIX)
+            && !self
+                .signed_service
+                .domains
+                .is_virtual_host(request.headers());
+        let (response, metrics) = if is_fdsn_request {
             (self.fdsn.handle_request(request).await, &self.fdsn_metrics)
         } else {
             (

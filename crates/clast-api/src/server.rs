@@ -7,10 +7,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::HeaderValue;
+use http::header::CONNECTION;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
+use s3s::{HttpResponse, s3_error};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -21,14 +25,11 @@ use tokio_util::task::TaskTracker;
 
 use crate::router::{Endpoint, Router};
 
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTION_COUNT: usize = 8192;
+/// Connections beyond the limit that are being refused. Yet more wait in the listen backlog.
+const MAX_REFUSAL_COUNT: usize = 256;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Limits both the wait for the next request on a connection and the arrival of its headers.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The kernel closes a connection whose client accepts no response bytes for this long.
-const SEND_TIMEOUT_MS: u32 = 120_000;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,37 +45,68 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Serves connections until `shutdown` is cancelled, then waits for the requests in flight.
-pub(crate) async fn serve_endpoint(
-    listener: TcpListener,
-    endpoint: Endpoint,
-    tls: &Option<TlsAcceptor>,
-    router: &Arc<Router>,
-    shutdown: &CancellationToken,
-) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    let connections = TaskTracker::new();
-    while let Some((stream, permit)) = shutdown
-        .run_until_cancelled(accept_connection(&listener, &permits))
-        .await
-    {
-        // A child token has its own lock, which every poll of the connection takes.
-        let (router, shutdown) = (router.clone(), shutdown.child_token());
-        let tls = tls.clone();
-        connections.spawn(async move {
-            if let Err(error) = serve_connection(stream, tls, endpoint, router, shutdown).await {
-                tracing::debug!(%error, "an HTTP connection failed");
-            }
-            drop(permit);
-        });
+/// What the connections of both endpoints share.
+pub(crate) struct HttpServer {
+    pub(crate) router: Router,
+    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) client_timeout: Duration,
+    pub(crate) max_connection_count: usize,
+    pub(crate) refusal_count: Counter,
+}
+
+impl HttpServer {
+    /// Serves connections until `shutdown` is cancelled, then waits for the requests in flight.
+    pub(crate) async fn serve_endpoint(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        endpoint: Endpoint,
+        shutdown: &CancellationToken,
+    ) {
+        let socket_permits = Arc::new(Semaphore::new(
+            self.max_connection_count + MAX_REFUSAL_COUNT,
+        ));
+        let service_permits = Arc::new(Semaphore::new(self.max_connection_count));
+        let connections = TaskTracker::new();
+        while let Some((stream, socket_permit)) = shutdown
+            .run_until_cancelled(accept_connection(&listener, &socket_permits))
+            .await
+        {
+            let connection = Connection {
+                server: self.clone(),
+                endpoint,
+                // A child token has its own lock, which every poll of the connection takes.
+                shutdown: shutdown.child_token(),
+                service_permit: service_permits.clone().try_acquire_owned().ok(),
+            };
+            connections.spawn(async move {
+                if let Err(error) = connection.serve_stream(stream).await {
+                    tracing::debug!(%error, "an HTTP connection failed");
+                }
+                drop(socket_permit);
+            });
+        }
+        drop(listener);
+        connections.close();
+        if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
+            tracing::warn!(
+                connection_count = connections.len(),
+                "stopping with requests in flight"
+            );
+        }
     }
-    drop(listener);
-    connections.close();
-    if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
-        tracing::warn!(
-            connection_count = connections.len(),
-            "stopping with requests in flight"
+
+    fn create_refusal(&self) -> HttpResponse {
+        self.refusal_count.inc();
+        let limit = self.max_connection_count;
+        let error = s3_error!(
+            SlowDown,
+            "the gateway is at its limit of {limit} connections"
         );
+        let mut response = error.to_http_response().expect("the error serializes");
+        response
+            .headers_mut()
+            .insert(CONNECTION, HeaderValue::from_static("close"));
+        response
     }
 }
 
@@ -98,58 +130,79 @@ async fn accept_connection(
     }
 }
 
-async fn serve_connection(
-    stream: TcpStream,
-    tls: Option<TlsAcceptor>,
+struct Connection {
+    server: Arc<HttpServer>,
     endpoint: Endpoint,
-    router: Arc<Router>,
     shutdown: CancellationToken,
-) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    set_tcp_user_timeout(&stream, SEND_TIMEOUT_MS)?;
-    let peer = stream.peer_addr()?.ip();
-    let Some(acceptor) = tls else {
-        return serve_requests(stream, peer, endpoint, router, shutdown).await;
-    };
-    let stream = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    serve_requests(stream, peer, endpoint, router, shutdown).await
+    /// `None` for a connection beyond the limit.
+    service_permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Serves one connection. An error in a response body closes it before `Content-Length` bytes
-/// were sent, so a failed read never looks complete.
-async fn serve_requests(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    peer: IpAddr,
-    endpoint: Endpoint,
-    router: Arc<Router>,
-    shutdown: CancellationToken,
-) -> io::Result<()> {
-    let service = service_fn(move |request| {
-        let router = router.clone();
-        async move { Ok::<_, Infallible>(router.handle_request(endpoint, peer, request).await) }
-    });
-    {
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADER_TIMEOUT)
-                // Verified symbols go from their buffers to the socket without a copy.
-                .writev(true)
-                .serve_connection(TokioIo::new(&mut stream), service)
-        );
-        let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
-            Some(result) => result,
-            None => {
-                connection.as_mut().graceful_shutdown();
-                connection.await
-            }
+impl Connection {
+    async fn serve_stream(self, stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        // The kernel closes a connection whose client accepts no response bytes for this long.
+        let send_timeout_ms = self.server.client_timeout.as_millis().min(i32::MAX as u128);
+        set_tcp_user_timeout(&stream, send_timeout_ms as u32)?;
+        let peer = stream.peer_addr()?.ip();
+        let requests = async {
+            let Some(acceptor) = &self.server.tls else {
+                return self.serve_requests(stream, peer).await;
+            };
+            let stream = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            self.serve_requests(stream, peer).await
         };
-        result.map_err(io::Error::other)?;
+        match self.service_permit {
+            Some(_) => requests.await,
+            None => timeout(REFUSAL_TIMEOUT, requests).await?,
+        }
     }
-    shutdown
-        .run_until_cancelled(discard_input(stream))
-        .await
-        .unwrap_or(Ok(()))
+
+    /// An error in a response body closes the connection before `Content-Length` bytes were sent,
+    /// so a failed read never looks complete.
+    async fn serve_requests(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        peer: IpAddr,
+    ) -> io::Result<()> {
+        let Self {
+            server, shutdown, ..
+        } = self;
+        let service = service_fn(move |request| async move {
+            Ok::<_, Infallible>(match self.service_permit {
+                Some(_) => {
+                    server
+                        .router
+                        .handle_request(self.endpoint, peer, request)
+                        .await
+                }
+                None => server.create_refusal(),
+            })
+        });
+        {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    // Covers both the wait for the next request and the arrival of its headers.
+                    .header_read_timeout(server.client_timeout)
+                    // Verified symbols go from their buffers to the socket without a copy.
+                    .writev(true)
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
+                Some(result) => result,
+                None => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            };
+            result.map_err(io::Error::other)?;
+        }
+        shutdown
+            .run_until_cancelled(discard_input(stream))
+            .await
+            .unwrap_or(Ok(()))
+    }
 }
 
 /// Reads the rest of a refused upload. Closing a socket with unread input resets the connection,

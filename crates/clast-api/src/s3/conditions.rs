@@ -40,6 +40,27 @@ pub(super) fn is_not_modified(headers: &HeaderMap, manifest: &Manifest) -> bool 
     }
 }
 
+/// Fails with 412 unless the `x-amz-copy-source-if-*` conditions hold for `source`.
+pub(super) fn check_source_preconditions(headers: &HeaderMap, source: &Manifest) -> S3Result<()> {
+    let names = [
+        IF_MATCH,
+        IF_UNMODIFIED_SINCE,
+        IF_NONE_MATCH,
+        IF_MODIFIED_SINCE,
+    ];
+    let conditions = HeaderMap::from_iter(names.into_iter().filter_map(|name| {
+        let value = headers.get(format!("x-amz-copy-source-{name}"))?;
+        Some((name, value.clone()))
+    }));
+    if check_preconditions(&conditions, source).is_err() || is_not_modified(&conditions, source) {
+        return Err(s3_error!(
+            PreconditionFailed,
+            "an x-amz-copy-source-if condition does not hold"
+        ));
+    }
+    Ok(())
+}
+
 /// Returns whether `If-Range` is absent or identifies this object.
 pub(super) fn is_range_applicable(headers: &HeaderMap, manifest: &Manifest) -> bool {
     get_header(headers, IF_RANGE).is_none_or(|validator| {

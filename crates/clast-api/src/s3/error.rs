@@ -121,7 +121,9 @@ impl ToErrorCode for ObjectError {
             Self::InvalidPart { .. } => S3ErrorCode::InvalidPart,
             Self::InvalidPartOrder => S3ErrorCode::InvalidPartOrder,
             Self::PartTooSmall { .. } => S3ErrorCode::EntityTooSmall,
-            Self::ObjectTooLarge { .. } | Self::IndexTooLarge(_) => S3ErrorCode::EntityTooLarge,
+            Self::ObjectTooLarge { .. } | Self::UploadTooLarge(_) | Self::IndexTooLarge(_) => {
+                S3ErrorCode::EntityTooLarge
+            }
             Self::InvalidKey { .. } => S3ErrorCode::KeyTooLongError,
             Self::Unauthentic => S3ErrorCode::InternalError,
         }

@@ -71,6 +71,26 @@ pub(super) async fn head_object(
     Ok(S3Response::with_headers(output, headers))
 }
 
+/// No object has tags. The AWS CLI asks for them before a multipart copy.
+pub(super) async fn get_object_tagging(
+    gateway: &Gateway,
+    input: dto::GetObjectTaggingInput,
+) -> S3Result<dto::GetObjectTaggingOutput> {
+    check_version(input.version_id.as_deref())?;
+    require_manifest(gateway, &input.bucket, &input.key).await?;
+    Ok(dto::GetObjectTaggingOutput::default())
+}
+
+pub(super) fn check_version(version: Option<&str>) -> S3Result<()> {
+    match version {
+        None | Some("null") => Ok(()),
+        Some(version) => Err(s3_error!(
+            InvalidArgument,
+            "versionId is {version:?}, but objects have no versions"
+        )),
+    }
+}
+
 fn copy_user_metadata(manifest: &Manifest) -> dto::Metadata {
     manifest
         .attributes
@@ -87,14 +107,7 @@ fn prepare_response<T>(
     range: Option<dto::Range>,
     part_number: Option<i32>,
 ) -> S3Result<(Range<u64>, HeaderMap)> {
-    if let Some(version) =
-        find_parameter(&request.uri, "versionId").filter(|version| version != "null")
-    {
-        return Err(s3_error!(
-            InvalidArgument,
-            "versionId is {version:?}, but objects have no versions"
-        ));
-    }
+    check_version(find_parameter(&request.uri, "versionId").as_deref())?;
     check_preconditions(&request.headers, manifest)?;
     let mut headers = build_object_headers(manifest, &request.uri)?;
     if is_not_modified(&request.headers, manifest) {

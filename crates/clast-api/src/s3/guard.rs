@@ -1,22 +1,30 @@
 //! Checks that run before s3s sees a request, for the cases that s3s 0.14 lets through.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
+use clast_planner::Timestamp;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, Method};
 use s3s::{HttpRequest, S3Result, s3_error};
 
+use super::addressing::Domains;
 use super::get_header;
-use crate::query::find_parameter;
+use crate::query::{find_parameter, parse_parameters};
 
 const MAX_HEADER_SECTION_LENGTH: usize = 16 << 10;
 /// One week, as on AWS.
 const MAX_PRESIGNED_EXPIRY_SECONDS: u64 = 604_800;
+const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
 
-pub(super) fn check_request(request: &HttpRequest) -> S3Result<()> {
+pub(super) fn check_request(request: &HttpRequest, domains: &Domains) -> S3Result<()> {
     check_header_length(request.headers())?;
     reject_form_upload(request)?;
-    reject_signature_v2(request)?;
+    reject_signature_v2_header(request)?;
+    if find_parameter(request.uri(), "Signature").is_some() {
+        check_signature_v2_expiry(request)?;
+        check_signature_v2_coverage(request, domains)?;
+    }
     check_presigned_expiry(request)?;
     reject_unsigned_headers(request)
 }
@@ -53,15 +61,71 @@ fn reject_form_upload(request: &HttpRequest) -> S3Result<()> {
     Ok(())
 }
 
-fn reject_signature_v2(request: &HttpRequest) -> S3Result<()> {
+/// s3s does not check the date of such a header, so a request could be replayed forever.
+fn reject_signature_v2_header(request: &HttpRequest) -> S3Result<()> {
     let mut authorizations = request.headers().get_all(AUTHORIZATION).iter();
-    if authorizations.any(|value| !value.as_bytes().starts_with(b"AWS4-HMAC-SHA256 "))
-        || find_parameter(request.uri(), "Signature").is_some()
-    {
+    if authorizations.any(|value| !value.as_bytes().starts_with(b"AWS4-HMAC-SHA256 ")) {
         return Err(s3_error!(
             InvalidRequest,
             "only AWS4-HMAC-SHA256 signatures are supported (in boto3: signature_version=\"s3v4\")"
         ));
+    }
+    Ok(())
+}
+
+fn check_signature_v2_expiry(request: &HttpRequest) -> S3Result<()> {
+    let expiry = find_parameter(request.uri(), "Expires").unwrap_or_default();
+    let latest = Timestamp::now().0 / 1000 + MAX_PRESIGNED_EXPIRY_SECONDS + MAX_CLOCK_SKEW_SECONDS;
+    if !expiry.parse().is_ok_and(|time: u64| time <= latest) {
+        return Err(s3_error!(
+            AuthorizationQueryParametersError,
+            "Expires is {expiry:?}; it must be within {MAX_PRESIGNED_EXPIRY_SECONDS} seconds"
+        ));
+    }
+    Ok(())
+}
+
+/// A SigV2 URL, which is boto3's default, signs only some query parameters. Its holder must not be
+/// able to select another operation or, for a listing, another prefix.
+fn check_signature_v2_coverage(request: &HttpRequest, domains: &Domains) -> S3Result<()> {
+    let create_error = |subject: &str| {
+        s3_error!(
+            InvalidRequest,
+            "a SigV2 URL does not sign {subject}; use SigV4 (in boto3: signature_version=\"s3v4\")"
+        )
+    };
+    let headers = request.headers();
+    if domains.find_object(headers, request.uri()).is_none() {
+        return Err(create_error(
+            "the parameters of a request without an object key",
+        ));
+    }
+    let mut names = HashSet::new();
+    for (name, _) in parse_parameters(request.uri()) {
+        let is_signed = matches!(
+            &*name,
+            "AWSAccessKeyId"
+                | "Expires"
+                | "Signature"
+                | "partNumber"
+                | "uploadId"
+                | "uploads"
+                | "versionId"
+        ) || name.starts_with("response-");
+        // boto3 repeats signed headers in the query, where they have no effect.
+        let is_ignored = name.starts_with("content-") || name.starts_with("x-amz-");
+        // s3s leaves a repeated parameter or header out of the string to sign.
+        if !(is_signed || is_ignored) || !names.insert(name.clone()) {
+            return Err(create_error(&format!("the query parameter {name:?}")));
+        }
+    }
+    for (name, value) in headers {
+        let must_be_signed = name == CONTENT_TYPE || name.as_str().starts_with("x-amz-");
+        if must_be_signed && (value.to_str().is_err() || headers.get_all(name).iter().count() > 1) {
+            return Err(create_error(&format!(
+                "a repeated or non-ASCII {name} header"
+            )));
+        }
     }
     Ok(())
 }
@@ -98,7 +162,7 @@ fn reject_unsigned_headers(request: &HttpRequest) -> S3Result<()> {
     Ok(())
 }
 
-/// Returns the list of signed headers that s3s will verify, or `None` for an anonymous request.
+/// Returns the list of signed headers that s3s will verify, or `None` without SigV4.
 fn find_signed_headers(request: &HttpRequest) -> Option<Cow<'_, str>> {
     if find_parameter(request.uri(), "X-Amz-Signature").is_some() {
         return Some(find_parameter(request.uri(), "X-Amz-SignedHeaders").unwrap_or_default());

@@ -3,54 +3,95 @@
 //! A request passes through `guard`, then s3s (signature, routing, XML), then `auth` (permission,
 //! existence of the bucket), and then reaches the handler of its operation.
 
+mod addressing;
 mod attributes;
 pub(crate) mod auth;
 mod body;
 pub(crate) mod bucket;
 mod checksum;
+mod completion;
 mod conditions;
+mod copy;
 pub(crate) mod error;
 pub(crate) mod get;
 mod guard;
+mod keep_alive;
 mod list;
 mod multipart;
 mod operations;
 mod put;
+mod routes;
 mod unsupported;
 
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
 use http::header::{AsHeaderName, CONTENT_RANGE};
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, Method, StatusCode};
 use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::header::X_AMZ_COPY_SOURCE;
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{HttpRequest, HttpResponse, S3Error, S3ErrorCode, S3Result};
 
+pub(crate) use self::addressing::Domains;
 use self::auth::Authorizer;
 use self::operations::Operations;
+use self::routes::CustomRoutes;
+use crate::request_body::BodyMonitor;
 
-/// A completion that lists 10,000 parts with SHA-256 checksums takes under 2 MiB.
+/// A completion that lists 10,000 parts with SHA-512 checksums takes under 3 MiB.
 const MAX_XML_BODY_LENGTH: usize = 4 << 20;
 
-/// Serves the requests that carry a SigV4 signature: S3 and one custom route.
-pub(crate) struct SignedService(S3Service);
+/// Serves the requests that carry an AWS signature: S3 and the admin API.
+#[derive(Clone)]
+pub(crate) struct SignedService {
+    service: S3Service,
+    pub(crate) domains: Domains,
+}
 
 impl SignedService {
-    pub(crate) fn new(gateway: Arc<Gateway>, region: String, route: impl S3Route) -> Self {
+    pub(crate) fn new(
+        gateway: Arc<Gateway>,
+        region: String,
+        domains: Domains,
+        admin_route: impl S3Route,
+    ) -> Self {
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BODY_LENGTH;
         let authorizer = Authorizer::new(gateway.clone());
-        let mut builder = S3ServiceBuilder::new(Operations { gateway, region });
+        let mut builder = S3ServiceBuilder::new(Operations {
+            gateway: gateway.clone(),
+            region,
+        });
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(authorizer.clone());
         builder.set_access(authorizer);
-        builder.set_route(route);
-        Self(builder.build())
+        builder.set_host(domains.clone());
+        builder.set_route(CustomRoutes {
+            gateway,
+            domains: domains.clone(),
+            admin_route,
+        });
+        Self {
+            service: builder.build(),
+            domains,
+        }
     }
 
     pub(crate) async fn handle_request(&self, request: HttpRequest) -> HttpResponse {
+        // These operations may have to copy or compare a whole object.
+        if completion::is_completion(request.method(), request.uri())
+            || request.method() == Method::PUT && request.headers().contains_key(X_AMZ_COPY_SOURCE)
+        {
+            let service = self.clone();
+            let operation = async move { service.build_response(request).await };
+            return keep_alive::run_with_keep_alive(operation).await;
+        }
+        self.build_response(request).await
+    }
+
+    async fn build_response(&self, request: HttpRequest) -> HttpResponse {
         let result = self.call_service(request).await;
         result
             .or_else(S3Error::to_http_response)
@@ -58,8 +99,12 @@ impl SignedService {
     }
 
     async fn call_service(&self, request: HttpRequest) -> S3Result<HttpResponse> {
-        guard::check_request(&request)?;
-        let result = self.0.call(body::limit_buffering(request)).await;
+        guard::check_request(&request, &self.domains)?;
+        let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
+        let result = self.service.call(request).await;
+        if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {
+            return Err(error);
+        }
         let mut response = result
             .map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))?;
         // s3s derives this status for GetObject but not for HeadObject.

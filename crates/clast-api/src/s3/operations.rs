@@ -1,4 +1,5 @@
-//! The table of S3 operations. s3s answers `NotImplemented` to every operation that is not here.
+//! The table of S3 operations. s3s answers `NotImplemented` to every operation that is neither
+//! here nor in `routes`.
 
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use clast_gateway::Gateway;
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
 use super::error::create_deletion_error;
-use super::{bucket, get, list, multipart, put};
+use super::{bucket, copy, get, list, multipart, put};
 
 pub(super) struct Operations {
     pub(super) gateway: Arc<Gateway>,
@@ -112,11 +113,29 @@ impl S3 for Operations {
         multipart::upload_part(&self.gateway, request).await
     }
 
-    async fn complete_multipart_upload(
+    async fn copy_object(
         &self,
-        request: S3Request<dto::CompleteMultipartUploadInput>,
-    ) -> S3Result<S3Response<dto::CompleteMultipartUploadOutput>> {
-        multipart::complete_upload(self.gateway.clone(), request)
+        request: S3Request<dto::CopyObjectInput>,
+    ) -> S3Result<S3Response<dto::CopyObjectOutput>> {
+        copy::copy_object(&self.gateway, request)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn upload_part_copy(
+        &self,
+        request: S3Request<dto::UploadPartCopyInput>,
+    ) -> S3Result<S3Response<dto::UploadPartCopyOutput>> {
+        copy::copy_part(&self.gateway, request)
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<dto::GetObjectTaggingInput>,
+    ) -> S3Result<S3Response<dto::GetObjectTaggingOutput>> {
+        get::get_object_tagging(&self.gateway, request.input)
             .await
             .map(S3Response::new)
     }

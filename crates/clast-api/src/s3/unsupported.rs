@@ -5,7 +5,8 @@ use s3s::{S3Result, s3_error};
 
 use crate::query::parse_parameters;
 
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
+const UNSUPPORTED_HEADER_PREFIXES: [&str; 8] = [
+    "x-amz-copy-source-server-side-encryption",
     "x-amz-grant-",
     "x-amz-object-lock-",
     "x-amz-rename-",
@@ -38,7 +39,7 @@ pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
 /// PutObject, which permanently stores the annotation under that key.
 pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
     let known_prefixes: &[&str] = match operation {
-        "PutObject" | "CreateBucket" => &[],
+        "PutObject" | "CopyObject" | "CreateBucket" => &[],
         "GetObject" | "HeadObject" => &["partNumber", "response-", "versionId"],
         "ListObjects" => &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
         _ => return Ok(()),

@@ -2,14 +2,18 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use clast_metadata::{ChunkRef, Manifest, ObjectAttributes};
+use futures::TryStreamExt;
 
 use super::commit::{Draft, Origin};
 use super::{Committed, ObjectError, Objects, validate_key};
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
 use crate::waveform::load_index_rows;
-use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, split_into_chunks};
+use crate::write::{
+    Content, ContentObserver, ContentRequest, ReceiveError, run_job, split_into_chunks,
+};
 
 impl Objects {
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
@@ -39,6 +43,26 @@ impl Objects {
             attributes,
         };
         self.commit_draft(draft, Origin::Copy).await
+    }
+
+    /// Shows the content of `source` to `observer`.
+    pub async fn observe_object<O: ContentObserver>(
+        &self,
+        source: &Manifest,
+        access_key: &str,
+        observer: O,
+    ) -> Result<O, ReadError> {
+        let body = self
+            .reader
+            .read_range(source.chunks.clone(), 0..source.size, access_key)
+            .await?;
+        let observe_buffer = |mut observer: O, bytes: Bytes| {
+            run_job(move || {
+                observer.observe(&bytes);
+                Ok(observer)
+            })
+        };
+        body.try_fold(observer, observe_buffer).await
     }
 
     /// Like [`Self::write_content`], with `range` of `source` as the body.

@@ -56,6 +56,9 @@ pub enum ObjectError {
     /// The time index of the object would exceed a limit.
     #[error(transparent)]
     IndexTooLarge(#[from] clast_mseed::IndexLimitError),
+    /// The parts of an upload exceed what the catalog accepts.
+    #[error("{0}")]
+    UploadTooLarge(String),
     /// The key is empty or longer than [`MAX_KEY_LENGTH`].
     #[error("the key has {length} bytes, but must have between 1 and {MAX_KEY_LENGTH}")]
     InvalidKey {

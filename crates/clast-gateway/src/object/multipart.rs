@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use clast_metadata::{
-    Checksum, ListRequest, Listing, Manifest, ObjectAttributes, Part, PartListing, UniqueId,
-    Upload, UploadRef, UploadState,
+    Checksum, ListRequest, Listing, Manifest, MetadataError, ObjectAttributes, Part, PartListing,
+    Rejection, UniqueId, Upload, UploadRef, UploadState,
 };
 use clast_planner::Timestamp;
 use crc_fast::{CrcAlgorithm, checksum_combine};
@@ -106,7 +106,12 @@ impl Objects {
         {
             chunk.into_retained();
         }
-        Ok(self.context.metadata.put_part(upload, part).await?)
+        match self.context.metadata.put_part(upload, part).await {
+            Err(MetadataError::Rejected(Rejection::InvalidArgument(reason))) => {
+                Err(ObjectError::UploadTooLarge(reason))
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Returns up to `limit` authenticated parts with numbers above `after_part_number`.

@@ -31,7 +31,16 @@ pub fn create_certificate(directory: &Path) -> anyhow::Result<()> {
     let authority_key = KeyPair::generate()?;
     let authority_pem = authority.self_signed(&authority_key)?.pem();
 
-    let mut template = CertificateParams::new(["localhost", "127.0.0.1", "::1"].map(String::from))?;
+    let mut template = CertificateParams::new(
+        [
+            "localhost",
+            "s3.localhost",
+            "*.s3.localhost",
+            "127.0.0.1",
+            "::1",
+        ]
+        .map(String::from),
+    )?;
     template
         .distinguished_name
         .push(DnType::CommonName, "localhost");

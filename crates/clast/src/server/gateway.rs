@@ -36,6 +36,32 @@ pub struct GatewayArguments {
     /// Base URL of a server whose fdsnws-station service the gateway proxies
     #[arg(long, env = "CLAST_STATION_URL", value_name = "URL")]
     station_url: Option<clast_api::StationProxy>,
+    /// Domains for virtual-host addresses: a request to BUCKET.DOMAIN is for that bucket
+    #[arg(
+        long,
+        alias = "domain",
+        env = "CLAST_DOMAINS",
+        value_name = "DOMAIN",
+        value_delimiter = ',',
+        default_value = "localhost,s3.localhost"
+    )]
+    domains: Vec<String>,
+    /// Time for which a client may stay idle, or stall a request or response
+    #[arg(
+        long,
+        env = "CLAST_CLIENT_TIMEOUT",
+        value_name = "DURATION",
+        default_value = "2m"
+    )]
+    client_timeout: Duration,
+    /// Connections per endpoint; further ones get 503 SlowDown
+    #[arg(
+        long,
+        env = "CLAST_MAX_CONNECTIONS",
+        value_name = "COUNT",
+        default_value = "8192"
+    )]
+    max_connections: std::num::NonZeroU32,
     /// TOML file with the `access_key` and `secret_key` of the first administrator, installed once per cluster
     #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
     admin_key_file: Option<PathBuf>,
@@ -148,6 +174,9 @@ impl GatewayArguments {
             tls: check_tls_files(self.tls_certificate, self.tls_key)?,
             region: self.region,
             station_proxy: self.station_url,
+            domains: self.domains,
+            client_timeout: self.client_timeout.into(),
+            max_connection_count: self.max_connections.get() as usize,
         };
         self.server
             .run_server(config.bundle.clone(), async |shutdown| {

@@ -62,7 +62,7 @@ pub(super) fn get_object_checksum(manifest: &Manifest) -> Checksum {
 }
 
 /// A composite checksum ends in `-PART_COUNT`, and base64 has no hyphen.
-fn get_checksum_type(checksum: &Checksum) -> &'static str {
+pub(super) fn get_checksum_type(checksum: &Checksum) -> &'static str {
     if checksum.value.contains('-') {
         dto::ChecksumType::COMPOSITE
     } else {

@@ -5,10 +5,13 @@ use clast_gateway::object::Assembly;
 use clast_metadata::{Checksum, Part};
 use http::HeaderMap;
 use s3s::dto::ChecksumType;
-use s3s::{S3Error, S3Result, dto, s3_error};
+use s3s::header::{X_AMZ_CHECKSUM_TYPE, X_AMZ_MP_OBJECT_SIZE};
+use s3s::{S3Error, S3Result, s3_error};
 
 use super::algorithm::Algorithm;
 use super::{create_mismatch_error, encode_checksum, find_checksum};
+use crate::s3::completion::ListedPart;
+use crate::s3::get_header;
 
 /// Validates the checksum options of an upload, and returns its algorithm and checksum type.
 pub(crate) fn parse_upload_checksum(
@@ -31,14 +34,7 @@ pub(crate) fn parse_upload_checksum(
             &[ChecksumType::COMPOSITE, ChecksumType::FULL_OBJECT]
         }
         Algorithm::Crc64Nvme => &[ChecksumType::FULL_OBJECT],
-        Algorithm::Sha1 | Algorithm::Sha256 => &[ChecksumType::COMPOSITE],
-        // s3s 0.14 cannot parse a completion that lists the other algorithms.
-        _ => {
-            return Err(s3_error!(
-                NotImplemented,
-                "multipart uploads do not support {name} checksums"
-            ));
-        }
+        _ => &[ChecksumType::COMPOSITE],
     };
     let requested_type = checksum_type.unwrap_or(supported_types[0]);
     match supported_types
@@ -68,16 +64,14 @@ pub(crate) fn compute_multipart_etag<'a>(
 }
 
 /// Verifies the size and checksums in a completion request, and returns the object's checksum.
-pub(crate) fn verify_completion(
+pub(in crate::s3) fn verify_completion(
     headers: &HeaderMap,
-    input: &dto::CompleteMultipartUploadInput,
-    listed_parts: &[dto::CompletedPart],
+    listed_parts: &[ListedPart],
     assembly: &Assembly,
 ) -> S3Result<Option<Checksum>> {
     let size = assembly.size;
-    if let Some(expected) = input
-        .mpu_object_size
-        .filter(|&expected| u64::try_from(expected) != Ok(size))
+    if let Some(expected) =
+        get_header(headers, X_AMZ_MP_OBJECT_SIZE).filter(|expected| expected.parse() != Ok(size))
     {
         return Err(s3_error!(
             InvalidRequest,
@@ -97,7 +91,7 @@ pub(crate) fn verify_completion(
     )?;
     let checksum_type = merge_option(
         upload.checksum_type.as_deref(),
-        input.checksum_type.as_ref().map(ChecksumType::as_str),
+        get_header(headers, X_AMZ_CHECKSUM_TYPE),
     )?;
     let Some((algorithm, checksum_type)) = parse_upload_checksum(algorithm, checksum_type)? else {
         return Ok(None);
@@ -126,17 +120,10 @@ fn merge_option<'a>(
     }
 }
 
-fn verify_part(listed: &dto::CompletedPart, stored: &Part) -> S3Result<()> {
-    for (algorithm, expected) in [
-        (Algorithm::Crc32, &listed.checksum_crc32),
-        (Algorithm::Crc32c, &listed.checksum_crc32c),
-        (Algorithm::Crc64Nvme, &listed.checksum_crc64nvme),
-        (Algorithm::Sha1, &listed.checksum_sha1),
-        (Algorithm::Sha256, &listed.checksum_sha256),
-    ] {
-        if let Some(expected) = expected.as_deref().filter(|value| !value.is_empty())
-            && BASE64_STANDARD.encode(get_part_digest(algorithm, stored)?) != expected
-        {
+fn verify_part(listed: &ListedPart, stored: &Part) -> S3Result<()> {
+    for checksum in &listed.checksums {
+        let (algorithm, expected) = (Algorithm::parse(&checksum.algorithm)?, &checksum.value);
+        if BASE64_STANDARD.encode(get_part_digest(algorithm, stored)?) != *expected {
             return Err(s3_error!(
                 InvalidPart,
                 "the {} of part {} is not {expected:?}",

@@ -1,0 +1,87 @@
+//! Path-style and virtual-host addresses.
+
+use std::sync::Arc;
+
+use http::header::HOST;
+use http::{HeaderMap, Uri};
+use percent_encoding::percent_decode_str;
+use s3s::S3Result;
+use s3s::host::{S3Host, VirtualHost};
+use s3s::path::parse_virtual_hosted_style;
+
+use super::get_header;
+
+/// The domains whose subdomains name buckets. A request for any other host is path-style, whereas
+/// the parsers of s3s would take that host for a bucket.
+#[derive(Clone)]
+pub(crate) struct Domains(Arc<[String]>);
+
+impl Domains {
+    pub(crate) fn new(domains: &[String]) -> Self {
+        Self(
+            domains
+                .iter()
+                .map(|domain| normalize_host(domain))
+                .collect(),
+        )
+    }
+
+    /// Returns whether the host names a bucket, in which case the whole path is a key.
+    pub(crate) fn is_virtual_host(&self, headers: &HeaderMap) -> bool {
+        get_header(headers, HOST).is_some_and(|host| self.find_bucket(host).is_some())
+    }
+
+    /// Returns the bucket and key of a request for an object.
+    pub(super) fn find_object(&self, headers: &HeaderMap, uri: &Uri) -> Option<(String, String)> {
+        let bucket = get_header(headers, HOST).and_then(|host| self.find_bucket(host));
+        let path = percent_decode_str(uri.path()).decode_utf8().ok()?;
+        let path = parse_virtual_hosted_style(bucket.as_deref(), &path).ok()?;
+        path.as_object()
+            .map(|(bucket, key)| (bucket.to_owned(), key.to_owned()))
+    }
+
+    fn find_bucket(&self, host: &str) -> Option<String> {
+        let host = normalize_host(host);
+        let prefixes = self
+            .0
+            .iter()
+            .filter_map(|domain| host.strip_suffix(domain)?.strip_suffix('.'));
+        // The longest domain wins.
+        let bucket = prefixes.min_by_key(|prefix| prefix.len())?;
+        (!self.0.contains(&host)).then(|| bucket.to_owned())
+    }
+}
+
+impl S3Host for Domains {
+    fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
+        Ok(match self.find_bucket(host) {
+            Some(bucket) => VirtualHost::new(host).with_bucket(bucket),
+            None => VirtualHost::new(host),
+        })
+    }
+}
+
+/// Removes the port and outer dots, and converts to lower case.
+fn normalize_host(host: &str) -> String {
+    let name = host.split_once(':').map_or(host, |(name, _port)| name);
+    name.trim().trim_matches('.').to_ascii_lowercase()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_subdomain_of_a_configured_domain_names_a_bucket() {
+        let domains = Domains::new(&["Example.test".into(), "s3.example.test:9000".into()]);
+        for (host, expected) in [
+            ("data.s3.example.test:9000", Some("data")),
+            ("A.b.EXAMPLE.test.", Some("a.b")),
+            ("s3.example.test", None),
+            ("data.otherexample.test", None),
+            ("[::1]:9000", None),
+        ] {
+            assert_eq!(domains.find_bucket(host).as_deref(), expected, "{host}");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The requests that s3s authenticates but does not parse.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use clast_gateway::Gateway;
+use http::{Extensions, HeaderMap, Method, Uri};
+use s3s::route::S3Route;
+use s3s::{Body, S3Request, S3Response, S3Result};
+
+use super::addressing::Domains;
+use super::completion::{complete_upload, is_completion};
+
+pub(super) struct CustomRoutes<R> {
+    pub(super) gateway: Arc<Gateway>,
+    pub(super) domains: Domains,
+    pub(super) admin_route: R,
+}
+
+impl<R: S3Route> CustomRoutes<R> {
+    fn is_admin_request(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> bool {
+        self.admin_route
+            .is_match(method, uri, headers, &mut Extensions::new())
+            && !self.domains.is_virtual_host(headers)
+    }
+}
+
+#[async_trait]
+impl<R: S3Route> S3Route for CustomRoutes<R> {
+    fn is_match(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        _: &mut Extensions,
+    ) -> bool {
+        self.is_admin_request(method, uri, headers) || is_completion(method, uri)
+    }
+
+    async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        if self.is_admin_request(&request.method, &request.uri, &request.headers) {
+            self.admin_route.call(request).await
+        } else {
+            complete_upload(&self.gateway, &self.domains, request).await
+        }
+    }
+}

@@ -1,0 +1,106 @@
+"""A gateway with little memory, under several times the requests that it can hold or queue."""
+
+import re
+import resource
+import select
+from pathlib import Path
+
+import pytest
+
+from support.raw_http import SignedRequest, get_error, read_counter, receive_response
+from support.s3 import MIB, NO_RETRIES, generate_bytes, read_object
+
+# Larger than the socket buffers, so that a client that does not read stalls its download.
+LARGE_DATA = generate_bytes(16 * MIB)
+CHUNK = generate_bytes(256 << 10)
+# Five times the 7 uploads that fit in memory and the 256 that may wait.
+REQUEST_COUNT = 5 * (7 + 256)
+# Serving all of them at once would take over 700 MiB.
+MAX_MEMORY_GROWTH = 192 * MIB
+
+
+@pytest.fixture(scope="module")
+def cluster(start_small_cluster):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with start_small_cluster(
+        "--cache-size", "0", CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB"
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def check_memory_bound(cluster):
+    process_directory = Path(f"/proc/{cluster.description['gateways'][0]['pid']}")
+
+    def read_peak_memory() -> int:
+        return (
+            int(re.search(r"VmHWM:\s*(\d+)", (process_directory / "status").read_text())[1]) << 10
+        )
+
+    initial_peak = read_peak_memory()
+    yield
+    assert read_peak_memory() - initial_peak < MAX_MEMORY_GROWTH
+
+
+@pytest.fixture
+def other_user(cluster, bucket):
+    return cluster.create_client(config=NO_RETRIES, **cluster.create_key("--read-write", bucket))
+
+
+def has_response(connection) -> bool:
+    poller = select.poll()
+    poller.register(connection.sock, select.POLLIN)
+    return bool(poller.poll(0))
+
+
+def test_excess_uploads_get_slow_down_and_spare_other_keys(cluster, bucket, object_url, other_user):
+    requests = [
+        SignedRequest(cluster, "PUT", f"{object_url}{index}") for index in range(REQUEST_COUNT)
+    ]
+    connections = [request.begin(len(CHUNK), CHUNK[:1]) for request in requests]
+    other_user.put_object(Bucket=bucket, Key="other", Body=CHUNK)
+
+    # The first request is admitted, whatever happens to the others.
+    connections[0].send(CHUNK[1:])
+    assert receive_response(connections[0]).status == 200
+    assert read_object(other_user, bucket, "key0") == CHUNK
+    answered = [connection for connection in connections[1:] if has_response(connection)]
+    assert len(answered) > REQUEST_COUNT // 2
+    assert {get_error(receive_response(connection)) for connection in answered} == {
+        (503, "SlowDown")
+    }
+    for connection in connections:
+        connection.close()
+
+
+def test_excess_downloads_get_slow_down_and_spare_other_keys(
+    cluster, bucket, object_url, other_user
+):
+    other_user.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
+    request = SignedRequest(cluster, "GET", object_url)
+    connections = [request.begin() for _ in range(REQUEST_COUNT)]
+    assert read_object(other_user, bucket, "key") == LARGE_DATA
+
+    responses = [connection.getresponse() for connection in connections]
+    admitted = [response for response in responses if response.status == 200]
+    refused = [response for response in responses if response.status != 200]
+    assert len(refused) > REQUEST_COUNT // 2
+    assert all(response.status == 503 and b"SlowDown" in response.read() for response in refused)
+    assert admitted[0].read() == LARGE_DATA
+    for connection in connections:
+        connection.close()
+
+
+def test_stalled_downloads_do_not_block_their_key_and_can_resume(cluster, bucket, object_url):
+    client = cluster.create_client(config=NO_RETRIES)
+    client.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
+    eviction_count = read_counter(cluster, "read_evictions")
+    request = SignedRequest(cluster, "GET", object_url)
+    stalled = [request.begin().getresponse() for _ in range(30)]
+    assert {response.status for response in stalled} == {200}
+    assert read_object(client, bucket, "key") == LARGE_DATA
+    assert read_counter(cluster, "read_evictions") > eviction_count
+    assert all(response.read() == LARGE_DATA for response in stalled[:3])
+    for response in stalled:
+        response.close()
