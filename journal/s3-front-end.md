@@ -33,6 +33,28 @@ We expected `xml_max_body_size` to give a 400, because s3s has a branch for that
 another error type than its limiter returns, and the client got a 500. This was the one failure in
 the first run of the 161 client tests. The length is now checked before s3s reads the body.
 
-## Open
+## SigV2 URLs
 
-boto3 1.45 presigns with SigV2 by default, and SigV2 is refused. The error names the setting to change.
+boto3 1.45 presigns with SigV2 by default, and we first refused SigV2 altogether. Reading s3s gave
+the reasons one by one:
+
+| Weakness | Response |
+|---|---|
+| The date of a SigV2 header is not checked, so a request can be replayed forever | Headers stay refused. No tested client sends them by default |
+| A URL may expire at any time | 7 days, as for SigV4 |
+| Only listed query parameters are signed. The holder of a listing URL could drop its `prefix`, and the holder of a GET could add `attributes` | An object key is required, and an unsigned parameter is refused |
+| A repeated parameter or header is left out of the string to sign | Refused |
+| The signature is compared with `!=`, not in constant time | Not fixed. It is one `memcmp` of 28 bytes; we did not measure whether it is observable |
+
+## Completions
+
+s3s refuses a part list with `ChecksumSHA512` or another newer element. Rewriting the body ahead of
+s3s would break its payload hash, so the completion is a custom route: s3s checks the signature, and
+we parse the list with its XML reader. The keep-alive moved out of s3s too. It now wraps the finished
+response, so it also serves copies, and a late error is the same document as an early one.
+
+## Virtual hosts
+
+The host parsers of s3s take any unknown host for a bucket name. A gateway reached by a second DNS
+name would then misread every path-style request. Ours treats only subdomains of configured domains
+as buckets.

@@ -1,0 +1,44 @@
+# Overload and slow clients
+
+## Problems
+
+All four were found by reading the code.
+
+| Problem | Cause |
+|---|---|
+| About 70 stalled downloads block their access key for 2 minutes | Each holds at least one 4 MiB segment of the key's 288 MiB |
+| One key's uploads delay all others, and are refused only after 30 s | The write budget was one FIFO semaphore with an unbounded queue |
+| A paused node pins memory outside the write budget | Its send queue holds 4 MiB of 128 KiB slices, and each slice keeps a 4 MiB chunk alive: 128 MiB |
+| An XML body has no timeout, and an upload can live on one byte a minute | The timeout was in the write path, and any byte restarted it |
+
+## Stalled downloads
+
+A shorter send timeout would break clients that pause, such as a reader of a stream that computes
+between reads. Smaller segments would only move the threshold. Spooling to disk would write data that
+the nodes already have. We drop the buffers instead, only while another read waits, and fetch them
+again later. The read resumes with 512 KiB and doubles, so a client that stays slow does not fetch
+4 MiB for each socket buffer that it takes. The other three options were not built.
+
+## Uploads
+
+Writes now use the admission queue of reads. Only the first chunk of a request is refused quickly;
+refusing later chunks would discard finished work just when capacity is short. Reads hold back a
+quarter of their budget from any one key. Writes do not, because an archive usually has one ingest
+key, and its pipeline would shrink from 47 chunks to 35.
+
+## Frames for a paused node
+
+Tying each slice to its reservation would make the budget exact, but three paused nodes could then
+hold all of it and stop every write. The connection is closed instead, once its writer is blocked
+and no call is left on it. That fails no call and frees the buffers within 0.5 s.
+
+## Timeouts
+
+The old timeout ran on decoded bytes, so a client with 1 MiB aws-chunked chunks needed 17 kB/s. The
+new one runs on the raw body of every request, counts only the time spent waiting for the client,
+and asks for 16 KiB per period.
+
+## Open
+
+Connections are limited as a whole, not per address or key, so idle connections of one client can
+use them all until they time out.
