@@ -8,6 +8,7 @@ use clast_gateway::Gateway;
 use clast_metadata::{Checksum, Manifest, Permission};
 use http::HeaderMap;
 use s3s::dto::{CopySource, MetadataDirective};
+use s3s::header::X_AMZ_COPY_SOURCE;
 use s3s::{S3Request, S3Result, dto, s3_error};
 
 use super::attributes::{get_modification_time, parse_attributes};
@@ -17,15 +18,15 @@ use super::checksum::{Algorithm, ChecksumVerifier, build_checksum_fields, get_ob
 use super::conditions::{check_commit, check_source_preconditions, check_write_preconditions};
 use super::error::MapS3Error;
 use super::get::{check_version, require_manifest};
-use super::get_access_key;
 use super::multipart::{PartTarget, parse_upload_ref};
+use super::{get_access_key, get_header};
 
 pub(super) async fn copy_object(
     gateway: &Gateway,
     request: S3Request<dto::CopyObjectInput>,
 ) -> S3Result<dto::CopyObjectOutput> {
     let (input, headers) = (&request.input, &request.headers);
-    let source = require_source(gateway, &request, &input.copy_source).await?;
+    let source = require_source(gateway, &request).await?;
     let mut attributes = match input
         .metadata_directive
         .as_ref()
@@ -86,7 +87,7 @@ pub(super) async fn copy_part(
     request: S3Request<dto::UploadPartCopyInput>,
 ) -> S3Result<dto::UploadPartCopyOutput> {
     let input = &request.input;
-    let source = require_source(gateway, &request, &input.copy_source).await?;
+    let source = require_source(gateway, &request).await?;
     let range = parse_source_range(input.copy_source_range.as_deref(), source.size)?;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
     let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
@@ -118,12 +119,12 @@ pub(super) async fn copy_part(
     })
 }
 
-/// Returns the manifest of `source` if the caller may read it and its conditions hold.
-async fn require_source<T>(
-    gateway: &Gateway,
-    request: &S3Request<T>,
-    source: &CopySource,
-) -> S3Result<Arc<Manifest>> {
+/// Returns the manifest of the source if the caller may read it and its conditions hold.
+async fn require_source<T>(gateway: &Gateway, request: &S3Request<T>) -> S3Result<Arc<Manifest>> {
+    // s5cmd encodes a space as `+`, which s3s does not decode.
+    let header = get_header(&request.headers, X_AMZ_COPY_SOURCE).unwrap_or_default();
+    let source = &CopySource::parse(&header.replace('+', "%20"))
+        .map_err(|_| s3_error!(InvalidArgument, "x-amz-copy-source {header:?} is invalid"))?;
     let CopySource::Bucket {
         bucket,
         key,

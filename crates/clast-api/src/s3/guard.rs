@@ -15,6 +15,7 @@ use crate::query::{find_parameter, parse_parameters};
 const MAX_HEADER_SECTION_LENGTH: usize = 16 << 10;
 /// One week, as on AWS.
 const MAX_PRESIGNED_EXPIRY_SECONDS: u64 = 604_800;
+pub(super) const SIGNATURE_V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
 const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
 
 pub(super) fn check_request(request: &HttpRequest, domains: &Domains) -> S3Result<()> {
@@ -102,16 +103,9 @@ fn check_signature_v2_coverage(request: &HttpRequest, domains: &Domains) -> S3Re
     }
     let mut names = HashSet::new();
     for (name, _) in parse_parameters(request.uri()) {
-        let is_signed = matches!(
-            &*name,
-            "AWSAccessKeyId"
-                | "Expires"
-                | "Signature"
-                | "partNumber"
-                | "uploadId"
-                | "uploads"
-                | "versionId"
-        ) || name.starts_with("response-");
+        let is_signed = SIGNATURE_V2_PARAMETERS.contains(&&*name)
+            || matches!(&*name, "partNumber" | "uploadId" | "uploads" | "versionId")
+            || name.starts_with("response-");
         // boto3 repeats signed headers in the query, where they have no effect.
         let is_ignored = name.starts_with("content-") || name.starts_with("x-amz-");
         // s3s leaves a repeated parameter or header out of the string to sign.

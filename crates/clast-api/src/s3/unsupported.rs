@@ -3,6 +3,7 @@
 use http::{HeaderMap, Uri};
 use s3s::{S3Result, s3_error};
 
+use super::guard::SIGNATURE_V2_PARAMETERS;
 use crate::query::parse_parameters;
 
 const UNSUPPORTED_HEADER_PREFIXES: [&str; 8] = [
@@ -45,7 +46,9 @@ pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<
         _ => return Ok(()),
     };
     for (name, _) in parse_parameters(uri) {
-        let is_extension = name.starts_with("x-") || name.starts_with("X-");
+        let is_extension = name.starts_with("x-")
+            || name.starts_with("X-")
+            || SIGNATURE_V2_PARAMETERS.contains(&&*name);
         if !is_extension && !known_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
             return Err(s3_error!(
                 NotImplemented,
