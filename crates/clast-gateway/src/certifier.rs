@@ -68,7 +68,8 @@ impl Certifier {
         self.thread_permits.available_permits() == 0
     }
 
-    async fn run_blocking<T: Send + 'static>(
+    /// Runs `compute` on one of the certifier's threads.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> T {

@@ -1,6 +1,7 @@
 //! The state that all subsystems of a gateway share.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterWatcher, MetadataClient};
@@ -47,6 +48,8 @@ pub struct Context {
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,
+    /// Set before `shutdown` is cancelled if a recovery has ended the session.
+    pub(crate) needs_restart: AtomicBool,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,
 }
 

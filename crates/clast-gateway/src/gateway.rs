@@ -1,11 +1,13 @@
 //! Start-up and shutdown of a gateway.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient, MetadataError};
+use clast_planner::GatewaySession;
 use clast_raft::RaftClient;
-use clast_rpc::Client;
+use clast_rpc::{Bundle, Client, GatewayKeys};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
@@ -69,7 +71,7 @@ impl Gateway {
     /// Waits until the `cluster` group answers, registers, and starts the background tasks.
     pub async fn start(config: GatewayConfig) -> Result<Arc<Self>, StartError> {
         let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
-        let context = Arc::new(join_cluster(config, damage_sender).await?);
+        let context = Arc::new(join_cluster(config, JoinMode::Serve, damage_sender).await?);
         retry_while_unavailable(|| install_initial_key(&context)).await?;
         retry_while_unavailable(|| security::report_secret_generation(&context)).await?;
         // With the keys in the local view, they keep working if the quorum is lost right away.
@@ -116,6 +118,12 @@ impl Gateway {
         self.context.shutdown.cancelled().await;
     }
 
+    /// Whether a recovery stopped this gateway. Its view and caches are then invalid, and the
+    /// process must restart.
+    pub fn needs_restart(&self) -> bool {
+        self.context.needs_restart.load(Ordering::Acquire)
+    }
+
     /// The read path.
     pub fn reader(&self) -> &Reader {
         &self.reader
@@ -151,15 +159,27 @@ impl Drop for Gateway {
     }
 }
 
-async fn join_cluster(
+/// Why a process joins the cluster with a gateway's bundle.
+pub(crate) enum JoinMode {
+    Serve,
+    /// Registers no session, so the bundle's gateway may be running too.
+    Recover,
+}
+
+pub(crate) fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, StartError> {
+    bundle.gateway_keys().ok_or_else(|| StartError::WrongRole {
+        name: bundle.identity().name.clone(),
+    })
+}
+
+pub(crate) async fn join_cluster(
     config: GatewayConfig,
+    mode: JoinMode,
     damage_sender: mpsc::Sender<DamageReport>,
 ) -> Result<Context, StartError> {
     let bundle = &config.bundle;
     let profile = bundle.parameters().profile;
-    let gateway_keys = bundle.gateway_keys().ok_or_else(|| StartError::WrongRole {
-        name: bundle.identity().name.clone(),
-    })?;
+    let gateway_keys = get_gateway_keys(bundle)?;
     let keys = Keys::new(profile, gateway_keys);
     if let Some(path) = &config.peer_cache {
         bundle
@@ -173,8 +193,17 @@ async fn join_cluster(
         config.seeds.clone(),
         config.peer_cache.clone(),
     );
-    let metadata = MetadataClient::new(raft);
-    let session = retry_while_unavailable(|| metadata.register_gateway()).await?;
+    let (metadata, session) = match mode {
+        JoinMode::Serve => {
+            let metadata = MetadataClient::new(raft);
+            let session = retry_while_unavailable(|| metadata.register_gateway()).await?;
+            (metadata, session)
+        }
+        JoinMode::Recover => (
+            MetadataClient::for_recovery(raft),
+            GatewaySession::default(),
+        ),
+    };
     let cluster = retry_while_unavailable(|| ClusterWatcher::start(metadata.clone())).await?;
     Ok(Context {
         config,
@@ -191,6 +220,7 @@ async fn join_cluster(
         abandoned_chunks: Default::default(),
         finding_counters: Default::default(),
         access_clock: AccessClock::default(),
+        needs_restart: AtomicBool::new(false),
         damage_sender,
     })
 }

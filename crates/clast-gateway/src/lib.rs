@@ -18,6 +18,7 @@ pub mod keys;
 pub mod membership;
 pub mod object;
 pub mod read;
+pub mod recovery;
 mod release;
 mod repair;
 pub mod security;

@@ -51,7 +51,7 @@ impl TestCluster {
         self.variables.push((name, path.to_owned()));
     }
 
-    pub(crate) fn program(&self) -> &Path {
+    pub fn program(&self) -> &Path {
         &self.program
     }
 

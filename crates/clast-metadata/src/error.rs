@@ -54,6 +54,12 @@ pub enum Rejection {
     /// The session is not the gateway's latest.
     #[error("another process has registered with this gateway's name")]
     SessionSuperseded,
+    /// A recovery ended the session. The gateway must discard its state and register again.
+    #[error("a recovery has ended the gateway's session")]
+    SessionEnded,
+    /// The group was restored and is not reconciled yet. The client reports it as unavailable.
+    #[error("the Raft group is closed until `clast cluster recover` finishes")]
+    Recovering,
     /// The session must renew its lease first.
     #[error("the gateway's lease has expired")]
     LeaseExpired,

@@ -11,10 +11,14 @@ use serde::de::DeserializeOwned;
 
 use crate::Rejection;
 use crate::error::{ExecutionError, Outcome};
+use crate::recovery::check_availability;
 
 /// A request that changes the state.
 pub(crate) trait Command {
     type Response: Serialize + DeserializeOwned;
+
+    /// Whether a restored group accepts the command before it is reconciled.
+    const IS_ALLOWED_IN_RECOVERY: bool = false;
 
     /// Checked on the leader before the command is logged.
     fn is_permitted(&self, caller: &Identity) -> bool {
@@ -29,6 +33,9 @@ pub(crate) trait Command {
 pub(crate) trait Query {
     type Response: Serialize + DeserializeOwned;
     const CALLERS: &'static [Role] = &[Role::Gateway];
+
+    /// Whether a restored group answers the query before it is reconciled.
+    const IS_ALLOWED_IN_RECOVERY: bool = false;
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<Self::Response>;
 }
@@ -121,14 +128,14 @@ pub(crate) fn authorize_command(
     check_permission(command.is_permitted(caller), caller)
 }
 
-pub(crate) fn apply_command(
-    command: impl Command,
+pub(crate) fn apply_command<C: Command>(
+    command: C,
     transaction: &mut Transaction,
     profile: Profile,
 ) -> Result<Vec<u8>, MachineError> {
     encode_outcome(
-        command
-            .apply(transaction, profile)
+        check_availability(transaction, C::IS_ALLOWED_IN_RECOVERY)
+            .and_then(|()| command.apply(transaction, profile))
             .inspect_err(|_| transaction.roll_back()),
     )
 }
@@ -139,7 +146,8 @@ pub(crate) fn execute_query<Q: Query>(
     caller: &Identity,
 ) -> Result<Vec<u8>, MachineError> {
     check_permission(Q::CALLERS.contains(&caller.role), caller)?;
-    encode_outcome(query.execute(view, caller))
+    let availability = check_availability(view, Q::IS_ALLOWED_IN_RECOVERY);
+    encode_outcome(availability.and_then(|()| query.execute(view, caller)))
 }
 
 fn check_permission(is_permitted: bool, caller: &Identity) -> Result<(), MachineError> {

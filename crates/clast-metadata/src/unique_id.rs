@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 /// Identifies an upload, a part or a request: 48 bits of creation time, then 80 random bits.
 ///
 /// The time comes first because S3 lists the uploads of one key in order of creation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(transparent)]
 pub struct UniqueId(#[serde(with = "serde_bytes")] [u8; 16]);
 

@@ -15,6 +15,7 @@ mod released;
 mod run;
 mod service;
 mod store;
+mod survey;
 mod validator;
 
 pub use run::{NodeConfig, NodeError, run_node};

@@ -17,8 +17,9 @@ use crate::chain::{self, TicketLog, TraceTable};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Deallocate, DeleteSlot,
-    Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlots, MAX_READ_LENGTH, NodeMetrics,
-    NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
+    Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlotHeaders, ListSlots, MAX_READ_LENGTH,
+    NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
+    SurveySlot,
 };
 use crate::store::{
     DirectoryError, HEADER_LENGTH, RecordScanner, SlotFile, SlotRequirement, Store,
@@ -115,6 +116,12 @@ impl StorageNode {
             let (report, proof) = node.audit_span(request).await?;
             Ok((report, proof.into()))
         });
+        self.register_method(router, async |node, _, _: ListSlotHeaders, _| {
+            add_empty_payload(run_blocking(move || node.list_slot_headers()).await)
+        });
+        self.register_method(router, async |node, _, request: SurveySlot, _| {
+            add_empty_payload(run_blocking(move || node.survey_slot(request)).await)
+        });
         self.register_chain_methods(router);
         self.register_trace_methods(router);
     }
@@ -195,7 +202,7 @@ impl StorageNode {
         })
     }
 
-    fn get_store(&self) -> Result<&Store, SlotError> {
+    pub(crate) fn get_store(&self) -> Result<&Store, SlotError> {
         let is_ready = self.has_checked_slots.load(Ordering::Acquire);
         is_ready.then_some(&self.store).ok_or(SlotError::NotReady)
     }

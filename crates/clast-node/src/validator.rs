@@ -13,7 +13,8 @@ pub struct RecordValidator {
     volume: VolumeId,
     /// `None` accepts any coefficient vector.
     row: Option<Vec<u8>>,
-    write_epochs: Vec<(WriteEpoch, u64)>,
+    /// `None` accepts any write epoch.
+    write_epochs: Option<Vec<(WriteEpoch, u64)>>,
 }
 
 impl RecordValidator {
@@ -22,7 +23,7 @@ impl RecordValidator {
             profile,
             volume,
             row: Some(row.to_vec()),
-            write_epochs: span.write_epochs.clone(),
+            write_epochs: Some(span.write_epochs.clone()),
         }
     }
 
@@ -31,7 +32,16 @@ impl RecordValidator {
             profile,
             volume: request.slot_file.volume,
             row: None,
-            write_epochs: vec![(request.write_epoch, 0)],
+            write_epochs: Some(vec![(request.write_epoch, 0)]),
+        }
+    }
+
+    pub fn for_survey(profile: Profile, volume: VolumeId) -> Self {
+        Self {
+            profile,
+            volume,
+            row: None,
+            write_epochs: None,
         }
     }
 
@@ -41,7 +51,7 @@ impl RecordValidator {
         let address = record.identity().address;
         if address.volume != self.volume
             || address.offset != offset
-            || Some(address.write_epoch) != self.get_write_epoch_at(offset)
+            || !self.accepts_write_epoch(address.write_epoch, offset)
         {
             return Err(RecordError::Address(address));
         }
@@ -77,10 +87,12 @@ impl RecordValidator {
         Ok(records)
     }
 
-    fn get_write_epoch_at(&self, offset: u64) -> Option<WriteEpoch> {
-        let started_count = self
-            .write_epochs
-            .partition_point(|&(_, start)| start <= offset);
-        Some(self.write_epochs[..started_count].last()?.0)
+    fn accepts_write_epoch(&self, write_epoch: WriteEpoch, offset: u64) -> bool {
+        self.write_epochs.as_ref().is_none_or(|epochs| {
+            let started_count = epochs.partition_point(|&(_, start)| start <= offset);
+            epochs[..started_count]
+                .last()
+                .is_some_and(|&(expected, _)| expected == write_epoch)
+        })
     }
 }

@@ -16,6 +16,8 @@ const KEY_PREFIX: &str = "group/";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GroupRecord {
     pub group: GroupId,
+    /// Orders records before `membership_index` does, which a recovery can decrease.
+    pub recovery_epoch: u32,
     /// The log index of this membership in its group; `None` until the group has had a leader.
     pub membership_index: Option<u64>,
     pub voters: Members,
@@ -45,7 +47,8 @@ pub(crate) fn record_group(
     record: &GroupRecord,
 ) -> Result<(), StoreError> {
     let current = get_group(transaction, record.group)?;
-    if current.is_none_or(|current| current.membership_index < record.membership_index) {
+    let get_version = |record: &GroupRecord| (record.recovery_epoch, record.membership_index);
+    if current.is_none_or(|current| get_version(&current) < get_version(record)) {
         transaction.put_system_value(&format!("{KEY_PREFIX}{}", record.group), encode(record));
     }
     Ok(())

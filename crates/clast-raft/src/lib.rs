@@ -9,6 +9,7 @@
 mod client;
 mod config;
 mod directory;
+mod fences;
 mod group;
 mod host;
 mod local;
@@ -20,6 +21,7 @@ mod replica;
 mod storage;
 mod types;
 
+pub use client::restore::{ClusterSurvey, GroupAssessment, QuorumState, SurveyedNode};
 pub use client::{GroupDescription, MAX_COMMAND_LENGTH, RaftClient, RaftError, Reply};
 pub use config::{HostConfig, Timing};
 pub use fjall::Slice;

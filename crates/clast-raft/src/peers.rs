@@ -6,34 +6,41 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clast_rpc::{CallError, Client, Method, Payload, Peer, TransportError};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::GroupId;
+use crate::fences::Fences;
 use crate::protocol::{Inspect, NodeReport};
 use crate::types::Member;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the contacts of a process that outlives many nodes.
+const CONTACT_LIFETIME: Duration = Duration::from_hours(24);
 
 pub(crate) struct Peers {
     pub rpc: Client,
+    pub fences: Fences,
     seeds: Vec<SocketAddr>,
     own_address: Option<SocketAddr>,
-    /// Nodes that have inspected this process or answered it, by name.
-    contacts: Mutex<HashMap<String, Member>>,
+    /// Nodes that have inspected this process or answered it, and the last time, by name.
+    contacts: Mutex<HashMap<String, (Member, Instant)>>,
     has_seen_cluster: AtomicBool,
 }
 
 impl Peers {
     pub(crate) fn new(
         rpc: Client,
+        fences: Fences,
         seeds: Vec<SocketAddr>,
         own_address: Option<SocketAddr>,
     ) -> Self {
         Self {
             rpc,
+            fences,
             seeds,
             own_address,
             contacts: Mutex::default(),
@@ -51,15 +58,24 @@ impl Peers {
     }
 
     pub(crate) fn record_contact(&self, member: Member) {
-        self.contacts.lock().insert(member.name.clone(), member);
+        let mut contacts = self.contacts.lock();
+        if contacts
+            .insert(member.name.clone(), (member, Instant::now()))
+            .is_none()
+        {
+            contacts.retain(|_, (_, seen_at)| seen_at.elapsed() < CONTACT_LIFETIME);
+        }
     }
 
     pub(crate) fn get_contact(&self, name: &str) -> Option<Member> {
-        self.contacts.lock().get(name).cloned()
+        Some(self.contacts.lock().get(name)?.0.clone())
     }
 
+    /// Lists the contacts, the most recent first.
     pub(crate) fn list_contacts(&self) -> Vec<Member> {
-        self.contacts.lock().values().cloned().collect()
+        let contacts = self.contacts.lock();
+        let by_time = contacts.values().sorted_by_key(|(_, seen_at)| seen_at);
+        by_time.rev().map(|(member, _)| member.clone()).collect()
     }
 
     pub(crate) fn list_seeds(&self) -> Vec<Peer> {
@@ -68,7 +84,7 @@ impl Peers {
 
     /// Returns the address that `member` last reported, if it differs from `member.address`.
     pub(crate) fn get_changed_address(&self, member: &Member) -> Option<SocketAddr> {
-        let address = self.contacts.lock().get(&member.name)?.address;
+        let address = self.contacts.lock().get(&member.name)?.0.address;
         (address != member.address).then_some(address)
     }
 
@@ -130,6 +146,7 @@ impl Peers {
             caller_address: self.own_address,
             has_seen_cluster: self.has_seen_cluster(),
             names: names.to_vec(),
+            fences: self.fences.list_tickets(),
         };
         let result = self
             .rpc
@@ -144,6 +161,7 @@ impl Peers {
         if !responder.may_vote {
             (report.replica, report.tombstone) = (None, None);
         }
+        self.fences.receive_tickets(report.fences.clone()).await;
         if report.has_seen_cluster {
             self.mark_cluster_seen();
         }

@@ -1,5 +1,6 @@
 //! The RPC methods of the Raft layer.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::GroupId;
 use crate::directory::GroupRecord;
+use crate::fences::FenceTicket;
 use crate::types::{
     BootstrapId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
     Vote,
@@ -79,6 +81,7 @@ pub(crate) struct Inspect {
     pub has_seen_cluster: bool,
     /// Nodes whose current addresses the caller needs.
     pub names: Vec<String>,
+    pub fences: Vec<FenceTicket>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ pub(crate) struct NodeReport {
     pub tombstone: Option<Tombstone>,
     /// The nodes that `Inspect::names` listed or, if it was empty, the nodes to ask next.
     pub referrals: Vec<Member>,
+    pub fences: Vec<FenceTicket>,
 }
 
 /// What a node keeps of a deleted replica, so that its answer cannot support the cold start of an
@@ -162,6 +166,7 @@ pub(crate) struct InstanceReport {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Enlist {
     pub group: GroupId,
+    pub fences: Vec<FenceTicket>,
     pub bootstrap_id: BootstrapId,
 }
 
@@ -191,6 +196,40 @@ pub(crate) struct Resume {
     pub id: ReplicaId,
     /// The replica votes only for a log at least this advanced.
     pub best_log_id: Option<LogId>,
+}
+
+/// Asks a node about all its replicas, superseded ones included, and the nodes that it knows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DescribeHost {}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HostReport {
+    pub member: Member,
+    /// Taken from the responder's certificate.
+    #[serde(skip)]
+    pub may_vote: bool,
+    /// The [`BootstrapId::origin`] of the cluster that the node has found.
+    pub origin: Option<u64>,
+    pub fences: Vec<FenceTicket>,
+    pub replicas: BTreeMap<GroupId, ReplicaReport>,
+    pub contacts: Vec<Member>,
+}
+
+/// The first phase of a restore: durably stops the replica that `ticket` supersedes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FenceGroup {
+    pub group: GroupId,
+    pub ticket: FenceTicket,
+    /// Set when the request is repeated after the restore, so that the node can refer to the group.
+    pub first_voter: Option<Member>,
+}
+
+/// The second phase of a restore: makes the node the only voter, with `command` next in its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreGroup {
+    pub group: GroupId,
+    pub bootstrap_id: BootstrapId,
+    pub command: Bytes,
 }
 
 /// A client request for a group's leader. The command or query is the payload.
@@ -224,6 +263,7 @@ macro_rules! define_methods {
 }
 
 const VOTERS: &[Role] = &[Role::Node];
+const GATEWAYS: &[Role] = &[Role::Gateway];
 const ALL_ROLES: &[Role] = &[Role::Node, Role::Gateway];
 
 define_methods! {
@@ -239,4 +279,7 @@ define_methods! {
     113, Control, VOTERS, Resume => ();
     120, Control, ALL_ROLES, Inspect => NodeReport;
     121, Control, ALL_ROLES, Execute => u64, CANCELLABLE;
+    130, Control, GATEWAYS, DescribeHost => HostReport;
+    131, Control, GATEWAYS, FenceGroup => Option<ReplicaReport>;
+    132, Control, GATEWAYS, RestoreGroup => ();
 }

@@ -53,9 +53,23 @@ impl fmt::Display for ReplicaId {
     }
 }
 
-/// Identifies one bootstrap. Replicas from different bootstraps never exchange data.
+/// Identifies one history of a group. Replicas of different histories never exchange data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BootstrapId(pub u64);
+pub(crate) struct BootstrapId {
+    /// Drawn at random when the cluster is created.
+    pub origin: u64,
+    /// The recovery that last restored the group, or 0.
+    pub recovery_epoch: u32,
+}
+
+impl BootstrapId {
+    pub(crate) fn from_origin(origin: u64) -> Self {
+        Self {
+            origin,
+            recovery_epoch: 0,
+        }
+    }
+}
 
 /// A node's certified name and site, and its address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
@@ -26,6 +27,12 @@ pub(super) async fn maintain_leases(context: Arc<Context>) {
             Ok(()) => expire_overdue_leases(&context, &mut tracker).await,
             Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
                 tracing::error!("stopping: another process has registered with this bundle");
+                context.shutdown.cancel();
+                return;
+            }
+            Err(MetadataError::Rejected(Rejection::SessionEnded)) => {
+                tracing::warn!("restarting: a recovery has ended this gateway's session");
+                context.needs_restart.store(true, Ordering::Release);
                 context.shutdown.cancel();
                 return;
             }

@@ -1,12 +1,14 @@
 //! Copies manifests into volumes, from which a lost catalog can be rebuilt (I8).
 
+use std::collections::{BTreeMap, HashMap};
+
 use bytes::Bytes;
 use clast_metadata::Manifest;
 use clast_node::record::ChunkKind;
-use clast_rpc::encoding::encode;
-use serde::Serialize;
+use clast_rpc::encoding::{decode, encode};
+use serde::{Deserialize, Serialize};
 
-use super::{ObjectError, Objects};
+use super::{ObjectError, Objects, mac};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -16,7 +18,7 @@ const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 
 /// The content of a chunk of kind [`ChunkKind::ManifestCopy`]. A manifest that exceeds one chunk
 /// has several segments, possibly in different volumes.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct ManifestSegment {
     version: u32,
     /// The BLAKE3 hash of the encoded manifest, which identifies the segments that belong together.
@@ -41,6 +43,50 @@ impl Objects {
     }
 }
 
+/// A chunk is not a segment of an authentic manifest in a supported format.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the chunk is not a valid manifest copy")]
+pub struct InvalidManifestCopy;
+
+/// Reassembles manifests from the segments of their copies, in any order.
+pub struct ManifestAssembler {
+    mac_key: [u8; 32],
+    /// The segments of incomplete manifests, by manifest hash and segment index.
+    segments: HashMap<Bytes, BTreeMap<usize, Bytes>>,
+}
+
+impl ManifestAssembler {
+    /// Creates an assembler that accepts the manifests signed with `mac_key`.
+    pub fn new(mac_key: [u8; 32]) -> Self {
+        Self {
+            mac_key,
+            segments: HashMap::new(),
+        }
+    }
+
+    /// Returns the manifest that the content of a manifest copy chunk completes, if any.
+    pub fn add_segment(&mut self, chunk: &[u8]) -> Result<Option<Manifest>, InvalidManifestCopy> {
+        let segment: ManifestSegment = decode(chunk).map_err(|_| InvalidManifestCopy)?;
+        if segment.version != FORMAT_VERSION || segment.index >= segment.count {
+            return Err(InvalidManifestCopy);
+        }
+        let mut segments = self
+            .segments
+            .remove(&segment.manifest_hash)
+            .unwrap_or_default();
+        segments.insert(segment.index, segment.bytes);
+        if segments.len() < segment.count {
+            self.segments.insert(segment.manifest_hash, segments);
+            return Ok(None);
+        }
+        let encoded = Vec::from_iter(segments.into_values()).concat();
+        let manifest: Manifest = decode(&encoded).map_err(|_| InvalidManifestCopy)?;
+        mac::verify_manifest(&self.mac_key, &manifest.bucket, &manifest.key, &manifest)
+            .map_err(|_| InvalidManifestCopy)?;
+        Ok(Some(manifest))
+    }
+}
+
 fn encode_segments(encoded_manifest: &Bytes, chunk_size: usize) -> Vec<Bytes> {
     let manifest_hash = Bytes::copy_from_slice(blake3::hash(encoded_manifest).as_bytes());
     let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD);
@@ -59,9 +105,6 @@ fn encode_segments(encoded_manifest: &Bytes, chunk_size: usize) -> Vec<Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use clast_rpc::encoding::decode;
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Deserialize)]

@@ -5,6 +5,7 @@
 pub(crate) mod chunk_ref;
 pub(crate) mod listing;
 pub(crate) mod manifests;
+pub(crate) mod recovery;
 pub(crate) mod release;
 mod schema;
 pub(crate) mod secondary;
@@ -14,15 +15,21 @@ pub(crate) mod volume_files;
 
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
+use recovery::{BeginCatalogRecovery, ListAbortedUploads, RestoreManifest, ScanManifests};
 use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
 use volume_files::ListVolumeFiles;
 
+use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
+
 crate::request::define_machine! {
     CatalogMachine,
     CatalogCommand {
+        BeginCatalogRecovery,
+        RestoreManifest,
+        FinishRecovery,
         ManifestInsert,
         CreateUpload,
         PutPart,
@@ -33,6 +40,9 @@ crate::request::define_machine! {
         SetExclusion,
     },
     CatalogQuery {
+        GetRecoveryEpoch,
+        ListAbortedUploads,
+        ScanManifests,
         GetManifest,
         ListObjects,
         FindSecondaryRows,

@@ -86,8 +86,16 @@ impl Key for [&str] {
 }
 
 pub(super) fn insert_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
+    list_rows(insert).try_for_each(|(key, row)| SECONDARY_ROWS.put(transaction, &key[..], &row))
+}
+
+pub(super) fn delete_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
+    list_rows(insert).try_for_each(|(key, _)| SECONDARY_ROWS.delete(transaction, &key[..]))
+}
+
+fn list_rows(insert: &ManifestInsert) -> impl Iterator<Item = (Vec<u8>, ObjectRow)> {
     let manifest = &insert.manifest;
-    for (index, row) in (0_u32..).zip(&insert.secondary_rows) {
+    (0_u32..).zip(&insert.secondary_rows).map(|(index, row)| {
         let stored = ObjectRow {
             bucket: manifest.bucket.clone(),
             key: manifest.key.clone(),
@@ -98,9 +106,8 @@ pub(super) fn insert_rows(transaction: &mut Transaction, insert: &ManifestInsert
             stored.get_level(),
             (row.interval.start(), (&manifest.key, index)),
         );
-        SECONDARY_ROWS.put(transaction, (&stored.get_path()[..], position), &stored)?;
-    }
-    Ok(())
+        ((&stored.get_path()[..], position).to_key_bytes(), stored)
+    })
 }
 
 struct Pattern<'a> {

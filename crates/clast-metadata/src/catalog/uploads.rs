@@ -50,7 +50,7 @@ fn release_chunks(
 }
 
 /// Deletes an open upload and its `parts`, and releases what the key's manifest does not use.
-fn close_upload(
+pub(super) fn close_upload(
     transaction: &mut Transaction,
     upload: &UploadRef,
     parts: &[Part],

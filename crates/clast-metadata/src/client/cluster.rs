@@ -14,6 +14,7 @@ use crate::cluster::access::{
 use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
 use crate::cluster::nodes::{GetNode, RegisterNode, UpdateNodes};
+use crate::cluster::recovery::ListUnreconciledChanges;
 use crate::cluster::registration::{DescribeCaller, RegistrationClaim};
 use crate::cluster::security::UpdateSecurity;
 use crate::cluster::slots::{ListOwnSlots, SlotPage};
@@ -63,7 +64,12 @@ impl<T: Transport> MetadataClient<T> {
         after_revision: u64,
         long_poll: Option<(u64, Duration)>,
     ) -> Result<(ChangePage, u64)> {
-        let query = encode_request::<ClusterQuery>(ListChanges { after_revision });
+        let query = ListChanges { after_revision };
+        let query = if self.is_for_recovery {
+            encode_request::<ClusterQuery>(ListUnreconciledChanges(query))
+        } else {
+            encode_request::<ClusterQuery>(query)
+        };
         let reply = match long_poll {
             Some((after_index, timeout)) => {
                 self.transport

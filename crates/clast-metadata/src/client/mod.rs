@@ -4,6 +4,7 @@ mod catalog;
 mod cluster;
 mod integrity;
 mod membership;
+mod recovery;
 mod secondary;
 mod volumes;
 
@@ -17,6 +18,7 @@ use clast_rpc::encoding;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::recovery::encode_recovery_start;
 use crate::{MetadataError, Rejection};
 
 pub(crate) type Result<T, E = MetadataError> = std::result::Result<T, E>;
@@ -93,6 +95,7 @@ impl Transport for RaftClient {
 pub struct MetadataClient<T = RaftClient> {
     transport: T,
     renewal_count: Arc<AtomicU64>,
+    is_for_recovery: bool,
 }
 
 impl<T: Transport> MetadataClient<T> {
@@ -101,6 +104,7 @@ impl<T: Transport> MetadataClient<T> {
         Self {
             transport,
             renewal_count: Arc::default(),
+            is_for_recovery: false,
         }
     }
 
@@ -117,5 +121,8 @@ fn encode_request<Envelope: Serialize>(request: impl Into<Envelope>) -> Bytes {
 fn decode_response<Response: DeserializeOwned>(reply: &Reply) -> Result<Response> {
     let response: Result<Response, Rejection> = encoding::decode(&reply.body)
         .map_err(|error| MetadataError::Protocol(format!("malformed response: {error}")))?;
-    Ok(response?)
+    response.map_err(|rejection| match rejection {
+        Rejection::Recovering => MetadataError::Unavailable(rejection.to_string()),
+        rejection => rejection.into(),
+    })
 }

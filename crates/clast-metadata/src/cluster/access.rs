@@ -34,6 +34,7 @@ pub(crate) struct CreateBucket {
 
 impl Command for CreateBucket {
     type Response = Bucket;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Bucket> {
         let Self { name, created_at } = self;

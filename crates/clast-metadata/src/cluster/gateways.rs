@@ -11,6 +11,7 @@ use clast_rpc::{Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
+use super::recovery::get_min_session_number;
 use super::registration::RegistrationClaim;
 use super::schema::{BUSY_VOLUMES, GATEWAYS, VOLUME_HEADS};
 use super::volume_store::{interrupt_volume, modify_volume};
@@ -19,6 +20,9 @@ use crate::request::Command;
 use crate::{GatewayRecord, Rejection};
 
 fn find_session(view: &ReadView, session: GatewaySession) -> Outcome<Option<GatewayRecord>> {
+    if session.number < get_min_session_number(view)? {
+        return Err(Rejection::SessionEnded.into());
+    }
     Ok(GATEWAYS
         .get(view, session.gateway)?
         .filter(|record| record.session == session))
@@ -33,12 +37,15 @@ pub(super) fn check_lease(view: &ReadView, session: GatewaySession) -> Outcome<(
     }
 }
 
-fn store_gateway(transaction: &mut Transaction, record: &GatewayRecord) -> Outcome<()> {
+pub(super) fn store_gateway(transaction: &mut Transaction, record: &GatewayRecord) -> Outcome<()> {
     GATEWAYS.put(transaction, record.session.gateway, record)?;
     record_change(transaction, Entity::Gateway(record.session.gateway))
 }
 
-fn seal_gateway_volumes(transaction: &mut Transaction, gateway: GatewayId) -> Outcome<()> {
+pub(super) fn seal_gateway_volumes(
+    transaction: &mut Transaction,
+    gateway: GatewayId,
+) -> Outcome<()> {
     for id in BUSY_VOLUMES.scan_all(transaction, ())? {
         let owner = VOLUME_HEADS.get_referenced(transaction, id)?.owner;
         if owner.is_some_and(|owner| owner.gateway == gateway) {

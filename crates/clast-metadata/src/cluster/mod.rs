@@ -6,6 +6,7 @@ pub(crate) mod findings;
 pub(crate) mod gateways;
 pub(crate) mod nodes;
 mod placement;
+pub(crate) mod recovery;
 pub(crate) mod registration;
 pub(crate) mod repair;
 pub(crate) mod retirement;
@@ -25,6 +26,9 @@ use clast_raft::{Candidate, MachineError, ReadView};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use nodes::{GetNode, RegisterNode, UpdateNodes};
+use recovery::{
+    BeginClusterRecovery, EndSessions, ListUnreconciledChanges, RestoreNodes, RestoreVolume,
+};
 use registration::DescribeCaller;
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use retirement::{IsCallerRetired, RetireNode};
@@ -38,6 +42,8 @@ use volumes::{
     SetTemplateMatrix,
 };
 
+use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
+
 crate::request::define_machine! {
     ClusterMachine,
     ClusterCommand {
@@ -49,6 +55,11 @@ crate::request::define_machine! {
         RegisterGateway,
         RenewLease,
         ExpireLease,
+        BeginClusterRecovery,
+        EndSessions,
+        RestoreNodes,
+        RestoreVolume,
+        FinishRecovery,
         SetTemplateMatrix,
         CreateVolume,
         ReopenVolume,
@@ -73,6 +84,8 @@ crate::request::define_machine! {
         UpdateSecurity,
     },
     ClusterQuery {
+        GetRecoveryEpoch,
+        ListUnreconciledChanges,
         DescribeCaller,
         GetNode,
         GetVolume,

@@ -21,7 +21,7 @@ pub(super) fn load_node(view: &ReadView, id: NodeId) -> Outcome<Node> {
     Ok(NODES.get(view, id)?.ok_or(Rejection::NoSuchNode)?)
 }
 
-fn store_node(transaction: &mut Transaction, mut node: Node) -> Outcome<()> {
+pub(super) fn store_node(transaction: &mut Transaction, mut node: Node) -> Outcome<()> {
     node.revision += 1;
     NODES.put(transaction, node.id, &node)?;
     record_change(transaction, Entity::Node(node.id))
@@ -63,6 +63,7 @@ pub(crate) struct RegisterNode {
 
 impl Command for RegisterNode {
     type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn is_permitted(&self, caller: &Identity) -> bool {
         self.claim.matches_identity(caller, Role::Node)

@@ -9,6 +9,7 @@ use clast_rpc::{Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
+use super::recovery::get_min_session_number;
 use super::schema::{
     GATEWAY_REGISTRATIONS, NODE_REGISTRATIONS, Registration, SITES, Sequence, Site,
 };
@@ -36,6 +37,7 @@ pub(crate) struct CallerDescription {
 
 impl Query for DescribeCaller {
     type Response = CallerDescription;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
     const CALLERS: &'static [Role] = &[Role::Node, Role::Gateway];
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<CallerDescription> {
@@ -77,6 +79,10 @@ impl RegistrationClaim {
             Some(_) => return Err(Rejection::Conflict.into()),
             None if role == Role::Node => (Sequence::Node.issue_number(transaction)?, 1),
             None => (Sequence::Gateway.issue_number(transaction)?, 1),
+        };
+        let number = match role {
+            Role::Node => number,
+            Role::Gateway => get_min_session_number(transaction)?.max(number),
         };
         let registration = Registration {
             id,

@@ -13,6 +13,7 @@ use super::scrub::{ScrubProgress, ScrubRequest};
 use super::settings::ClusterSettings;
 use super::stuck_volumes::StuckVolumes;
 use crate::error::Outcome;
+use crate::recovery::RECOVERY_EPOCH;
 use crate::table::Table;
 use crate::{AccessKey, Bucket, GatewayRecord, Rejection, RepairCounters, UniqueId};
 
@@ -118,6 +119,12 @@ impl Sequence {
         Ok(T::try_from(number).map_err(describe_overflow)?)
     }
 
+    /// Makes every later number exceed `number`.
+    pub(super) fn skip_numbers(self, transaction: &mut Transaction, number: u64) -> Outcome<()> {
+        let last_number = self.peek_number(transaction)? - 1;
+        SEQUENCES.put(transaction, self as u8, &last_number.max(number))
+    }
+
     pub(super) fn peek_number(self, view: &ReadView) -> Outcome<u64> {
         Ok(SEQUENCES.get(view, self as u8)?.unwrap_or(0) + 1)
     }
@@ -129,6 +136,10 @@ pub(super) fn issue_generation(transaction: &mut Transaction) -> Outcome<Generat
         .map(Generation)
 }
 
+/// Returns 0 during a recovery, when the table does not show which files are superseded.
 pub(super) fn get_next_generation(view: &ReadView) -> Outcome<Generation> {
+    if RECOVERY_EPOCH.contains(view, ())? {
+        return Ok(Generation(0));
+    }
     Sequence::Generation.peek_number(view).map(Generation)
 }

@@ -151,6 +151,7 @@ pub(crate) struct SlotPage {
 
 impl Query for ListOwnSlots {
     type Response = SlotPage;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
     const CALLERS: &'static [Role] = &[Role::Node];
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<SlotPage> {

@@ -26,7 +26,7 @@ use crate::request::{Command, Query};
 use crate::{LengthAdvance, Rejection, UniqueId};
 
 /// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
-fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<()> {
+pub(super) fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<()> {
     let shape = (matrix.row_count(), matrix.column_count());
     let expected = (profile.slot_count(), profile.symbol_count());
     ensure_argument!(

@@ -23,6 +23,7 @@ mod chain_client;
 mod metrics;
 mod revocations;
 mod slot;
+mod survey;
 mod trace;
 
 pub use chain::*;
@@ -30,4 +31,5 @@ pub use chain_client::run_chain;
 pub use metrics::*;
 pub use revocations::*;
 pub use slot::*;
+pub use survey::*;
 pub use trace::*;

@@ -21,13 +21,15 @@ use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::ReplicaReport;
 use crate::storage::{read_file, write_file};
-use crate::types::{BootstrapId, Member, collect_voters};
+use crate::types::{Member, collect_voters};
 
 /// How long a search waits for one node before it also asks the next.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A search stops asking after this many replicas have named no new leader.
 const MAX_LEADERLESS_REPORTS: usize = 3;
 const SAMPLED_CONTACT_COUNT: usize = 4;
+/// The sample is drawn from this many contacts, because older ones are more often dead.
+const RECENT_CONTACT_COUNT: usize = 32;
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Failed searches that are further apart than this belong to different outages.
@@ -35,7 +37,7 @@ const MAX_OUTAGE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct PeerCache {
-    bootstrap_id: BootstrapId,
+    origin: u64,
     voters: Vec<Member>,
 }
 
@@ -71,7 +73,7 @@ pub(crate) struct Discovery {
     pub peers: Arc<Peers>,
     cache_path: Option<PathBuf>,
     /// The first cluster found. Replicas of any other bootstrap are ignored.
-    bootstrap_id: OnceLock<BootstrapId>,
+    origin: OnceLock<u64>,
     routes: Mutex<HashMap<GroupId, Route>>,
 }
 
@@ -80,7 +82,7 @@ impl Discovery {
         let discovery = Self {
             peers,
             cache_path,
-            bootstrap_id: OnceLock::new(),
+            origin: OnceLock::new(),
             routes: Mutex::default(),
         };
         match discovery
@@ -90,7 +92,7 @@ impl Discovery {
         {
             Ok(None) => return discovery,
             Ok(Some(cache)) => {
-                discovery.bootstrap_id.get_or_init(|| cache.bootstrap_id);
+                discovery.origin.get_or_init(|| cache.origin);
                 discovery.lock_route(GroupId::Cluster).voters = cache.voters;
             }
             Err(error) => tracing::warn!(%error, "ignoring the unreadable peer cache"),
@@ -131,6 +133,18 @@ impl Discovery {
         self.lock_route(group).voters.clone()
     }
 
+    /// Adds `voter` to the nodes from which a search for the leader of `group` starts.
+    pub(crate) fn add_voter(&self, group: GroupId, voter: Member) {
+        let voters = &mut self.lock_route(group).voters;
+        if let Err(index) = voters.binary_search_by(|known| known.name.cmp(&voter.name)) {
+            voters.insert(index, voter);
+        }
+    }
+
+    pub(crate) fn get_origin(&self) -> Option<u64> {
+        self.origin.get().copied()
+    }
+
     pub(super) fn forget_leader(&self, group: GroupId, leader: &Peer) {
         self.lock_route(group)
             .leader
@@ -167,7 +181,7 @@ impl Discovery {
     }
 
     async fn record_voters(&self, group: GroupId, report: &ReplicaReport) {
-        let bootstrap_id = *self.bootstrap_id.get_or_init(|| report.bootstrap_id);
+        let origin = *self.origin.get_or_init(|| report.bootstrap_id.origin);
         let voters = collect_voters(&report.log.effective)
             .into_values()
             .sorted_by(|left, right| left.name.cmp(&right.name))
@@ -177,14 +191,7 @@ impl Discovery {
         if group == GroupId::Cluster
             && previous_voters != voters
             && let Some(path) = &self.cache_path
-            && let Err(error) = write_file(
-                path,
-                &PeerCache {
-                    bootstrap_id,
-                    voters,
-                },
-            )
-            .await
+            && let Err(error) = write_file(path, &PeerCache { origin, voters }).await
         {
             tracing::warn!(%error, "cannot write the peer cache");
         }
@@ -202,10 +209,9 @@ impl Discovery {
             usize::MAX,
         ));
         peers.extend(self.peers.list_seeds());
-        peers.extend(sample_members(
-            self.peers.list_contacts(),
-            SAMPLED_CONTACT_COUNT,
-        ));
+        let mut contacts = self.peers.list_contacts();
+        contacts.truncate(RECENT_CONTACT_COUNT);
+        peers.extend(sample_members(contacts, SAMPLED_CONTACT_COUNT));
         peers
     }
 
@@ -235,9 +241,9 @@ impl Discovery {
                 continue;
             };
             if self
-                .bootstrap_id
-                .get()
-                .is_some_and(|id| *id != replica.bootstrap_id)
+                .get_origin()
+                .is_some_and(|origin| origin != replica.bootstrap_id.origin)
+                || self.peers.fences.is_superseded(group, replica.bootstrap_id)
             {
                 continue;
             }

@@ -1,6 +1,7 @@
 //! The client of the Raft groups: sends requests to leaders and retries through failovers.
 
 mod discovery;
+pub(crate) mod restore;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::GroupId;
+use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Execute, Operation, Refusal};
 use discovery::Discovery;
@@ -83,7 +85,11 @@ impl RaftClient {
         seeds: Vec<SocketAddr>,
         peer_cache: Option<PathBuf>,
     ) -> Self {
-        Self::with_peers(Arc::new(Peers::new(rpc, seeds, None)), bundle, peer_cache)
+        let fence_path = peer_cache
+            .as_ref()
+            .map(|path| path.with_added_extension("fences"));
+        let peers = Peers::new(rpc, Fences::load(bundle, fence_path), seeds, None);
+        Self::with_peers(Arc::new(peers), bundle, peer_cache)
     }
 
     pub(crate) fn with_peers(
@@ -134,8 +140,7 @@ impl RaftClient {
 
     /// Describes every group, as far as that is possible within two seconds.
     pub async fn describe_groups(&self) -> Vec<GroupDescription> {
-        let groups = std::iter::once(GroupId::Cluster).chain(self.list_catalog_groups());
-        join_all(groups.map(|group| async move {
+        join_all(self.list_groups().map(|group| async move {
             let search = self.discovery.find_leader(group, Duration::ZERO);
             let leader = timeout(DESCRIBE_TIMEOUT, search).await.ok().flatten();
             let voters = self.discovery.list_voters(group);

@@ -115,7 +115,11 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
     if host.peers.has_seen_cluster() || candidates.len() < host.slot_count {
         return None;
     }
-    let enlister = Enlister::new(host, GroupId::Cluster, BootstrapId(rand::random()));
+    let enlister = Enlister::new(
+        host,
+        GroupId::Cluster,
+        BootstrapId::from_origin(rand::random()),
+    );
     let voters = enlister
         .enlist_first_voters(&Roster {
             candidates,

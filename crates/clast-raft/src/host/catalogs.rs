@@ -36,6 +36,10 @@ pub(super) async fn fetch_roster(host: &Host) -> Option<Roster> {
 
 /// Runs on the cluster group's leader, until every shard has had a leader.
 pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_id: BootstrapId) {
+    // A restored directory may lack a shard that exists.
+    if bootstrap_id.recovery_epoch > 0 {
+        return;
+    }
     let mut previous_node_count = 0;
     loop {
         let roster = fetch_roster(host).await.unwrap_or_default();
@@ -95,6 +99,7 @@ async fn record_catalog(
         .await?;
     let record = GroupRecord {
         group,
+        recovery_epoch: 0,
         membership_index: None,
         voters,
     };

@@ -7,6 +7,7 @@ use clast_rpc::CallError;
 use futures::future::join_all;
 
 use super::Host;
+use super::bootstrap::inspect_peers;
 use crate::GroupId;
 use crate::directory::Roster;
 use crate::plan::seats::SeatPlanner;
@@ -32,6 +33,7 @@ impl<'a> Enlister<'a> {
             request: Enlist {
                 group,
                 bootstrap_id,
+                fences: host.peers.fences.list_tickets(),
             },
             excluded_until: HashMap::new(),
         }
@@ -60,7 +62,12 @@ impl<'a> Enlister<'a> {
                 Err(error) => {
                     tracing::debug!(group = %self.request.group, node = member.name, %error, "cannot enlist a node");
                     let duration = match error {
-                        CallError::Remote(Refusal::Rejected(_)) => EXCLUSION_AFTER_REJECTION,
+                        CallError::Remote(Refusal::Rejected(_)) => {
+                            // The node may have a fence that supersedes this leader.
+                            inspect_peers(self.host, self.host.peers.resolve_members([&member]))
+                                .await;
+                            EXCLUSION_AFTER_REJECTION
+                        }
                         _ => EXCLUSION_AFTER_FAILURE,
                     };
                     self.excluded_until

@@ -9,7 +9,8 @@ use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
-    Addressed, Enlist, Execute, Fence, Initialize, Inspect, NodeReport, Refusal, Resume,
+    Addressed, DescribeHost, Enlist, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport,
+    Refusal, RestoreGroup, Resume,
 };
 use crate::replica::Instance;
 use crate::storage::run_blocking;
@@ -48,6 +49,14 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
             .resume_incarnation(request)
             .await
     });
+    registry.add_method(|host, _, _: DescribeHost| async move { host.handle_describe().await });
+    registry.add_method(|host, _, request: FenceGroup| async move {
+        host.handle_fence_group(request).await
+    });
+    registry.add_method(|host, _, request: RestoreGroup| async move {
+        host.handle_restore_group(request).await
+    });
+
     let host = host.clone();
     router.register(move |caller, request: Execute, body| {
         execute_operation(host.clone(), caller, request, body)
@@ -97,6 +106,7 @@ async fn handle_inspect(
     caller: Arc<Identity>,
     request: Inspect,
 ) -> Result<NodeReport, Refusal> {
+    host.peers.fences.receive_tickets(request.fences).await;
     if request.has_seen_cluster {
         host.peers.mark_cluster_seen();
     }
@@ -129,6 +139,7 @@ async fn handle_inspect(
         replica,
         tombstone: host.tombstones.read().get(&request.group).copied(),
         referrals,
+        fences: host.peers.fences.list_tickets(),
     })
 }
 

@@ -47,6 +47,7 @@ pub(super) async fn lead_group(
         instance: &instance,
         group,
         planner,
+        published_voters: Mutex::default(),
     };
     let manage_cluster = async {
         if group == GroupId::Cluster {
@@ -59,7 +60,7 @@ pub(super) async fn lead_group(
     tokio::join!(
         leader.refresh_roster(),
         leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
-        leader.publish_voters(),
+        leader.publish_voters(bootstrap_id.recovery_epoch),
         manage_cluster
     );
 }
@@ -70,6 +71,8 @@ struct Leader<'a> {
     group: GroupId,
     /// Built from the last roster, so that voters can rejoin while the cluster group is unavailable.
     planner: Mutex<SeatPlanner>,
+    /// The voters in the group directory, which a recovery of the cluster group can revert.
+    published_voters: Mutex<Members>,
 }
 
 impl Leader<'_> {
@@ -78,6 +81,13 @@ impl Leader<'_> {
         loop {
             if let Some(roster) = fetch_roster(self.host).await {
                 *self.planner.lock() = SeatPlanner::new(self.group, self.host.voter_count, &roster);
+                let record = roster
+                    .groups
+                    .iter()
+                    .find(|record| record.group == self.group);
+                *self.published_voters.lock() = record
+                    .map(|record| record.voters.clone())
+                    .unwrap_or_default();
                 if self.group == GroupId::Cluster {
                     self.announce_to_down_nodes(&roster).await;
                 }
@@ -96,14 +106,14 @@ impl Leader<'_> {
         inspect_peers(self.host, self.host.peers.resolve_members(&members)).await;
     }
 
-    async fn publish_voters(&self) {
-        let mut published_voters = Members::new();
+    async fn publish_voters(&self, recovery_epoch: u32) {
         loop {
             let membership = self.instance.get_metrics().committed_membership_config;
             let voters = collect_voters(&membership);
-            if voters != published_voters && membership.get_joint_config().len() == 1 {
+            if voters != *self.published_voters.lock() && membership.get_joint_config().len() == 1 {
                 let record = GroupRecord {
                     group: self.group,
+                    recovery_epoch,
                     membership_index: membership.log_id().index(),
                     voters: voters.clone(),
                 };
@@ -117,7 +127,7 @@ impl Leader<'_> {
                     )
                     .await
                 {
-                    Ok(_) => published_voters = voters,
+                    Ok(_) => *self.published_voters.lock() = voters,
                     Err(error) => {
                         tracing::debug!(group = %self.group, %error, "cannot publish the voters")
                     }

@@ -7,6 +7,7 @@ mod execute;
 mod handlers;
 mod leader;
 mod recovery;
+mod restore;
 mod supervisor;
 
 use std::collections::BTreeMap;
@@ -16,14 +17,15 @@ use std::sync::Arc;
 use clast_rpc::{Bundle, ClusterId, Router};
 use futures::future::join_all;
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, SetOnce};
+use tokio::sync::{Mutex, MutexGuard, SetOnce};
 use tokio_util::sync::CancellationToken;
 
+use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};
 use crate::replica::Replica;
 use crate::storage::{create_directory, read_file, write_file};
-use crate::types::{LogId, Member, ReplicaId};
+use crate::types::{BootstrapId, LogId, Member, ReplicaId};
 use crate::{GroupId, HostConfig, Machines, RaftClient, StoreError};
 
 const TOMBSTONES_FILE: &str = "tombstones";
@@ -67,6 +69,7 @@ impl RaftHost {
         let profile = bundle.parameters().profile;
         let peers = Arc::new(Peers::new(
             rpc,
+            Fences::load(bundle, Some(config.directory.join("fences"))),
             config.seeds.clone(),
             Some(config.advertised_address),
         ));
@@ -169,11 +172,14 @@ impl Host {
         tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
     }
 
+    fn get_stored_replica(&self, group: GroupId) -> Option<Arc<Replica>> {
+        self.replicas.read().get(&group).cloned()
+    }
+
+    /// Returns the replica of `group` unless a recovery has superseded it.
     fn get_replica(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
-        self.replicas
-            .read()
-            .get(&group)
-            .cloned()
+        self.get_stored_replica(group)
+            .filter(|replica| !self.is_superseded(replica))
             .ok_or(Refusal::UnknownReplica)
     }
 
@@ -217,22 +223,35 @@ impl Host {
         replica
     }
 
-    async fn handle_enlist(self: &Arc<Self>, request: Enlist) -> Result<ReplicaId, Refusal> {
-        let Enlist {
-            group,
-            bootstrap_id,
-        } = request;
+    /// Locks the set of replicas in order to add one.
+    async fn lock_replica_set(&self) -> Result<MutexGuard<'_, ()>, Refusal> {
         if !self.may_vote {
             return Err(Refusal::Rejected(
                 "the certificate of this node does not allow voting".to_owned(),
             ));
         }
-        let _guard = self.replica_set_lock.lock().await;
+        let guard = self.replica_set_lock.lock().await;
         if self.shutdown.is_cancelled() {
             return Err(Refusal::from_transient("the node is shutting down"));
         }
-        // An abandoned bootstrap attempt leaves empty replicas.
-        if let Ok(replica) = self.get_replica(group)
+        Ok(guard)
+    }
+
+    async fn handle_enlist(self: &Arc<Self>, request: Enlist) -> Result<ReplicaId, Refusal> {
+        let Enlist {
+            group,
+            bootstrap_id,
+            fences,
+        } = request;
+        self.peers.fences.receive_tickets(fences).await;
+        let _guard = self.lock_replica_set().await?;
+        if self.peers.fences.is_superseded(group, bootstrap_id) {
+            return Err(Refusal::Rejected(format!(
+                "a recovery has superseded the caller's replica of group {group}"
+            )));
+        }
+        // An abandoned bootstrap attempt leaves empty replicas, and a recovery superseded ones.
+        if let Some(replica) = self.get_stored_replica(group)
             && replica.bootstrap_id != bootstrap_id
             && !self
                 .delete_replica_if(&replica, |log| log.last_log_id.is_none())
@@ -242,24 +261,31 @@ impl Host {
                 "the node holds group {group} of another bootstrap"
             )));
         }
-        let replica = match self.get_replica(group) {
-            Ok(replica) => replica,
-            Err(_) => {
-                // The name is unique, because a deleted replica's database may still be open.
-                let directory = self
-                    .replicas_directory
-                    .join(format!("{group}.{:08x}", rand::random::<u32>()));
-                let replica = Replica::create(
-                    directory,
-                    group,
-                    bootstrap_id,
-                    &self.machines,
-                    self.peers.clone(),
-                );
-                self.add_replica(replica.await.map_err(Refusal::from_transient)?)
-            }
+        let replica = match self.get_stored_replica(group) {
+            Some(replica) => replica,
+            None => self.create_replica(group, bootstrap_id).await?,
         };
         replica.start_incarnation().await
+    }
+
+    /// The caller holds `replica_set_lock`.
+    async fn create_replica(
+        self: &Arc<Self>,
+        group: GroupId,
+        bootstrap_id: BootstrapId,
+    ) -> Result<Arc<Replica>, Refusal> {
+        // The name is unique, because a deleted replica's database may still be open.
+        let directory = self
+            .replicas_directory
+            .join(format!("{group}.{:08x}", rand::random::<u32>()));
+        let replica = Replica::create(
+            directory,
+            group,
+            bootstrap_id,
+            &self.machines,
+            self.peers.clone(),
+        );
+        Ok(self.add_replica(replica.await.map_err(Refusal::from_transient)?))
     }
 
     /// Deletes `replica`, which the committed membership `tombstone.log_id` omits, unless its log is
@@ -300,7 +326,9 @@ impl Host {
         replica: &Replica,
         is_obsolete: impl Fn(&LogSummary) -> bool,
     ) -> Result<bool, Refusal> {
-        let is_deleted = replica.invalidate_if(is_obsolete).await?;
+        let is_deleted = replica
+            .invalidate_if(|log| self.is_superseded(replica) || is_obsolete(log))
+            .await?;
         if is_deleted {
             self.replicas.write().remove(&replica.group);
             tracing::info!(group = %replica.group, "deleted a replica that has no seat");

@@ -94,6 +94,9 @@ impl Recovery<'_> {
         if let Some(leader) = survey.find_leader() {
             return self.delete_if_removed(leader).await;
         }
+        if self.host.is_superseded(self.replica) {
+            return Ok(());
+        }
         self.is_preferred = survey.find_coordinator() == Some(&self.host.member.name);
         let plan = plan_cold_start(&survey.reports, survey.committed_log_id);
         let Some(plan) = plan.filter(|plan| plan.is_needed) else {
@@ -133,12 +136,18 @@ impl Recovery<'_> {
         let Some(leader) = report.and_then(|report| report.replica) else {
             return Ok(());
         };
+        if (self.host.peers.fences).is_superseded(self.replica.group, leader.bootstrap_id) {
+            return Ok(());
+        }
         let has_seat = leader
             .log
             .effective
             .nodes()
             .any(|(_, member)| member.name == self.host.member.name);
-        if leader.is_leader() && leader.log.preceding.is_none() && !has_seat {
+        // A superseded replica is a spare source until the restored group has replicated its own.
+        let is_spare = self.host.is_superseded(self.replica)
+            && leader.log.effective.voter_ids().count() <= self.host.voter_count / 2;
+        if leader.is_leader() && leader.log.preceding.is_none() && !has_seat && !is_spare {
             let tombstone = Tombstone {
                 bootstrap_id: leader.bootstrap_id,
                 log_id: *leader.log.effective.log_id(),

@@ -30,6 +30,10 @@ pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
 async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
     let mut leader_task = None;
     while !replica.closed.is_cancelled() {
+        if host.is_superseded(replica) && replica.get_instance().is_some() {
+            tracing::warn!(group = %replica.group, "stopping a replica that a recovery superseded");
+            replica.stop().await;
+        }
         let state = replica
             .get_instance()
             .map(|instance| (instance.get_metrics(), instance));

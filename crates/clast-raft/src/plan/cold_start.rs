@@ -84,6 +84,24 @@ pub(crate) fn plan_cold_start(
     })
 }
 
+/// Whether the voters that are running can elect a leader without a cold start.
+pub(crate) fn has_running_quorum(reports: &Reports) -> bool {
+    let latest = reports
+        .values()
+        .flatten()
+        .max_by_key(|report| report.log.last_log_id);
+    latest
+        .filter(|report| report.log.last_log_id.is_some())
+        .is_some_and(|report| {
+            let survey = Survey {
+                reports,
+                membership: &report.log.effective,
+            };
+            let configurations = survey.membership.get_joint_config();
+            configurations.iter().all(|voters| survey.can_elect(voters))
+        })
+}
+
 /// Returns an ID under which the replica may campaign, according to its own log.
 fn find_own_voter_id(report: &ReplicaReport) -> Option<ReplicaId> {
     let memberships = std::iter::once(&report.log.effective).chain(&report.log.preceding);

@@ -48,7 +48,7 @@ fn build_reports(nodes: Range<u64>, configurations: &[Vec<u64>], last_index: u64
         Membership::new(voters, members).unwrap(),
     ));
     let build_report = |index: u64| ReplicaReport {
-        bootstrap_id: BootstrapId(1),
+        bootstrap_id: BootstrapId::from_origin(1),
         incarnations: vec![index.into(), (index + REJOINED).into()],
         log: LogSummary::new(1, build_log_id(last_index), &effective, &effective),
         instance: None,
@@ -167,6 +167,7 @@ fn converge_group(group: GroupId, seats: &mut Vec<Seat>, roster: &mut Roster) ->
         .collect();
     roster.groups.retain(|record| record.group != group);
     roster.groups.push(GroupRecord {
+        recovery_epoch: 0,
         group,
         membership_index: Some(0),
         voters,

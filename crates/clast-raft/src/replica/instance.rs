@@ -25,7 +25,7 @@ const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
 /// Also openraft's leader lease. A follower campaigns after the lease plus an election timeout, so
 /// a leader may stall for the sum of the two constants without causing an election.
 const MAX_ELECTION_TIMEOUT_MS: u64 = 2000;
-const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
+pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
 
 pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
 

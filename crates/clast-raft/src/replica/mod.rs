@@ -9,6 +9,7 @@ mod faults;
 mod instance;
 mod network;
 mod read_barrier;
+mod restore;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use crate::storage::{
 };
 use crate::types::{BootstrapId, Entry, LogId, Members, Membership, ReplicaId, Vote};
 use crate::{GroupId, Machines, StateMachine};
-pub(crate) use instance::Instance;
+pub(crate) use instance::{Instance, LEADER_LEASE};
 
 /// A replica directory without this file is the remains of an interrupted creation or deletion.
 const IDENTITY_FILE: &str = "identity";

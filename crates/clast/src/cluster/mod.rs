@@ -3,6 +3,7 @@
 mod init;
 mod issue;
 mod membership;
+mod recover;
 mod revoke;
 mod settings;
 
@@ -26,12 +27,15 @@ pub enum ClusterCommand {
     Revoke(revoke::RevokeArguments),
     /// Switch new data to a new homomorphic tag key
     RotateTagKey(crate::output::ReportArguments),
+    /// Restore service after most voters of a Raft group are destroyed
+    Recover(recover::RecoverArguments),
 }
 
 impl ClusterCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Init(arguments) => arguments.run(),
+            Self::Recover(arguments) => arguments.run().await,
             Self::Issue(arguments) => arguments.run(),
             Self::Drain(arguments) => arguments.run("nodes/drain").await,
             Self::Remove(arguments) => arguments.run("nodes/remove").await,

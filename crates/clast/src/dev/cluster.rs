@@ -436,6 +436,18 @@ impl DevCluster {
         ProcessHandle::open(member.pid?, &self.get_config_path(member))
     }
 
+    /// Returns the path of a gateway's bundle, and the addresses of the running nodes.
+    pub fn get_gateway_access(&self) -> anyhow::Result<(PathBuf, Vec<std::net::SocketAddr>)> {
+        let gateway = self.state.iter_role(Role::Gateway).next();
+        let nodes = self.state.iter_role(Role::Node);
+        Ok((
+            self.get_bundle_path(gateway.context("the cluster has no gateway")?),
+            nodes
+                .filter_map(|node| node.pid.map(|_| node.address))
+                .collect(),
+        ))
+    }
+
     /// Returns the path of `cluster.json`.
     pub fn get_cluster_file_path(&self) -> PathBuf {
         self.directory.join("cluster.json")

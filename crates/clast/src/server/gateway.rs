@@ -1,9 +1,10 @@
 //! `clast gateway`.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use clast_api::{ApiConfig, TlsFiles};
@@ -188,10 +189,24 @@ impl GatewayArguments {
                     return Ok(());
                 };
                 let result = clast_api::serve(gateway.clone(), api_config, shutdown).await;
+                if gateway.needs_restart() {
+                    return restart_process().context("cannot restart after a recovery");
+                }
                 gateway.shut_down().await;
                 Ok(result?)
             })
     }
+}
+
+/// Replaces this process with a new run of its command line. Unlike an exit, that needs no service
+/// manager, and it leaves no request or cache of the ended session behind.
+fn restart_process() -> std::io::Result<()> {
+    let mut arguments = std::env::args_os();
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments);
+    Err(command.exec())
 }
 
 /// Reports an unusable certificate before the gateway waits for the cluster.

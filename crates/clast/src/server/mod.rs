@@ -127,7 +127,8 @@ async fn warn_before_expiry(bundle: Bundle) {
     }
 }
 
-fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+/// Parses `HOST:PORT`.
+pub fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
     text.trim()
         .to_socket_addrs()?
         .next()

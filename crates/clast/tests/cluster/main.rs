@@ -10,6 +10,7 @@ mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
 mod reads;
+mod recovery;
 mod repair;
 mod restarts;
 mod simulation;

@@ -1,0 +1,207 @@
+//! Rebuilds catalog shards from the manifest copies in volumes (I8).
+//!
+//! An audit of one slot lists a volume's records. Tags cover their kinds and addresses, so the node
+//! cannot hide a copy. Only the copies themselves are then read.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_metadata::{ChunkRef, Manifest, ManifestInsert, MetadataError, RestoreOutcome};
+use clast_node::record::{ChunkIdentity, ChunkKind};
+use clast_planner::{RangeSet, SlotIndex, Volume};
+use clast_raft::GroupId;
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::objects::get_record_range;
+use super::volumes::Holes;
+use super::{RecoveryReport, retry_request};
+use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
+use crate::context::{Context, get_peer};
+use crate::object::ManifestAssembler;
+use crate::read::Reader;
+use crate::waveform::load_index_rows;
+
+const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
+const MAX_CONCURRENT_COPY_COUNT: usize = 8;
+
+/// Inserts every manifest copy of the shards in `epochs`.
+pub(super) async fn rebuild_shards(
+    context: &Arc<Context>,
+    epochs: &BTreeMap<GroupId, u32>,
+    holes: &Holes,
+    report: &mut RecoveryReport,
+) -> Result<(), MetadataError> {
+    for (&group, &epoch) in epochs {
+        if let GroupId::Catalog(shard) = group {
+            let uploads =
+                retry_request(|| context.metadata.list_aborted_uploads(shard, epoch)).await?;
+            report
+                .aborted_uploads
+                .extend(uploads.into_iter().map(Into::into));
+        }
+    }
+    let rebuild = Rebuild {
+        context,
+        epochs,
+        holes,
+        reader: Reader::new(context.clone()),
+        assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
+        report: Mutex::new(report),
+    };
+    let view = retry_request(|| context.cluster.refresh()).await?;
+    stream::iter(view.volumes().map(Ok))
+        .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |volume| {
+            rebuild.scan_volume(volume)
+        })
+        .await
+}
+
+struct Rebuild<'a> {
+    context: &'a Context,
+    epochs: &'a BTreeMap<GroupId, u32>,
+    holes: &'a Holes,
+    reader: Reader,
+    assembler: Mutex<ManifestAssembler>,
+    report: Mutex<&'a mut RecoveryReport>,
+}
+
+impl Rebuild<'_> {
+    /// Scans one slot, and further slots for the ranges that it could not prove.
+    async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
+        let (id, committed) = (volume.id, 0..volume.committed_length);
+        let mut scanned = RangeSet::default();
+        let slot_count = volume.slots.len();
+        for index in (0..slot_count).map(|index| (id.0 as usize + index) % slot_count) {
+            // Repairs and releases continue while only shards are rebuilt.
+            let view = self.context.cluster.get_view();
+            let volume = view.get_volume(id).map_or(volume, Arc::as_ref);
+            volume
+                .released
+                .iter()
+                .for_each(|range| scanned.insert(range));
+            let slot = &volume.slots[index];
+            let node = view.topology().get_node(slot.node);
+            let Some(node) = node.filter(|_| slot.is_available(view.topology())) else {
+                continue;
+            };
+            let subject = AuditSubject {
+                peer: get_peer(node),
+                slot_file: volume.get_slot_file(SlotIndex::from_usize(index)),
+                row: volume.matrix.row(index),
+                volume,
+            };
+            for range in scanned.find_gaps(committed.clone()) {
+                self.scan_range(&subject, range, &mut scanned).await?;
+            }
+        }
+        // A hole in which no holder has a record was released, and copies are never released.
+        for hole in self.holes.get(&id).into_iter().flat_map(RangeSet::iter) {
+            scanned.insert(hole);
+        }
+        for range in scanned.find_gaps(committed) {
+            self.report.lock().losses.add_range(id, range);
+        }
+        Ok(())
+    }
+
+    async fn scan_range(
+        &self,
+        subject: &AuditSubject<'_>,
+        mut range: Range<u64>,
+        scanned: &mut RangeSet,
+    ) -> Result<(), MetadataError> {
+        let batch_length = get_batch_length(self.context.profile);
+        while !range.is_empty()
+            && let Ok((outcome, _)) = audit_batch(
+                self.context,
+                subject,
+                range.clone(),
+                batch_length,
+                AUDIT_TIMEOUT,
+            )
+            .await
+        {
+            range.start = outcome.end;
+            for record in &outcome.records {
+                scanned.insert(get_record_range(self.context.profile, record.address));
+            }
+            let copies =
+                (outcome.records.iter()).filter(|record| record.kind == ChunkKind::ManifestCopy);
+            stream::iter(copies.map(Ok))
+                .try_for_each_concurrent(MAX_CONCURRENT_COPY_COUNT, |copy| self.restore_copy(copy))
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
+        let (address, hash) = (record.address, record.chunk_hash);
+        let segment = self.reader.read_chunk(&ChunkRef { address, hash }).await;
+        match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
+            Ok(Ok(Some(manifest))) => return self.restore_manifest(manifest).await,
+            Ok(Ok(None)) => {}
+            Ok(Err(_)) | Err(_) => {
+                let range = get_record_range(self.context.profile, address);
+                self.report.lock().losses.add_range(address.volume, range);
+            }
+        }
+        Ok(())
+    }
+
+    async fn restore_manifest(&self, manifest: Manifest) -> Result<(), MetadataError> {
+        let metadata = &self.context.metadata;
+        let shard = metadata.compute_shard(&manifest.bucket, &manifest.key);
+        let Some(&epoch) = self.epochs.get(&GroupId::Catalog(shard)) else {
+            return Ok(());
+        };
+        let (insert, mut replaced) = (self.build_insert(manifest).await, None);
+        loop {
+            match retry_request(|| {
+                metadata.restore_manifest(epoch, insert.clone(), replaced.clone())
+            })
+            .await?
+            {
+                RestoreOutcome::Present => return Ok(()),
+                RestoreOutcome::Inserted => {
+                    self.report.lock().restored_manifest_count += 1;
+                    return Ok(());
+                }
+                RestoreOutcome::Differs { existing, has_copy } => {
+                    let manifest = &insert.manifest;
+                    if has_copy && existing.content_hash != manifest.content_hash {
+                        self.report
+                            .lock()
+                            .losses
+                            .conflicting_objects
+                            .insert(manifest.into());
+                    }
+                    if has_copy
+                        && (existing.created_at, existing.mac)
+                            >= (manifest.created_at, manifest.mac)
+                    {
+                        return Ok(());
+                    }
+                    replaced = Some(self.build_insert(*existing).await);
+                }
+            }
+        }
+    }
+
+    async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {
+        let rows = load_index_rows(&self.reader, &manifest).await;
+        if rows.is_err() {
+            self.report
+                .lock()
+                .losses
+                .unindexed_objects
+                .insert((&manifest).into());
+        }
+        ManifestInsert {
+            manifest,
+            owned_chunks: Arc::default(),
+            secondary_rows: rows.unwrap_or_default(),
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! Disaster recovery: restores the Raft groups that have lost their quorum.
+//!
+//! It runs in the operator's process with a gateway's bundle, and registers no session. Every step
+//! is idempotent and a restored group stays closed until the last one, so a recovery that is
+//! interrupted, or that stops because of missing data, is continued by running it again.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `volumes` | Lists and audits the slot files, and commits the volume entries |
+//! | `reconcile`, `matrix` | Derive one volume's entry from its files. No I/O |
+//! | `catalog` | Finds the manifest copies and inserts them |
+//! | `objects` | Checks every manifest against the volume table |
+
+mod catalog;
+mod matrix;
+mod objects;
+mod reconcile;
+mod report;
+mod volumes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{MetadataError, encode_recovery_start};
+use clast_planner::Membership;
+use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
+pub use clast_raft::{GroupAssessment, QuorumState};
+use clast_rpc::{Client, GatewayKeys};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
+use crate::context::{Context, get_peer};
+use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
+use crate::{GatewayConfig, StartError};
+
+/// How long a group may be without a leader, or short of voters, before the recovery gives up.
+const GROUP_TIMEOUT: Duration = Duration::from_secs(180);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Why a recovery did not run to its end.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The seeds lead to no node of an existing cluster.
+    #[error("no node of an existing cluster answered; check the seeds and the bundle")]
+    NoCluster,
+    /// There is nothing to recover.
+    #[error("every Raft group still has a quorum of voters, so there is nothing to recover")]
+    HasQuorum,
+    /// A group did not become usable.
+    #[error("group {0} did not get a leader and its voters within {GROUP_TIMEOUT:?}")]
+    Timeout(GroupId),
+    /// The bundle is not a gateway's.
+    #[error(transparent)]
+    Start(#[from] StartError),
+    /// A node failed during the restore of a group.
+    #[error(transparent)]
+    Raft(#[from] RaftError),
+    /// A restored group failed.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+/// A surveyed cluster.
+pub struct Recovery {
+    config: GatewayConfig,
+    keys: GatewayKeys,
+    raft: RaftClient,
+    survey: ClusterSurvey,
+    /// Present once the `cluster` group has a leader.
+    context: Option<Arc<Context>>,
+}
+
+impl Recovery {
+    /// Surveys the nodes that the seeds of `config` lead to. Changes nothing.
+    pub async fn survey_cluster(config: GatewayConfig) -> Result<Self, RecoveryError> {
+        let keys = get_gateway_keys(&config.bundle)?.clone();
+        let rpc = Client::new(&config.bundle, config.transport);
+        let raft = RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None);
+        let survey = raft.survey_cluster(Vec::new()).await;
+        if !survey.has_cluster() {
+            return Err(RecoveryError::NoCluster);
+        }
+        let mut recovery = Self {
+            config,
+            keys,
+            raft,
+            survey,
+            context: None,
+        };
+        if recovery.get_quorum_state(GroupId::Cluster) != QuorumState::Lost {
+            recovery.connect_to_cluster().await?;
+        }
+        Ok(recovery)
+    }
+
+    /// Returns what [`Self::run`] would do, or [`RecoveryError::HasQuorum`] if that is nothing.
+    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
+        let mut groups = Vec::new();
+        for group in self.raft.list_groups() {
+            let assessment = self.survey.assess_group(group);
+            let is_unfinished = match &self.context {
+                Some(context) if assessment.quorum != QuorumState::Lost => {
+                    retry_request(|| context.metadata.get_recovery_epoch(group))
+                        .await?
+                        .is_some()
+                }
+                _ => false,
+            };
+            let name = group.to_string();
+            groups.push(GroupPlan {
+                name,
+                assessment,
+                is_unfinished,
+            });
+        }
+        if !groups.iter().any(GroupPlan::needs_recovery) {
+            return Err(RecoveryError::HasQuorum);
+        }
+        let nodes = self.survey.list_nodes().into_iter();
+        let reachable_nodes = nodes.map(|node| node.name).collect();
+        Ok(RecoveryPlan {
+            reachable_nodes,
+            groups,
+        })
+    }
+
+    /// Restores and reconciles the groups. If data is missing they stay closed, unless
+    /// `accept_data_loss` is set. `report_step` receives a description of each step as it starts.
+    pub async fn run(
+        mut self,
+        accept_data_loss: bool,
+        report_step: impl Fn(&str),
+    ) -> Result<RecoveryReport, RecoveryError> {
+        report_step("restoring the Raft groups");
+        let (context, epochs) = self.restore_groups().await?;
+        let metadata = &context.metadata;
+        let mut report = RecoveryReport {
+            recovered_groups: epochs.keys().map(GroupId::to_string).collect(),
+            unreachable_nodes: self.list_unreachable_nodes(&context),
+            ..RecoveryReport::default()
+        };
+        retry_request(|| metadata.end_sessions()).await?;
+
+        let cluster_epoch = epochs.get(&GroupId::Cluster).copied();
+        let mut holes = BTreeMap::new();
+        if let Some(epoch) = cluster_epoch {
+            report_step("reconciling the volume table with the slot files");
+            retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
+            holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
+        }
+        if epochs.keys().any(|&group| group != GroupId::Cluster) {
+            report_step("rebuilding the catalog from the manifest copies");
+            catalog::rebuild_shards(&context, &epochs, &holes, &mut report).await?;
+        }
+        report_step("checking every object against the volume table");
+        objects::check_objects(&context, &mut report).await?;
+        if !report.losses.is_empty() && !accept_data_loss {
+            return Ok(report);
+        }
+
+        report_step("waiting for the new voters, then opening the groups");
+        if let Some(epoch) = cluster_epoch {
+            volumes::finalize_volumes(&context, epoch, holes).await?;
+        }
+        for (&group, &epoch) in &epochs {
+            let voters = timeout(GROUP_TIMEOUT, self.wait_for_voters(&context, group));
+            voters.await.map_err(|_| RecoveryError::Timeout(group))?;
+            retry_request(|| metadata.finish_recovery(group, epoch)).await?;
+        }
+        report.is_complete = true;
+        Ok(report)
+    }
+
+    fn get_quorum_state(&self, group: GroupId) -> QuorumState {
+        self.survey.assess_group(group).quorum
+    }
+
+    async fn restore_if_lost(&self, group: GroupId, epoch: u32) -> Result<(), RaftError> {
+        if self.get_quorum_state(group) != QuorumState::Lost {
+            return Ok(());
+        }
+        let command = encode_recovery_start(group, epoch);
+        (self.survey.restore_group(group, epoch, &self.keys, command)).await
+    }
+
+    /// Gives every lost group a leader, and returns the epoch of each unfinished recovery.
+    async fn restore_groups(
+        &mut self,
+    ) -> Result<(Arc<Context>, BTreeMap<GroupId, u32>), RecoveryError> {
+        let next_epoch = self.survey.get_next_epoch();
+        self.restore_if_lost(GroupId::Cluster, next_epoch).await?;
+        // The node table may lead to survivors of a shard that the seeds did not.
+        let context = self.connect_to_cluster().await?;
+        let mut epochs = BTreeMap::new();
+        for group in self.raft.list_groups() {
+            if group != GroupId::Cluster {
+                self.restore_if_lost(group, next_epoch).await?;
+            }
+            let epoch = retry_request(|| context.metadata.get_recovery_epoch(group)).await?;
+            epochs.extend(epoch.map(|epoch| (group, epoch)));
+        }
+        Ok((context, epochs))
+    }
+
+    /// Loads the state of the `cluster` group, and extends the survey to its node table.
+    async fn connect_to_cluster(&mut self) -> Result<Arc<Context>, RecoveryError> {
+        if let Some(context) = &self.context {
+            return Ok(context.clone());
+        }
+        let mut config = self.config.clone();
+        config.seeds = Vec::from_iter(self.survey.list_nodes().iter().map(|node| node.address));
+        // The scrub finds any damage that the recovery's reads would report.
+        let (damage_sender, _) = tokio::sync::mpsc::channel(1);
+        let join = timeout(
+            GROUP_TIMEOUT,
+            join_cluster(config, JoinMode::Recover, damage_sender),
+        );
+        let context = join
+            .await
+            .map_err(|_| RecoveryError::Timeout(GroupId::Cluster))??;
+        let view = context.cluster.get_view();
+        let members =
+            (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
+        self.survey = self
+            .raft
+            .survey_cluster(members.map(get_peer).collect())
+            .await;
+        Ok(self.context.insert(Arc::new(context)).clone())
+    }
+
+    fn list_unreachable_nodes(&self, context: &Context) -> Vec<String> {
+        let (view, reachable) = (context.cluster.get_view(), self.survey.list_nodes());
+        (view.topology().nodes())
+            .filter(|node| node.membership != Membership::Removed)
+            .filter(|node| {
+                reachable
+                    .binary_search_by_key(&&node.name, |node| &node.name)
+                    .is_err()
+            })
+            .map(|node| node.name.clone())
+            .collect()
+    }
+
+    /// Waits until `group` has as many voters as the reachable nodes allow, so that no write is
+    /// acknowledged by a group of one.
+    async fn wait_for_voters(&self, context: &Context, group: GroupId) {
+        loop {
+            let view = context.cluster.get_view();
+            let candidates = self.survey.list_nodes().into_iter().filter(|node| {
+                let entry = view.topology().find_node(&node.name);
+                node.may_vote && entry.is_some_and(|entry| entry.is_writable())
+            });
+            let expected_count = candidates.count().min(context.profile.voter_count());
+            let descriptions = context.metadata.raft().describe_groups().await;
+            if descriptions.iter().any(|description| {
+                description.group == group
+                    && description.leader.is_some()
+                    && description.voters.len() >= expected_count
+            }) {
+                return;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Repeats `request` through the elections and membership changes of a restored group.
+async fn retry_request<T, F>(request: impl Fn() -> F) -> Result<T, MetadataError>
+where
+    F: Future<Output = Result<T, MetadataError>>,
+{
+    let deadline = Instant::now() + GROUP_TIMEOUT;
+    loop {
+        match request().await {
+            Err(MetadataError::Unavailable(_)) if Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Checks every manifest of every shard against the volume table, to name what is lost.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use clast_codec::Profile;
+use clast_metadata::{ClusterView, Manifest, MetadataError};
+use clast_node::record::get_record_length;
+use clast_planner::{ChunkAddress, VolumeId};
+
+use super::reconcile::has_full_rank;
+use super::{RecoveryReport, retry_request};
+use crate::context::Context;
+
+pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
+    address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
+}
+
+/// Reports the objects that cannot be decoded, and creates the buckets that are missing.
+pub(super) async fn check_objects(
+    context: &Context,
+    report: &mut RecoveryReport,
+) -> Result<(), MetadataError> {
+    let metadata = &context.metadata;
+    for shard in 0..metadata.raft().get_catalog_shard_count() {
+        let mut page: Vec<Manifest> = Vec::new();
+        loop {
+            page = retry_request(|| metadata.scan_manifests(shard, page.last())).await?;
+            if page.is_empty() {
+                break;
+            }
+            check_page(context, &page, report).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn check_page(
+    context: &Context,
+    page: &[Manifest],
+    report: &mut RecoveryReport,
+) -> Result<(), MetadataError> {
+    let view = retry_request(|| context.cluster.refresh()).await?;
+    let mut checker = ChunkChecker {
+        profile: context.profile,
+        view: &view,
+        verdicts: HashMap::new(),
+    };
+    for manifest in page {
+        report.object_count += 1;
+        let bucket = &manifest.bucket;
+        if view.get_bucket(bucket).is_none() && report.added_buckets.insert(bucket.clone()) {
+            retry_request(|| context.metadata.create_bucket(bucket)).await?;
+        }
+        if !manifest
+            .chunks
+            .iter()
+            .all(|chunk| checker.is_decodable(chunk.address))
+        {
+            report.losses.unreadable_objects.insert(manifest.into());
+        }
+        let mut attachment_chunks = manifest
+            .attachments
+            .iter()
+            .flat_map(|attachment| attachment.chunks.iter());
+        if !attachment_chunks.all(|chunk| checker.is_decodable(chunk.address)) {
+            report.losses.unindexed_objects.insert(manifest.into());
+        }
+    }
+    Ok(())
+}
+
+struct ChunkChecker<'a> {
+    profile: Profile,
+    view: &'a ClusterView,
+    /// Whether a set of slots of a volume has full rank.
+    verdicts: HashMap<(VolumeId, Vec<usize>), bool>,
+}
+
+impl ChunkChecker<'_> {
+    fn is_decodable(&mut self, address: ChunkAddress) -> bool {
+        let range = get_record_range(self.profile, address);
+        let Some(volume) = self.view.get_volume(address.volume) else {
+            return false;
+        };
+        let committed = volume
+            .get_committed_range(address.write_epoch)
+            .unwrap_or_default();
+        if range.start < committed.start
+            || range.end > committed.end
+            || volume.released.overlaps(&range)
+        {
+            return false;
+        }
+        let usable_slots = (volume.iter_slots())
+            .filter(|(_, slot)| {
+                slot.is_available(self.view.topology()) && !slot.damaged.overlaps(&range)
+            })
+            .map(|(index, _)| index.as_usize());
+        let verdict = self.verdicts.entry((volume.id, usable_slots.collect()));
+        *verdict.or_insert_with_key(|(_, slots)| {
+            has_full_rank(
+                self.profile,
+                slots.iter().map(|&slot| volume.matrix.row(slot)),
+            )
+        })
+    }
+}

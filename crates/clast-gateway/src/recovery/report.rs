@@ -1,0 +1,125 @@
+//! The preview and the result of a recovery.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use clast_metadata::{Manifest, UploadRef};
+use clast_planner::VolumeId;
+use clast_raft::{GroupAssessment, QuorumState};
+use serde::Serialize;
+
+/// What a recovery would do.
+#[derive(Clone, Debug, Serialize)]
+pub struct RecoveryPlan {
+    /// The nodes that answered.
+    pub reachable_nodes: Vec<String>,
+    /// Every Raft group.
+    pub groups: Vec<GroupPlan>,
+}
+
+/// The state of one Raft group before a recovery.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupPlan {
+    /// `cluster` or `catalog-N`.
+    pub name: String,
+    /// The group's voters and survivors.
+    #[serde(flatten)]
+    pub assessment: GroupAssessment,
+    /// Whether an earlier recovery restored the group and left it closed.
+    pub is_unfinished: bool,
+}
+
+impl GroupPlan {
+    pub(super) fn needs_recovery(&self) -> bool {
+        self.is_unfinished || self.assessment.quorum == QuorumState::Lost
+    }
+}
+
+/// What a recovery did and found.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RecoveryReport {
+    /// False if the groups stay closed because of `losses`.
+    pub is_complete: bool,
+    /// The groups that were restored, by this run or an unfinished one.
+    pub recovered_groups: Vec<String>,
+    /// Registered nodes that did not answer.
+    pub unreachable_nodes: Vec<String>,
+    /// The slot files that differed from the volume table, and passed an audit.
+    pub audited_file_count: u64,
+    /// Volumes whose length, holders or slot states were corrected.
+    pub updated_volumes: BTreeSet<VolumeId>,
+    /// Volumes that the volume table lacked.
+    pub added_volumes: BTreeSet<VolumeId>,
+    /// Buckets that the `cluster` group lacked. They allow no anonymous reads.
+    pub added_buckets: BTreeSet<String>,
+    /// The manifests that the restored shards lacked.
+    pub restored_manifest_count: u64,
+    /// The objects in all shards.
+    pub object_count: u64,
+    /// Multipart uploads that were open in a restored shard.
+    pub aborted_uploads: Vec<ObjectName>,
+    /// What the reachable nodes do not hold.
+    pub losses: Losses,
+}
+
+/// What could not be recovered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Losses {
+    /// Objects with a chunk that cannot be decoded.
+    pub unreadable_objects: BTreeSet<ObjectName>,
+    /// Volumes with too few slot files.
+    pub unreadable_volumes: BTreeSet<VolumeId>,
+    /// Ranges that cannot be decoded, and may hold the manifests of objects that no shard lists.
+    pub unreadable_ranges: BTreeSet<VolumeRange>,
+    /// Objects whose waveform index cannot be read.
+    pub unindexed_objects: BTreeSet<ObjectName>,
+    /// Keys with copies of two manifests, after an earlier recovery lost one. The later is kept.
+    pub conflicting_objects: BTreeSet<ObjectName>,
+}
+
+impl Losses {
+    /// Whether everything was recovered.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) fn add_range(&mut self, volume: VolumeId, Range { start, end }: Range<u64>) {
+        self.unreadable_ranges
+            .insert(VolumeRange { volume, start, end });
+    }
+}
+
+/// A bucket and a key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct ObjectName {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The object's key.
+    pub key: String,
+}
+
+impl From<&Manifest> for ObjectName {
+    fn from(manifest: &Manifest) -> Self {
+        Self {
+            bucket: manifest.bucket.clone(),
+            key: manifest.key.clone(),
+        }
+    }
+}
+
+impl From<UploadRef> for ObjectName {
+    fn from(UploadRef { bucket, key, .. }: UploadRef) -> Self {
+        Self { bucket, key }
+    }
+}
+
+/// A range of a volume's record space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct VolumeRange {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The first offset.
+    pub start: u64,
+    /// The offset after the last.
+    pub end: u64,
+}

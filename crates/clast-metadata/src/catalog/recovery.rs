@@ -1,0 +1,144 @@
+//! The commands that rebuild a restored catalog shard from the manifest copies in volumes.
+//!
+//! Only a winning manifest is ever copied (I8). The survivor's log can end with entries that the
+//! lost history overwrote, so a copy takes precedence over a manifest that has none.
+
+use clast_codec::Profile;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::manifests::insert_if_absent;
+use super::schema::{ClosedUpload, MANIFESTS, OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS};
+use super::secondary::delete_rows;
+use super::uploads::close_upload;
+use crate::error::Outcome;
+use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
+use crate::request::{Command, Query};
+use crate::table::{StringPrefix, Table};
+use crate::{MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, UploadRef};
+
+/// The last recovery epoch that found a copy of the manifest, by bucket and key.
+const CONFIRMED_MANIFESTS: Table<u32> = Table::new(201);
+/// The uploads that a recovery aborted, by its epoch and the upload.
+const ABORTED_UPLOADS: Table<UploadRef> = Table::new(202);
+
+/// What a shard did with a manifest copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreOutcome {
+    /// The key had no manifest, or the one that the request replaces.
+    Inserted,
+    /// The key has this manifest already.
+    Present,
+    /// The key has another manifest, and keeps it.
+    Differs {
+        /// The key's manifest.
+        existing: Box<Manifest>,
+        /// Whether a copy of `existing` was found too.
+        has_copy: bool,
+    },
+}
+
+/// The first command after the survivor's log.
+///
+/// The lost history may have released the parts of any open upload, and may refer to any queued
+/// chunk. So the uploads are aborted and the queue is emptied, without releasing anything.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BeginCatalogRecovery {
+    pub recovery_epoch: u32,
+}
+
+impl Command for BeginCatalogRecovery {
+    type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        for upload in OPEN_UPLOADS.scan_all(transaction, ())? {
+            let upload = upload.to_ref();
+            let parts = PARTS.scan_all(transaction, &upload)?;
+            close_upload(transaction, &upload, &parts, &ClosedUpload::Aborted)?;
+            ABORTED_UPLOADS.put(transaction, (self.recovery_epoch, &upload), &upload)?;
+        }
+        for address in UNREFERENCED_CHUNKS.scan_all(transaction, ())? {
+            UNREFERENCED_CHUNKS.delete(transaction, address)?;
+        }
+        RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreManifest {
+    pub recovery_epoch: u32,
+    pub insert: ManifestInsert,
+    /// Removed first, with its secondary rows, if it is the key's manifest.
+    pub replaced: Option<ManifestInsert>,
+}
+
+impl Command for RestoreManifest {
+    type Response = RestoreOutcome;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<RestoreOutcome> {
+        check_recovery_epoch(transaction, self.recovery_epoch)?;
+        let name = (&self.insert.manifest.bucket, &self.insert.manifest.key);
+        let outcome = match (MANIFESTS.get(transaction, name)?, self.replaced) {
+            (None, _) => RestoreOutcome::Inserted,
+            (Some(existing), _) if existing == self.insert.manifest => RestoreOutcome::Present,
+            (Some(existing), Some(replaced)) if existing == replaced.manifest => {
+                delete_rows(transaction, &replaced)?;
+                RestoreOutcome::Inserted
+            }
+            (Some(existing), _) => {
+                return Ok(RestoreOutcome::Differs {
+                    existing: Box::new(existing),
+                    has_copy: CONFIRMED_MANIFESTS.contains(transaction, name)?,
+                });
+            }
+        };
+        // An earlier run may have inserted the manifest while its index was unreadable.
+        MANIFESTS.delete(transaction, name)?;
+        insert_if_absent(transaction, &self.insert, profile)?;
+        CONFIRMED_MANIFESTS.put(transaction, name, &self.recovery_epoch)?;
+        Ok(outcome)
+    }
+}
+
+/// Returns the next manifests after the bucket and key `start_after`. An empty page is the end.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScanManifests {
+    pub start_after: (String, String),
+}
+
+impl Query for ScanManifests {
+    type Response = Vec<Manifest>;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<Manifest>> {
+        let (bucket, key) = &self.start_after;
+        let manifests = MANIFESTS.scan_prefix(view, (), (bucket, (StringPrefix(key), 1_u8)))?;
+        let (mut page, mut chunk_count) = (Vec::new(), 0);
+        for manifest in manifests.take(MAX_PAGE_LENGTH) {
+            let manifest = manifest?;
+            chunk_count += manifest.chunks.len();
+            page.push(manifest);
+            if chunk_count >= MAX_CHUNK_COUNT {
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListAbortedUploads {
+    pub recovery_epoch: u32,
+}
+
+impl Query for ListAbortedUploads {
+    type Response = Vec<UploadRef>;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<UploadRef>> {
+        ABORTED_UPLOADS.scan_all(view, self.recovery_epoch)
+    }
+}

@@ -1,0 +1,120 @@
+//! The calls of `clast cluster recover`.
+
+use bytes::Bytes;
+use clast_planner::{Timestamp, Volume};
+use clast_raft::{GroupId, SurveyedNode};
+
+use super::{MetadataClient, Result, Transport, encode_request};
+use crate::catalog::CatalogCommand;
+use crate::catalog::recovery::{
+    BeginCatalogRecovery, ListAbortedUploads, RestoreManifest, ScanManifests,
+};
+use crate::cluster::ClusterCommand;
+use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
+use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
+use crate::{Manifest, ManifestInsert, RestoreOutcome, UniqueId, UploadRef};
+
+/// Returns the command that closes a restored `group` to ordinary requests.
+pub fn encode_recovery_start(group: GroupId, recovery_epoch: u32) -> Bytes {
+    match group {
+        GroupId::Cluster => {
+            encode_request::<ClusterCommand>(BeginClusterRecovery { recovery_epoch })
+        }
+        GroupId::Catalog(_) => {
+            encode_request::<CatalogCommand>(BeginCatalogRecovery { recovery_epoch })
+        }
+    }
+}
+
+impl<T: Transport> MetadataClient<T> {
+    /// Creates a client whose [`ClusterWatcher`](crate::ClusterWatcher) also works during a recovery.
+    pub fn for_recovery(transport: T) -> Self {
+        Self {
+            is_for_recovery: true,
+            ..Self::new(transport)
+        }
+    }
+
+    /// Returns the epoch of the unfinished recovery of `group`, if it has one.
+    pub async fn get_recovery_epoch(&self, group: GroupId) -> Result<Option<u32>> {
+        match group {
+            GroupId::Cluster => self.query_cluster(GetRecoveryEpoch {}).await,
+            GroupId::Catalog(shard) => self.query_shard(shard, GetRecoveryEpoch {}).await,
+        }
+    }
+
+    /// Opens `group` to ordinary requests.
+    pub async fn finish_recovery(&self, group: GroupId, recovery_epoch: u32) -> Result<()> {
+        let command = FinishRecovery { recovery_epoch };
+        match group {
+            GroupId::Cluster => self.propose_to_cluster(command).await,
+            GroupId::Catalog(shard) => self.propose_to_shard(shard, command).await,
+        }
+    }
+
+    /// Seals all open volumes, and makes every gateway restart.
+    pub async fn end_sessions(&self) -> Result<()> {
+        self.propose_to_cluster(EndSessions {}).await
+    }
+
+    /// Marks exactly `nodes` as up, and registers those that the node table lacks.
+    pub async fn restore_nodes(&self, recovery_epoch: u32, nodes: Vec<SurveyedNode>) -> Result<()> {
+        let entries = nodes
+            .into_iter()
+            .map(|node| (node.name, (node.site, node.address)));
+        self.propose_to_cluster(RestoreNodes {
+            recovery_epoch,
+            request: UniqueId::generate(),
+            time: Timestamp::now(),
+            reachable: entries.collect(),
+        })
+        .await
+    }
+
+    /// Stores `volume`, sealed and with a new write epoch, and returns the entry. The default node
+    /// ID or generation in a slot means that it is unknown. The caller has certified the matrix.
+    pub async fn restore_volume(&self, recovery_epoch: u32, volume: Volume) -> Result<Volume> {
+        self.propose_to_cluster(RestoreVolume {
+            recovery_epoch,
+            volume,
+        })
+        .await
+    }
+
+    /// Inserts the manifest of a copy, if its key has no manifest or has that of `replaced`.
+    pub async fn restore_manifest(
+        &self,
+        recovery_epoch: u32,
+        insert: ManifestInsert,
+        replaced: Option<ManifestInsert>,
+    ) -> Result<RestoreOutcome> {
+        let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
+        let command = RestoreManifest {
+            recovery_epoch,
+            insert,
+            replaced,
+        };
+        self.propose_to_shard(shard, command).await
+    }
+
+    /// Returns the manifests of `shard` that follow `previous`. An empty page is the end.
+    pub async fn scan_manifests(
+        &self,
+        shard: u32,
+        previous: Option<&Manifest>,
+    ) -> Result<Vec<Manifest>> {
+        let name = previous.map(|manifest| (manifest.bucket.clone(), manifest.key.clone()));
+        let start_after = name.unwrap_or_default();
+        self.query_shard(shard, ScanManifests { start_after }).await
+    }
+
+    /// Lists the uploads that were open in the state from which `shard` was restored.
+    pub async fn list_aborted_uploads(
+        &self,
+        shard: u32,
+        recovery_epoch: u32,
+    ) -> Result<Vec<UploadRef>> {
+        self.query_shard(shard, ListAbortedUploads { recovery_epoch })
+            .await
+    }
+}

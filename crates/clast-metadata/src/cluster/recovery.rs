@@ -1,0 +1,270 @@
+//! The commands that reconcile a restored `cluster` group with the nodes and their slot files.
+//!
+//! The lost history issued numbers that nobody can list any more. Each recovery epoch therefore has
+//! its own range of every kind of number, above all earlier ranges.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use clast_codec::Profile;
+use clast_planner::{
+    Generation, Liveness, Membership, Node, NodeId, Timestamp, Volume, VolumeEpoch, WriteEpoch,
+};
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{ChangePage, ListChanges};
+use super::gateways::{seal_gateway_volumes, store_gateway};
+use super::nodes::{RegisterNode, load_node, store_node};
+use super::registration::{CallerDescription, RegistrationClaim};
+use super::schema::{
+    GATEWAYS, NODE_REGISTRATIONS, NODES, Registration, SITES, Sequence, VOLUMES, issue_generation,
+};
+use super::volume_store::{release_matrix, retain_matrix, store_volume};
+use super::volumes::check_matrix_shape;
+use crate::error::{Outcome, ensure_argument};
+use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
+use crate::request::{Command, Query};
+use crate::table::Table;
+use crate::{NodeRegistration, Rejection, UniqueId};
+
+/// The sizes of each recovery epoch's ranges.
+const PROCESS_IDS_PER_EPOCH: u64 = 1_000_000;
+const VOLUME_IDS_PER_EPOCH: u64 = 1_000_000_000;
+const WRITE_EPOCHS_PER_EPOCH: u32 = 1 << 22;
+const COUNTER_VALUES_PER_EPOCH: u64 = 1 << 40;
+
+/// One row: gateway sessions with a lower number were ended by a recovery.
+const MIN_SESSION_NUMBER: Table<u64> = Table::new(201);
+
+pub(super) fn get_min_session_number(view: &ReadView) -> Outcome<u64> {
+    Ok(MIN_SESSION_NUMBER.get(view, ())?.unwrap_or(0))
+}
+
+/// The first command after the survivor's log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BeginClusterRecovery {
+    pub recovery_epoch: u32,
+}
+
+impl Command for BeginClusterRecovery {
+    type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let epoch = u64::from(self.recovery_epoch);
+        for (sequence, range_size) in [
+            (Sequence::Node, PROCESS_IDS_PER_EPOCH),
+            (Sequence::Gateway, PROCESS_IDS_PER_EPOCH),
+            (Sequence::Volume, VOLUME_IDS_PER_EPOCH),
+            (Sequence::Generation, COUNTER_VALUES_PER_EPOCH),
+            (Sequence::Revision, COUNTER_VALUES_PER_EPOCH),
+        ] {
+            sequence.skip_numbers(transaction, epoch * range_size)?;
+        }
+        MIN_SESSION_NUMBER.put(transaction, (), &(epoch * COUNTER_VALUES_PER_EPOCH))?;
+        RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
+    }
+}
+
+/// Ends every gateway's session and seals its volumes. No write that began earlier can then commit
+/// its manifest copy, and the gateways restart without their caches.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndSessions {}
+
+impl Command for EndSessions {
+    type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let mut min_number = get_min_session_number(transaction)?;
+        for mut record in GATEWAYS.scan_all(transaction, ())? {
+            min_number = min_number.max(record.session.number + 1);
+            record.is_live = false;
+            store_gateway(transaction, &record)?;
+            seal_gateway_volumes(transaction, record.session.gateway)?;
+        }
+        MIN_SESSION_NUMBER.put(transaction, (), &min_number)
+    }
+}
+
+/// Marks exactly the `reachable` nodes as up, and registers those that the table lacks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreNodes {
+    pub recovery_epoch: u32,
+    pub request: UniqueId,
+    pub time: Timestamp,
+    /// The site and the address, by name.
+    pub reachable: BTreeMap<String, (String, SocketAddr)>,
+}
+
+impl Command for RestoreNodes {
+    type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(mut self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
+        check_recovery_epoch(transaction, self.recovery_epoch)?;
+        for mut node in NODES.scan_all(transaction, ())? {
+            match self.reachable.remove(&node.name) {
+                _ if node.membership == Membership::Removed => continue,
+                Some((_, address)) => (node.address, node.liveness) = (address, Liveness::Up),
+                None if node.is_up() => node.liveness = Liveness::Down { since: self.time },
+                None => {}
+            }
+            node.suspected_by.clear();
+            let min_revision = u64::from(self.recovery_epoch) * COUNTER_VALUES_PER_EPOCH;
+            node.revision = node.revision.max(min_revision);
+            store_node(transaction, node)?;
+        }
+        for (name, (site, address)) in self.reachable {
+            let caller = CallerDescription {
+                name,
+                site,
+                registration_count: 0,
+            };
+            let request = self.request;
+            let command = RegisterNode {
+                claim: RegistrationClaim { caller, request },
+                // The first probe reports the usage.
+                registration: NodeRegistration {
+                    address,
+                    capacity_bytes: 0,
+                    free_bytes: 0,
+                },
+            };
+            command.apply(transaction, profile)?;
+        }
+        Ok(())
+    }
+}
+
+/// Inserts or replaces a volume's entry, sealed and with a new, empty write epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreVolume {
+    pub recovery_epoch: u32,
+    pub volume: Volume,
+}
+
+impl Command for RestoreVolume {
+    type Response = Volume;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
+        let (recovery_epoch, mut volume) = (self.recovery_epoch, self.volume);
+        check_recovery_epoch(transaction, recovery_epoch)?;
+        check_matrix_shape(&volume.matrix, profile)?;
+        let slot_count = volume.slots.len();
+        ensure_argument!(
+            slot_count == profile.slot_count(),
+            "the volume has {slot_count} slots"
+        );
+        fill_unknown_slots(transaction, profile, &mut volume)?;
+
+        let previous = VOLUMES.get(transaction, volume.id)?;
+        let (epoch, write_epoch) = (previous.as_ref())
+            .map(|previous| (previous.epoch, previous.current_write_epoch()))
+            .unwrap_or_default();
+        let min_epoch = u64::from(recovery_epoch) * COUNTER_VALUES_PER_EPOCH;
+        let write_epoch = (recovery_epoch.checked_mul(WRITE_EPOCHS_PER_EPOCH))
+            .map(|minimum| {
+                minimum
+                    .max(write_epoch.0)
+                    .max(volume.current_write_epoch().0)
+            })
+            .and_then(|last| last.checked_add(1))
+            .ok_or_else(|| Rejection::InvalidArgument("write epochs are exhausted".to_owned()))?;
+        let length = volume.committed_length;
+        volume.write_epochs.retain(|&(_, start)| start < length);
+        volume.write_epochs.push((WriteEpoch(write_epoch), length));
+        volume.epoch = VolumeEpoch(epoch.0.max(min_epoch) + 1);
+        volume.owner = None;
+        volume.transfers.clear();
+
+        let matrix = retain_matrix(transaction, &volume.matrix)?;
+        let previous_nodes = BTreeSet::from_iter(previous.iter().flat_map(Volume::iter_nodes));
+        store_volume(
+            transaction,
+            &volume.clone().with_matrix(matrix),
+            &previous_nodes,
+        )?;
+        if let Some(previous) = previous {
+            release_matrix(transaction, previous.matrix)?;
+        }
+        Ok(volume)
+    }
+}
+
+/// Gives each slot without a holder or a generation a removed node and a generation without a file.
+fn fill_unknown_slots(
+    transaction: &mut Transaction,
+    profile: Profile,
+    volume: &mut Volume,
+) -> Outcome<()> {
+    for index in 0..volume.slots.len() {
+        if volume.slots[index].node == NodeId::default() {
+            volume.slots[index].node = register_placeholder(transaction, profile, volume, index)?;
+        }
+        if volume.slots[index].generation == Generation::default() {
+            volume.slots[index].generation = issue_generation(transaction)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the removed node that stands for the unknown holder of slot `index`. It is in the site of
+/// the slot's group, so that repair puts the slot there.
+fn register_placeholder(
+    transaction: &mut Transaction,
+    profile: Profile,
+    volume: &Volume,
+    index: usize,
+) -> Outcome<NodeId> {
+    let group = profile.group_of(index);
+    let neighbours = volume.slots[profile.group_slots(group)].iter();
+    let site = match neighbours.map(|slot| slot.node).find(|node| node.0 != 0) {
+        Some(neighbour) => load_node(transaction, neighbour)?.site,
+        None => {
+            let holders = volume.iter_nodes().filter(|node| node.0 != 0);
+            let holders = holders.map(|node| load_node(transaction, node));
+            let holders = holders.collect::<Outcome<Vec<_>>>()?;
+            let sites = SITES
+                .scan_all(transaction, ())?
+                .into_iter()
+                .map(|site| site.id);
+            let emptiest =
+                sites.min_by_key(|&site| holders.iter().filter(|node| node.site == site).count());
+            emptiest.ok_or(Rejection::NoSuchNode)?
+        }
+    };
+    let name = format!("(unknown holder {site}/{index})");
+    if let Some(registration) = NODE_REGISTRATIONS.get(transaction, &name)? {
+        return Ok(NodeId(registration.id));
+    }
+    let registration = Registration {
+        id: Sequence::Node.issue_number(transaction)?,
+        number: 0,
+        request: UniqueId::default(),
+    };
+    NODE_REGISTRATIONS.put(transaction, &name, &registration)?;
+    let mut node = Node::new(NodeId(registration.id), name, site);
+    node.membership = Membership::Removed;
+    node.liveness = Liveness::Down {
+        since: Timestamp(0),
+    };
+    store_node(transaction, node)?;
+    Ok(NodeId(registration.id))
+}
+
+/// [`ListChanges`] for the recovery itself, which alone may see a state that is not reconciled.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUnreconciledChanges(pub ListChanges);
+
+impl Query for ListUnreconciledChanges {
+    type Response = ChangePage;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<ChangePage> {
+        self.0.execute(view, caller)
+    }
+}

@@ -1,0 +1,49 @@
+//! Methods with which a recovery learns what slot files hold, when no volume entry can tell it.
+//! Their answers are claims, which an [`Audit`](super::Audit) then proves.
+
+use std::ops::Range;
+
+use clast_planner::{SlotFileId, WriteEpoch};
+use serde::{Deserialize, Serialize};
+
+use super::SlotError;
+
+/// Lists the slot files that are not lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListSlotHeaders;
+
+define_method!(ListSlotHeaders => Result<Vec<SlotHeader>, SlotError>,
+    id: 370, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// One entry of the answer to [`ListSlotHeaders`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotHeader {
+    pub slot_file: SlotFileId,
+    pub length: u64,
+    pub write_epoch: WriteEpoch,
+}
+
+/// Scans the records from `offset`, as far as the node chooses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SurveySlot {
+    pub slot_file: SlotFileId,
+    pub offset: u64,
+}
+
+define_method!(SurveySlot => Result<SlotSurvey, SlotError>,
+    id: 371, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// The least distance that a [`SurveySlot`] advances, unless the file ends first.
+pub const SURVEY_WINDOW_LENGTH: u64 = 64 << 20;
+
+/// The answer to a [`SurveySlot`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotSurvey {
+    /// The `offset` of the next request.
+    pub end: u64,
+    /// The coefficient vector of the first record; empty if there is no record.
+    #[serde(with = "serde_bytes")]
+    pub row: Vec<u8>,
+    /// The runs of consecutive valid records of one write epoch, ascending.
+    pub runs: Vec<(WriteEpoch, Range<u64>)>,
+}

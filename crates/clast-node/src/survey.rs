@@ -1,0 +1,59 @@
+//! Describes a slot file's records without a volume entry.
+
+use crate::StorageNode;
+use crate::protocol::{SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot};
+use crate::record::get_record_length;
+use crate::store::{RecordScanner, ScanEntry};
+use crate::validator::RecordValidator;
+
+impl StorageNode {
+    /// Implements [`crate::protocol::ListSlotHeaders`]. Blocks.
+    pub(crate) fn list_slot_headers(&self) -> Result<Vec<SlotHeader>, SlotError> {
+        let summaries = self.get_store()?.list_slots().into_iter();
+        let slots = summaries.filter_map(|summary| self.get_slot(summary.slot_file).ok());
+        let headers = slots.map(|slot| SlotHeader {
+            slot_file: slot.id(),
+            length: slot.length(),
+            write_epoch: slot.get_write_epoch(),
+        });
+        Ok(headers.collect())
+    }
+
+    /// Implements [`SurveySlot`]. Blocks.
+    pub(crate) fn survey_slot(&self, request: SurveySlot) -> Result<SlotSurvey, SlotError> {
+        let (profile, slot) = (self.get_profile(), self.get_slot(request.slot_file)?);
+        let stop_offset = request.offset.saturating_add(SURVEY_WINDOW_LENGTH);
+        let max_record_length = get_record_length(&profile, profile.chunk_size()) as u64;
+        let range = request.offset
+            ..slot
+                .length()
+                .min(stop_offset.saturating_add(max_record_length));
+        let validator = RecordValidator::for_survey(profile, request.slot_file.volume);
+        let file = slot.reopen_file()?;
+        let mut scanner =
+            RecordScanner::new(slot, file, validator, self.share_buffer_pool(), range);
+        let mut survey = SlotSurvey {
+            end: stop_offset,
+            ..SlotSurvey::default()
+        };
+        while let Some(entry) = scanner.read_entry(stop_offset)? {
+            let ScanEntry::Record(record) = entry else {
+                continue;
+            };
+            let (address, end) = (record.identity().address, scanner.position());
+            survey.end = survey.end.max(end);
+            if survey.row.is_empty() {
+                survey.row = record.coefficients().to_vec();
+            }
+            match survey.runs.last_mut() {
+                Some((epoch, run))
+                    if (*epoch, run.end) == (address.write_epoch, address.offset) =>
+                {
+                    run.end = end
+                }
+                _ => survey.runs.push((address.write_epoch, address.offset..end)),
+            }
+        }
+        Ok(survey)
+    }
+}

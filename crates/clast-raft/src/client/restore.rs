@@ -1,0 +1,306 @@
+//! Finds the groups that have lost their quorum, and restores one from its most advanced survivor.
+//!
+//! A restore fences the group on every reachable node, which makes their logs final, and then makes
+//! the node with the best log the only voter under a new recovery epoch. That leader enlists the
+//! other voters as it would after any loss.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clast_rpc::{GatewayKeys, Method, Payload, Peer};
+use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
+use openraft::LogIdOptionExt;
+use serde::Serialize;
+
+use super::{RaftClient, RaftError};
+use crate::GroupId;
+use crate::fences::FenceClaims;
+use crate::plan::cold_start::{Reports, has_running_quorum, plan_cold_start};
+use crate::protocol::{DescribeHost, FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
+use crate::replica::LEADER_LEASE;
+use crate::types::{BootstrapId, Member, collect_voters};
+
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(15);
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A node that answered a survey.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SurveyedNode {
+    /// The name in the node's certificate.
+    pub name: String,
+    /// The node's site.
+    pub site: String,
+    /// The node's advertised address.
+    pub address: SocketAddr,
+    /// Whether the node accepts a seat.
+    pub may_vote: bool,
+}
+
+/// Whether a group needs a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QuorumState {
+    /// The group has a leader.
+    Available,
+    /// The group has no leader, but enough voters to elect one unaided.
+    Electing,
+    /// Too few reachable voters have their data.
+    Lost,
+}
+
+/// What a survey found of one group.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupAssessment {
+    /// Whether the group needs a restore.
+    pub quorum: QuorumState,
+    /// The voters of the latest known membership.
+    pub voters: Vec<String>,
+    /// Those of `voters` that answered and have their data.
+    pub survivors: Vec<String>,
+    /// The node with the most advanced log, if any has one.
+    pub source: Option<String>,
+    /// The index of the last entry of that log.
+    pub last_log_index: Option<u64>,
+}
+
+/// The answers of all reachable nodes.
+pub struct ClusterSurvey {
+    client: RaftClient,
+    hosts: BTreeMap<String, HostReport>,
+    /// The bootstrap that most nodes belong to.
+    origin: Option<u64>,
+}
+
+impl RaftClient {
+    /// Lists the cluster group and the catalog shards.
+    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        std::iter::once(GroupId::Cluster).chain(self.list_catalog_groups())
+    }
+
+    /// Asks the seeds, `known_nodes`, and every node that an answer names. Changes nothing.
+    pub async fn survey_cluster(&self, known_nodes: Vec<Peer>) -> ClusterSurvey {
+        let peers = &self.discovery.peers;
+        let mut targets = [peers.list_seeds(), known_nodes].concat();
+        let (mut visited, mut hosts) = (HashSet::new(), BTreeMap::new());
+        while !targets.is_empty() {
+            let unvisited = targets
+                .drain(..)
+                .filter(|peer| visited.insert(peer.clone()));
+            let answers = join_all(unvisited.map(|peer| self.describe_host(peer)));
+            for mut report in answers.await.into_iter().flatten() {
+                let contacts = std::mem::take(&mut report.contacts);
+                let logs = report.replicas.values().map(|replica| &replica.log);
+                let members = logs.flat_map(|log| log.effective.nodes().map(|(_, member)| member));
+                targets.extend(peers.resolve_members(members.chain(&contacts)));
+                peers.fences.receive_tickets(report.fences.clone()).await;
+                hosts.insert(report.member.name.clone(), report);
+            }
+        }
+        ClusterSurvey::new(self.clone(), hosts)
+    }
+
+    /// A node whose certificate does not allow voting is not believed about replicas.
+    async fn describe_host(&self, peer: Peer) -> Option<HostReport> {
+        let rpc = &self.discovery.peers.rpc;
+        let call =
+            rpc.call_and_identify(&peer, &DescribeHost {}, Payload::empty(), DESCRIBE_TIMEOUT);
+        let (mut report, _, responder) = call.await.ok()?;
+        report.member.name.clone_from(&responder.name);
+        report.member.site.clone_from(&responder.site);
+        report.may_vote = responder.may_vote;
+        report.replicas.retain(|_, _| responder.may_vote);
+        Some(report)
+    }
+}
+
+impl ClusterSurvey {
+    fn new(client: RaftClient, mut hosts: BTreeMap<String, HostReport>) -> Self {
+        let origins = hosts.values().filter_map(|host| {
+            let replica = host.replicas.values().next();
+            (host.origin).or(replica.map(|replica| replica.bootstrap_id.origin))
+        });
+        let counts = origins.counts().into_iter();
+        let origin = counts.max_by_key(|(_, count)| *count).map(|(id, _)| id);
+        for host in hosts.values_mut() {
+            (host.replicas).retain(|_, replica| Some(replica.bootstrap_id.origin) == origin);
+        }
+        Self {
+            client,
+            hosts,
+            origin,
+        }
+    }
+
+    /// Whether any node that answered has been part of a cluster.
+    pub fn has_cluster(&self) -> bool {
+        self.origin.is_some()
+    }
+
+    /// Lists the nodes that answered, in name order.
+    pub fn list_nodes(&self) -> Vec<SurveyedNode> {
+        let describe_host = |host: &HostReport| SurveyedNode {
+            name: host.member.name.clone(),
+            site: host.member.site.clone(),
+            address: host.member.address,
+            may_vote: host.may_vote,
+        };
+        self.hosts.values().map(describe_host).collect()
+    }
+
+    /// Returns a recovery epoch that no group has had.
+    pub fn get_next_epoch(&self) -> u32 {
+        let fences = &self.client.discovery.peers.fences;
+        let epochs = self
+            .client
+            .list_groups()
+            .map(|group| fences.get_epoch(group));
+        epochs.max().unwrap_or(0) + 1
+    }
+
+    /// Decides whether `group` has a quorum, and names the source of a restore.
+    pub fn assess_group(&self, group: GroupId) -> GroupAssessment {
+        let mut reports: Reports = (self.hosts.iter())
+            .map(|(name, host)| (name.clone(), host.replicas.get(&group).cloned()))
+            .collect();
+        let best = find_best_log(&reports).map(|(name, best)| (name.clone(), best.log.clone()));
+        let voters = (best
+            .iter()
+            .flat_map(|(_, log)| collect_voters(&log.effective)))
+        .collect_vec();
+        let survivors = voters.iter().filter(|(id, voter)| {
+            matches!(reports.get(&voter.name), Some(Some(report)) if report.incarnations.contains(id))
+        });
+        let survivors = list_names(survivors.map(|(_, voter)| voter));
+
+        let fences = &self.client.discovery.peers.fences;
+        for report in reports.values_mut() {
+            report.take_if(|report| fences.is_superseded(group, report.bootstrap_id));
+        }
+        // A leader proves nothing by itself, because it outlives its quorum by one lease.
+        let quorum = if !has_running_quorum(&reports) && plan_cold_start(&reports, None).is_none() {
+            QuorumState::Lost
+        } else if reports.values().flatten().any(ReplicaReport::is_leader) {
+            QuorumState::Available
+        } else {
+            QuorumState::Electing
+        };
+        GroupAssessment {
+            quorum,
+            voters: list_names(voters.iter().map(|(_, voter)| voter)),
+            survivors,
+            last_log_index: best.as_ref().and_then(|(_, log)| log.last_log_id.index()),
+            source: best.map(|(name, _)| name),
+        }
+    }
+
+    /// Restores `group` in `recovery_epoch`, unless it has a quorum. `command` is applied after the
+    /// survivor's log and before any other request.
+    pub async fn restore_group(
+        &self,
+        group: GroupId,
+        recovery_epoch: u32,
+        keys: &GatewayKeys,
+        command: Bytes,
+    ) -> Result<(), RaftError> {
+        let is_lost = !self.has_lasting_leader(group).await
+            && self.assess_group(group).quorum == QuorumState::Lost;
+        let origin = (self.origin.filter(|_| is_lost))
+            .ok_or_else(|| RaftError::Rejected(format!("group {group} has not lost its quorum")))?;
+        let ticket = keys.sign_ticket(&FenceClaims {
+            group,
+            recovery_epoch,
+            nonce: rand::random(),
+        });
+        let mut fence = FenceGroup {
+            group,
+            ticket,
+            first_voter: None,
+        };
+        let reports = self.fence_nodes(&fence).await?;
+        let source = match find_best_log(&reports) {
+            Some((name, _)) => self.hosts.get(name),
+            None => self.hosts.values().find(|host| host.may_vote),
+        };
+        let source = source.ok_or_else(|| RaftError::Rejected("no node may vote".to_owned()))?;
+        let request = RestoreGroup {
+            group,
+            bootstrap_id: BootstrapId {
+                origin,
+                recovery_epoch,
+            },
+            command,
+        };
+        self.call_node(group, &source.member, &request).await?;
+        (self.client.discovery).add_voter(group, source.member.clone());
+        fence.first_voter = Some(source.member.clone());
+        self.fence_nodes(&fence).await.map(drop)
+    }
+
+    /// Detects a leader whose voters are alive, but unreachable from this process.
+    async fn has_lasting_leader(&self, group: GroupId) -> bool {
+        for host in self.hosts.values() {
+            if host
+                .replicas
+                .get(&group)
+                .is_some_and(ReplicaReport::is_leader)
+            {
+                tokio::time::sleep(LEADER_LEASE).await;
+                let report = self.call_node(group, &host.member, &DescribeHost {}).await;
+                if report.is_ok_and(|host| {
+                    host.replicas
+                        .get(&group)
+                        .is_some_and(ReplicaReport::is_leader)
+                }) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Fails unless every surveyed node accepts, so at most one of two concurrent restores proceeds.
+    async fn fence_nodes(&self, request: &FenceGroup) -> Result<Reports, RaftError> {
+        let calls = self.hosts.iter().map(|(name, host)| async move {
+            let report = self.call_node(request.group, &host.member, request).await?;
+            let report = report.filter(|report| Some(report.bootstrap_id.origin) == self.origin);
+            Ok::<_, RaftError>((name.clone(), report))
+        });
+        Ok(try_join_all(calls).await?.into_iter().collect())
+    }
+
+    async fn call_node<M: Method<Error = Refusal>>(
+        &self,
+        group: GroupId,
+        member: &Member,
+        request: &M,
+    ) -> Result<M::Response, RaftError> {
+        let (rpc, peer) = (
+            &self.client.discovery.peers.rpc,
+            Peer::new(member.name.as_str(), member.address),
+        );
+        let result = rpc
+            .call(&peer, request, Payload::empty(), RESTORE_TIMEOUT)
+            .await;
+        result
+            .map(|(response, _)| response)
+            .map_err(|error| RaftError::Unavailable {
+                group,
+                reason: format!("node {}: {error}", member.name),
+            })
+    }
+}
+
+fn find_best_log(reports: &Reports) -> Option<(&String, &ReplicaReport)> {
+    (reports.iter())
+        .filter_map(|(name, report)| Some((name, report.as_ref()?)))
+        .filter(|(_, report)| report.log.last_log_id.is_some())
+        .max_by_key(|(_, report)| report.log.last_log_id)
+}
+
+fn list_names<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<String> {
+    let names = members.map(|member| member.name.clone());
+    names.sorted().dedup().collect()
+}

@@ -1,0 +1,89 @@
+//! A node's part in restoring a group that has lost its quorum. [`crate::client`] coordinates it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Host;
+use crate::protocol::{FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
+use crate::replica::Replica;
+
+impl Host {
+    /// Whether a recovery has superseded `replica`, which then never runs again.
+    pub(super) fn is_superseded(&self, replica: &Replica) -> bool {
+        (self.peers.fences).is_superseded(replica.group, replica.bootstrap_id)
+    }
+
+    pub(super) async fn handle_describe(&self) -> Result<HostReport, Refusal> {
+        if self.shutdown.is_cancelled() {
+            return Err(Refusal::from_transient("the node is shutting down"));
+        }
+        let stored_replicas = self.replicas.read().clone();
+        let mut replicas = BTreeMap::new();
+        for (group, replica) in stored_replicas {
+            match replica.get_report().await {
+                Err(Refusal::UnknownReplica) => {}
+                report => drop(replicas.insert(group, report?)),
+            }
+        }
+        Ok(HostReport {
+            member: self.member.clone(),
+            may_vote: self.may_vote,
+            origin: self.client.discovery.get_origin(),
+            fences: self.peers.fences.list_tickets(),
+            replicas,
+            contacts: self.peers.list_contacts(),
+        })
+    }
+
+    /// Stores the fence, stops the replica that it supersedes, and reports its now final log.
+    pub(super) async fn handle_fence_group(
+        &self,
+        request: FenceGroup,
+    ) -> Result<Option<ReplicaReport>, Refusal> {
+        let fences = &self.peers.fences;
+        let merge = fences.merge_tickets(vec![request.ticket.clone()]);
+        merge.await.map_err(Refusal::from_transient)?;
+        if !fences.list_tickets().contains(&request.ticket) {
+            return Err(Refusal::Rejected(format!(
+                "another recovery of group {} is running",
+                request.group
+            )));
+        }
+        if let Some(voter) = request.first_voter {
+            self.client.discovery.add_voter(request.group, voter);
+        }
+        let Some(replica) = self.get_stored_replica(request.group) else {
+            return Ok(None);
+        };
+        if self.is_superseded(&replica) {
+            replica.stop().await;
+        }
+        replica.get_report().await.map(Some)
+    }
+
+    /// Makes this node the only voter of the restored group, with its log or an empty one.
+    pub(super) async fn handle_restore_group(
+        self: &Arc<Self>,
+        request: RestoreGroup,
+    ) -> Result<(), Refusal> {
+        let (group, bootstrap_id) = (request.group, request.bootstrap_id);
+        let _guard = self.lock_replica_set().await?;
+        let fenced_epoch = self.peers.fences.get_epoch(group);
+        if bootstrap_id.recovery_epoch != fenced_epoch || fenced_epoch == 0 {
+            return Err(Refusal::Rejected(format!(
+                "group {group} is not fenced at recovery epoch {}",
+                bootstrap_id.recovery_epoch
+            )));
+        }
+        let replica = match self.get_stored_replica(group) {
+            Some(replica) if self.is_superseded(&replica) => replica,
+            Some(_) => return Err(Refusal::Rejected(format!("{group} is already restored"))),
+            None => self.create_replica(group, bootstrap_id).await?,
+        };
+        let restore = replica.restore_group(bootstrap_id, self.member.clone(), request.command);
+        self.add_replica(restore.await?);
+        self.peers.mark_cluster_seen();
+        tracing::warn!(%group, recovery_epoch = fenced_epoch, "restored a group as its only voter");
+        Ok(())
+    }
+}

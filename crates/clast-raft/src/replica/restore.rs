@@ -1,0 +1,112 @@
+//! Turns a surviving replica into the first replica of a restored group.
+
+use bytes::Bytes;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::RwLock;
+use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::{IDENTITY_FILE, Lifecycle, Replica, ReplicaIdentity};
+use crate::protocol::Refusal;
+use crate::storage::write_file;
+use crate::types::{
+    BootstrapId, Command, Entry, LogId, Member, Members, Membership, ReplicaId, Vote,
+};
+
+/// The recovery epoch is the high part of a term, so any log of a restored group is more advanced
+/// than every log that the recovery superseded.
+const EPOCH_TERM_SHIFT: u32 = 32;
+
+impl Replica {
+    /// Stops the Raft instance, if there is one.
+    pub(crate) async fn stop(&self) {
+        let _lifecycle = self.lifecycle.lock().await;
+        self.stop_instance().await;
+    }
+
+    /// Appends `command` and a membership of `member` alone, closes this replica, and returns its
+    /// running successor on the same store.
+    ///
+    /// The identity file changes last, so a crash before that leaves a superseded replica, which
+    /// the next recovery restores again.
+    pub(crate) async fn restore_group(
+        &self,
+        bootstrap_id: BootstrapId,
+        member: Member,
+        command: Bytes,
+    ) -> Result<Self, Refusal> {
+        let _lifecycle = self.lock_lifecycle().await?;
+        self.stop_instance().await;
+        let id = ReplicaId::generate();
+        let membership = Membership::new(vec![[id].into()], Members::from([(id, member)]))
+            .map_err(|error| Refusal::Rejected(error.to_string()))?;
+        let summary = self.summarize_log().await?;
+        let epoch_term = u64::from(bootstrap_id.recovery_epoch) << EPOCH_TERM_SHIFT;
+        let vote = Vote::new(epoch_term.max(summary.term + 1), ReplicaId::RESERVED);
+        let payloads = [
+            EntryPayload::Normal(Command::Machine(command)),
+            EntryPayload::Membership(membership),
+        ];
+        let entries = (summary.last_log_id.next_index()..)
+            .zip(payloads)
+            .map(|(index, payload)| Entry {
+                log_id: LogId::new(vote.leader_id, index),
+                payload,
+            });
+        self.extend_log(summary.last_log_id, vote, entries.collect())
+            .await
+            .map_err(Refusal::from_transient)?;
+
+        let identity = ReplicaIdentity {
+            group: self.group,
+            bootstrap_id,
+            incarnations: vec![id],
+        };
+        write_file(&self.directory.join(IDENTITY_FILE), &identity)
+            .await
+            .map_err(Refusal::from_transient)?;
+        let successor = self.create_successor(identity);
+        successor.start_instance(id, None).await?;
+        self.closed.cancel();
+        Ok(successor)
+    }
+
+    async fn extend_log(
+        &self,
+        last_log_id: Option<LogId>,
+        vote: Vote,
+        entries: Vec<Entry>,
+    ) -> std::io::Result<()> {
+        let mut log = self.log.clone();
+        // A crash during the installation of a snapshot leaves the state ahead of the log.
+        if let Some(applied_log_id) = last_log_id
+            && log.get_log_state().await?.last_log_id < last_log_id
+        {
+            log.purge(applied_log_id).await?;
+            log.truncate_after(last_log_id).await?;
+        }
+        log.save_vote(&vote).await?;
+        log.blocking_append(entries)
+            .await
+            .map_err(std::io::Error::other)
+    }
+
+    fn create_successor(&self, identity: ReplicaIdentity) -> Self {
+        Self {
+            group: self.group,
+            bootstrap_id: identity.bootstrap_id,
+            machine: self.machine.clone(),
+            store: self.store.clone(),
+            closed: CancellationToken::new(),
+            directory: self.directory.clone(),
+            log: self.log.clone(),
+            peers: self.peers.clone(),
+            lifecycle: Mutex::new(Lifecycle {
+                identity,
+                fenced_term: None,
+            }),
+            instance: RwLock::default(),
+        }
+    }
+}

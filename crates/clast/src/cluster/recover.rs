@@ -1,0 +1,185 @@
+//! `clast cluster recover`.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use clast_gateway::GatewayConfig;
+use clast_gateway::recovery::{ObjectName, QuorumState, Recovery, RecoveryPlan, RecoveryReport};
+use clast_rpc::Bundle;
+
+use crate::dev::DevCluster;
+use crate::output::{OutputArguments, Report, escape_controls};
+use crate::server::resolve_address;
+
+#[derive(Args)]
+pub struct RecoverArguments {
+    /// Carry out the recovery. Without this option, the command only shows what it would do
+    #[arg(long)]
+    apply: bool,
+    /// Resume service even if some data cannot be recovered from the reachable nodes
+    #[arg(long, requires = "apply")]
+    accept_data_loss: bool,
+    /// Credential bundle of any gateway, running or not; overrides --cluster
+    #[arg(long, env = "CLAST_BUNDLE", value_name = "FILE", requires = "seeds")]
+    bundle: Option<PathBuf>,
+    /// Addresses of surviving nodes. Include those that joined shortly before the failure
+    #[arg(long, alias = "seed", env = "CLAST_SEEDS", value_name = "HOST:PORT", value_delimiter = ',', requires = "bundle", value_parser = resolve_address)]
+    seeds: Vec<SocketAddr>,
+    /// Encrypt connections between loopback addresses too
+    #[arg(long, env = "CLAST_ENCRYPT_LOOPBACK")]
+    encrypt_loopback: bool,
+    /// The cluster.json of a development cluster
+    #[arg(long, env = "CLAST_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+impl RecoverArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let recovery = Recovery::survey_cluster(self.load_config()?).await?;
+        let plan = recovery.plan_recovery().await?;
+        if !self.apply {
+            return self.output.print_report(&plan);
+        }
+        let report = recovery
+            .run(self.accept_data_loss, |step| eprintln!("{step}"))
+            .await
+            .context("the recovery is unfinished; run the command again to continue it")?;
+        self.output.print_report(&report)?;
+        ensure!(
+            report.is_complete,
+            "some data cannot be recovered, so the groups stay closed; start more nodes and run the command again, or add --accept-data-loss"
+        );
+        Ok(())
+    }
+
+    fn load_config(&self) -> anyhow::Result<GatewayConfig> {
+        let (bundle_path, seeds) = match &self.bundle {
+            Some(path) => (path.clone(), self.seeds.clone()),
+            None => {
+                let path = self.cluster.as_deref().context(
+                    "pass --bundle FILE and --seeds HOST:PORT, or --cluster FILE for a development cluster",
+                )?;
+                let path = std::path::absolute(path)?;
+                DevCluster::open(path.parent().unwrap_or(Path::new("/")))
+                    .context(
+                        "--cluster works only for a development cluster; pass --bundle and --seeds",
+                    )?
+                    .get_gateway_access()?
+            }
+        };
+        let mut config = GatewayConfig::new(Bundle::load(&bundle_path)?, seeds);
+        config.transport.encrypt_loopback = self.encrypt_loopback;
+        config.cache_size = 0;
+        Ok(config)
+    }
+}
+
+impl Report for RecoveryPlan {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        writeln!(output, "{} nodes answered.\n", self.reachable_nodes.len())?;
+        writeln!(output, "GROUP\tVOTERS LEFT\tACTION")?;
+        for group in &self.groups {
+            let assessment = &group.assessment;
+            let source = assessment.source.as_ref().zip(assessment.last_log_index);
+            let action = match (assessment.quorum, source) {
+                (QuorumState::Lost, Some((node, index))) => {
+                    format!("restore from {node}, whose log ends at index {index}")
+                }
+                (QuorumState::Lost, None) => "rebuild from the slot files alone".to_owned(),
+                _ if group.is_unfinished => "continue the unfinished recovery".to_owned(),
+                _ => "none: it has a quorum".to_owned(),
+            };
+            let voters = match assessment.voters.len() {
+                0 => "none".to_owned(),
+                voter_count => format!("{} of {voter_count}", assessment.survivors.len()),
+            };
+            writeln!(output, "{}\t{voters}\t{action}", group.name)?;
+        }
+        writeln!(
+            output,
+            "\nNothing was changed. If the missing voters can return, start them instead."
+        )?;
+        writeln!(
+            output,
+            "Otherwise add --apply, which discards their replicas permanently."
+        )
+    }
+}
+
+impl Report for RecoveryReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let state = if self.is_complete {
+            "open"
+        } else {
+            "still closed"
+        };
+        writeln!(
+            output,
+            "Groups\t{} ({state})",
+            self.recovered_groups.join(", ")
+        )?;
+        for (label, count) in [
+            ("Slot files audited", self.audited_file_count),
+            ("Volumes corrected", self.updated_volumes.len() as u64),
+            ("Volumes added", self.added_volumes.len() as u64),
+            ("Buckets added", self.added_buckets.len() as u64),
+            ("Manifests restored", self.restored_manifest_count),
+            ("Objects checked", self.object_count),
+        ] {
+            writeln!(output, "{label}\t{count}")?;
+        }
+        if !self.unreachable_nodes.is_empty() {
+            writeln!(
+                output,
+                "Unreachable nodes\t{}",
+                self.unreachable_nodes.join(", ")
+            )?;
+        }
+        let losses = &self.losses;
+        write_names(output, "Aborted upload", &self.aborted_uploads)?;
+        write_names(output, "Unreadable object", &losses.unreadable_objects)?;
+        write_names(output, "Unreadable index", &losses.unindexed_objects)?;
+        write_names(output, "Conflicting copies", &losses.conflicting_objects)?;
+        for volume in &losses.unreadable_volumes {
+            writeln!(output, "Unreadable volume\t{volume}")?;
+        }
+        for range in &losses.unreadable_ranges {
+            let (volume, start, end) = (range.volume, range.start, range.end);
+            writeln!(
+                output,
+                "Unreadable range\tvolume {volume}, offsets {start}..{end}; it may hold manifests"
+            )?;
+        }
+        if losses.is_empty() {
+            writeln!(output, "Losses found\tnone")?;
+        }
+        if self.recovered_groups.iter().any(|group| group == "cluster") {
+            writeln!(
+                output,
+                "\nSlot files do not record access keys, revocations, bucket settings or drains."
+            )?;
+            writeln!(
+                output,
+                "Check these, and repeat any change that is missing."
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn write_names<'a>(
+    output: &mut dyn Write,
+    label: &str,
+    names: impl IntoIterator<Item = &'a ObjectName>,
+) -> io::Result<()> {
+    names
+        .into_iter()
+        .try_for_each(|ObjectName { bucket, key }| {
+            writeln!(output, "{label}\ts3://{bucket}/{}", escape_controls(key))
+        })
+}

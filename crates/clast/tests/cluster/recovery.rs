@@ -1,0 +1,340 @@
+//! `clast cluster recover`, after most voters of a group have lost their replicas.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use bytes::Bytes;
+use clast_harness::{Content, TestCluster, wait_until};
+use serde_json::{Value, json};
+
+const BUCKET: &str = "archive";
+const RECOVER: [&str; 3] = ["cluster", "recover", "--json"];
+
+/// Starts a cluster in which every volume holds a few objects, and stores objects `0..4`.
+async fn start_cluster(options: &[&str]) -> TestCluster {
+    let common = ["--gateways=1", "--volume-size=1MiB", "--cache-size=0"];
+    let cluster = TestCluster::start_small(crate::PROGRAM, &[&common, options].concat());
+    cluster.run_command(&["bucket", "create", BUCKET]);
+    put_objects(&cluster, BUCKET, 0..4).await;
+    cluster
+}
+
+fn generate_content(index: u64) -> Bytes {
+    Content::new(index).generate_bytes(400_000)
+}
+
+async fn put_objects(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
+    let client = cluster.create_client(0);
+    for index in indices {
+        wait_until(&format!("object {index} is stored"), async || {
+            (client
+                .put_object(bucket, &index.to_string(), generate_content(index))
+                .await)
+                .is_ok()
+        })
+        .await;
+    }
+}
+
+/// Reads the objects, and fails at any answer other than their bytes or "unavailable".
+async fn verify_objects(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
+    let client = cluster.create_client(0);
+    for index in indices {
+        wait_until(
+            &format!("object {index} is readable"),
+            async || match client.get_object(bucket, &index.to_string()).await {
+                Ok(bytes) => {
+                    assert!(bytes == generate_content(index), "object {index} changed");
+                    true
+                }
+                Err(error) => {
+                    assert!(error.is_retryable(), "object {index}: {error}");
+                    false
+                }
+            },
+        )
+        .await;
+    }
+}
+
+/// Asserts that the gateway gives no answer that an incomplete catalog would make wrong.
+async fn assert_catalog_closed(cluster: &TestCluster) {
+    let client = cluster.create_client(0);
+    let errors = [
+        client.get_object(BUCKET, "absent").await.unwrap_err(),
+        client.list_objects(BUCKET, "").await.map(drop).unwrap_err(),
+        client
+            .put_object(BUCKET, "0", "other".into())
+            .await
+            .map(drop)
+            .unwrap_err(),
+    ];
+    for error in errors {
+        // A conflict is right too: the gateway may have cached the manifest.
+        let is_conflict = error
+            .status()
+            .is_some_and(|status| [409, 412].contains(&status.as_u16()));
+        assert!(error.is_retryable() || is_conflict, "{error}");
+    }
+}
+
+fn list_running_nodes(cluster: &TestCluster) -> Vec<String> {
+    let nodes = cluster.load_cluster_file().nodes.into_iter();
+    nodes
+        .filter_map(|node| node.pid.map(|_| node.name))
+        .collect()
+}
+
+/// Returns the directories of the replicas on `node` whose group's name starts with `prefix`.
+fn list_replicas(cluster: &TestCluster, node: &str, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_data_directory(node).join("raft/replicas")).unwrap();
+    (entries.map(Result::unwrap))
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix))
+        .map(|entry| entry.path())
+        .collect()
+}
+
+fn delete_replicas(cluster: &TestCluster, nodes: &[String], prefix: &str) {
+    for path in nodes
+        .iter()
+        .flat_map(|node| list_replicas(cluster, node, prefix))
+    {
+        fs::remove_dir_all(path).unwrap();
+    }
+}
+
+fn run_recovery(cluster: &TestCluster, options: &[&str]) -> Value {
+    let output = cluster.try_command(&[&RECOVER, options].concat());
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Returns the first preview in which every running node has answered.
+async fn wait_for_nodes(cluster: &TestCluster) -> Value {
+    let (node_count, mut plan) = (list_running_nodes(cluster).len(), Value::Null);
+    wait_until("every node answers", async || {
+        plan = serde_json::from_slice(&cluster.try_command(&RECOVER).stdout).unwrap_or_default();
+        plan["reachable_nodes"]
+            .as_array()
+            .is_some_and(|nodes| nodes.len() == node_count)
+    })
+    .await;
+    plan
+}
+
+fn assert_recovery_refused(cluster: &TestCluster) {
+    let output = cluster.try_command(&["cluster", "recover", "--apply"]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("still has a quorum"),
+        "{message}"
+    );
+}
+
+/// Returns the volume ID and the generation of every slot file on the running nodes.
+fn list_slot_files(cluster: &TestCluster) -> BTreeSet<(u64, u64)> {
+    let list_files =
+        |node: String| fs::read_dir(cluster.get_data_directory(&node).join("volumes")).unwrap();
+    let parse_name = |entry: fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
+        let fields = Vec::from_iter(name.strip_suffix(".slot")?.split('-'));
+        Some((fields[0].parse().ok()?, fields[2].parse().ok()?))
+    };
+    let entries = list_running_nodes(cluster).into_iter().flat_map(list_files);
+    entries.flatten().filter_map(parse_name).collect()
+}
+
+#[tokio::test]
+async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
+    let cluster = start_cluster(&["--nodes=9", "--repair-mode=fresh", "--repair-delay=1s"]).await;
+    let client = cluster.create_client(0);
+    client.create_upload(BUCKET, "open").await.unwrap();
+    let survivor_directory = cluster.get_data_directory("node-4").join("raft");
+    let backup_directory = cluster.directory().join("old-raft");
+    cluster.run_dev("kill", &["node-4"]);
+    let copy = Command::new("cp")
+        .arg("-R")
+        .args([&survivor_directory, &backup_directory])
+        .status();
+    assert!(copy.unwrap().success());
+    cluster.run_dev("start", &["node-4"]);
+
+    // The backup misses appends, volumes, a bucket, a node, and a repair of every volume.
+    put_objects(&cluster, BUCKET, 4..12).await;
+    client.create_bucket("late").await.unwrap();
+    put_objects(&cluster, "late", 12..20).await;
+    let lost_site = cluster.load_cluster_file().nodes.remove(8).site;
+    cluster.run_dev("add", &["--site", &lost_site]);
+    cluster.run_dev("destroy", &["node-8"]);
+    cluster.wait_until_repaired().await;
+
+    let nodes = list_running_nodes(&cluster);
+    let old_files = list_slot_files(&cluster);
+    cluster.run_dev("kill", &["--all"]);
+    delete_replicas(&cluster, &nodes, "");
+    fs::remove_dir_all(&survivor_directory).unwrap();
+    fs::rename(backup_directory, survivor_directory).unwrap();
+    cluster.run_dev("start", &nodes);
+
+    let plan = wait_for_nodes(&cluster).await;
+    for group in plan["groups"].as_array().unwrap() {
+        assert_eq!(
+            (&group["quorum"], &group["source"]),
+            (&json!("lost"), &json!("node-4"))
+        );
+    }
+    assert_eq!(
+        run_recovery(&cluster, &[]),
+        plan,
+        "the preview had an effect"
+    );
+
+    let report = run_recovery(&cluster, &["--apply"]);
+    assert_eq!(report["object_count"], 20, "{report}");
+    assert!(
+        report["restored_manifest_count"].as_u64() >= Some(16),
+        "{report}"
+    );
+    assert_eq!(report["added_buckets"], json!(["late"]));
+    assert_eq!(
+        report["aborted_uploads"],
+        json!([{"bucket": BUCKET, "key": "open"}])
+    );
+    assert!(
+        report["added_volumes"][0].is_u64() && report["updated_volumes"][0].is_u64(),
+        "{report}"
+    );
+
+    cluster.run_dev("start", &["gateway-0"]);
+    put_objects(&cluster, "late", 20..32).await;
+    cluster.wait_until_repaired().await;
+    let last_generation = old_files.iter().map(|&(_, generation)| generation).max();
+    let new_files = &list_slot_files(&cluster) - &old_files;
+    assert!(new_files.iter().map(|&(_, generation)| generation).min() > last_generation);
+    assert_recovery_refused(&cluster);
+
+    // The reconciled matrices tolerate the full number of losses.
+    cluster.run_dev("kill", &["node-0", "node-1", "node-2"]);
+    verify_objects(&cluster, BUCKET, 0..12).await;
+    verify_objects(&cluster, "late", 12..32).await;
+}
+
+#[tokio::test]
+async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
+    let cluster = start_cluster(&["--nodes=10", "--catalog-shards=1"]).await;
+    for (prefix, object_count) in [("catalog", 4), ("cluster", 5)] {
+        let mut nodes = list_running_nodes(&cluster);
+        let holders = cluster.get_holders(BUCKET, "0").await;
+        cluster.run_dev("kill", &nodes);
+        delete_replicas(&cluster, &nodes, prefix);
+        // The rebuilt node table never learns of this holder.
+        nodes.retain(|node| prefix == "catalog" || *node != holders[0]);
+        cluster.run_dev("start", &nodes);
+        wait_for_nodes(&cluster).await;
+
+        let mut recovery = Command::new(cluster.program())
+            .args(["cluster", "recover", "--apply", "--cluster"])
+            .arg(cluster.directory().join("cluster.json"))
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut steps = BufReader::new(recovery.stderr.take().unwrap()).lines();
+        let second_step = steps.nth(1);
+        recovery.kill().unwrap();
+        recovery.wait().unwrap();
+        assert!(!second_step.unwrap().unwrap().starts_with("error"));
+        if prefix == "catalog" {
+            assert_catalog_closed(&cluster).await;
+        }
+
+        let report = run_recovery(&cluster, &["--apply"]);
+        assert_eq!(report["object_count"], object_count, "{report}");
+        put_objects(&cluster, BUCKET, object_count..object_count + 1).await;
+        verify_objects(&cluster, BUCKET, 0..object_count + 1).await;
+        cluster.wait_until_repaired().await;
+    }
+    let client = cluster.create_client(0);
+    assert_eq!(client.list_objects(BUCKET, "").await.unwrap().len(), 6);
+    let overwrite = client.put_object(BUCKET, "0", "other".into()).await;
+    assert!(overwrite.is_err_and(|error| !error.is_retryable()));
+}
+
+#[tokio::test]
+async fn losses_are_reported_and_returning_voters_are_fenced() {
+    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
+    let victims = &list_running_nodes(&cluster)[3..];
+    cluster.run_dev("kill", victims);
+    let old_replicas = Vec::from_iter(
+        victims
+            .iter()
+            .flat_map(|node| list_replicas(&cluster, node, "")),
+    );
+
+    let output = cluster.try_command(&[&RECOVER[..], &["--apply"]].concat());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let all_objects =
+        Value::from_iter((0..4).map(|index| json!({"bucket": BUCKET, "key": index.to_string()})));
+    assert!(!output.status.success() && report["is_complete"] == false);
+    assert_eq!(report["losses"]["unreadable_objects"], all_objects);
+    assert_catalog_closed(&cluster).await;
+
+    // Six of nine voters would be enough for a cold start of the old groups.
+    cluster.run_dev("start", victims);
+    wait_until("the old replicas are deleted", async || {
+        !old_replicas.iter().any(|path| path.exists())
+    })
+    .await;
+    assert_catalog_closed(&cluster).await;
+    run_recovery(&cluster, &["--apply"]);
+    verify_objects(&cluster, BUCKET, 0..4).await;
+    cluster.wait_until_repaired().await;
+
+    cluster.run_dev("destroy", victims);
+    let report = run_recovery(&cluster, &["--apply", "--accept-data-loss"]);
+    assert_eq!(report["losses"]["unreadable_objects"], all_objects);
+    for site in ["site-0", "site-1", "site-2"] {
+        cluster.run_dev("add", &["--site", site, "--count", "2"]);
+    }
+    put_objects(&cluster, BUCKET, 4..6).await;
+    verify_objects(&cluster, BUCKET, 4..6).await;
+    let lost_object = cluster.create_client(0).get_object(BUCKET, "0").await;
+    assert!(lost_object.is_err_and(|error| error.is_retryable()));
+}
+
+/// With `CLAST_TEST_PROFILE=default`, this destroys 12 of 23 voters in a cluster of 66 nodes.
+#[tokio::test]
+async fn service_resumes_after_a_majority_of_voters_is_destroyed() {
+    let options: &[&str] = match std::env::var("CLAST_TEST_PROFILE").as_deref() {
+        Ok("default") => &[
+            "--profile=default",
+            "--nodes=66",
+            "--sites=6",
+            "--volume-size=8MiB",
+        ],
+        // Five voters, and volumes that survive the loss of three holders.
+        _ => &["--profile=2,3,3,1,262144"],
+    };
+    let cluster = start_cluster(options).await;
+    put_objects(&cluster, BUCKET, 4..24).await;
+    let status: Value = cluster.get_report("status", &[]).await;
+    let mut voters: Vec<String> =
+        serde_json::from_value(status["raft_groups"][0]["voters"].clone()).unwrap();
+    let voter_count = voters.len();
+    voters.truncate(voter_count / 2 + 1);
+    cluster.run_dev("destroy", &voters);
+
+    let report = run_recovery(&cluster, &["--apply"]);
+    println!(
+        "destroyed {} of {voter_count} voters: {report}",
+        voters.len()
+    );
+    assert_eq!(report["recovered_groups"][0], "cluster");
+    verify_objects(&cluster, BUCKET, 0..24).await;
+    put_objects(&cluster, BUCKET, 24..28).await;
+    cluster.wait_until_repaired().await;
+    verify_objects(&cluster, BUCKET, 0..28).await;
+}

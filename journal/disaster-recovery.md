@@ -1,0 +1,54 @@
+# Disaster recovery
+
+## The problem
+
+A group that has lost 12 of its 23 voters never elects a leader again. Forcing a new membership on a survivor is easy.
+The difficulty is everything that the lost history has already done: it issued numbers, acknowledged files, replaced
+slots and released ranges that the survivor may know nothing about, and its voters may not be dead after all.
+
+The options below were compared by reasoning, except where a test result is given.
+
+## Fencing the old voters
+
+| Option | Result |
+|---|---|
+| A higher term alone | An old voter would be enlisted with its own state, which has applied entries that the new log lacks. Twelve old voters also need no one else for a quorum |
+| An unsigned epoch in every report | Any storage node could stop all metadata with one large number |
+| A fence signed with the gateway key, carried by every inspection | Chosen. Any process can pass it on, and it costs nothing until the first recovery |
+
+The recovery epoch is also the high half of the term. "The most advanced log" then needs no special case when a second
+recovery meets replicas from before and after the first.
+
+## Keeping the restored group closed
+
+The command that closes the group is appended to the survivor's log together with the new membership. Proposing it
+afterwards would leave an interval in which a shard answers "not found". The check is in the one function that
+dispatches requests, and a request type has to opt out, so commands that are added later are refused by default.
+
+## Numbers
+
+The first plan took the highest generation and volume ID on any node. That misses nodes that are down, and commands that
+a paused gateway still holds. Each recovery epoch has its own range instead.
+
+## The length of a volume
+
+| Rule | Fault |
+|---|---|
+| The shortest file | One old disk or one lying node discards acknowledged files |
+| The longest file | An uncommitted tail on a few holders becomes a range that can never be repaired |
+| The last offset at which audited records have full rank | Chosen. It may keep an uncommitted tail, which nothing refers to |
+
+The highest generation of a slot may be a half-finished transfer, so files are ranked by what they prove. Rows of missing
+slots are unknown when the table lacks the volume, but they need not be known: any row that certifies will do.
+
+## Wrong guesses
+
+- A survivor is not merely behind. Its last entries may be ones that the lost history overwrote, so it can hold the
+  loser of a race for a key. A manifest copy therefore replaces a manifest that has none.
+- A write can be inserted into the old shard, and store its copy after the scan has passed. Ending all gateway sessions
+  before the scan closes this without a clock.
+- Gateways first restarted inside their process. Requests in flight then waited on the cancelled tasks of the old
+  instance, and two tests stalled for about 50 s each. Gateways now `exec` themselves.
+- The first version ignored empty slot files. A write that failed during the outage left one record on 3 of 9 holders
+  of an empty volume, which was then reported as lost. An empty file is evidence that nothing was committed.
+- A leader does not show that its group has a quorum: it outlives the quorum by one lease.
