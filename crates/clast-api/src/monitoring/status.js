@@ -10,7 +10,8 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 const formatCount = new Intl.NumberFormat("en").format;
 const formatNumber = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
-const formatTime = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" }).format;
+const formatTime = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium", timeZone: "UTC" }).format;
+const formatDate = (text) => text && `${text.slice(0, 16).replace("T", " ")} UTC`;
 const formatByteRate = (rate) => `${formatBytes(rate)}/s`;
 
 function formatBytes(count) {
@@ -53,7 +54,7 @@ function renderSummary(status) {
   document.title = `${verdict.headline} · Clast`;
   getElement("verdict").className = verdict.safety;
   setChildren("identity", `cluster ${status.cluster_id.slice(0, 8)} · ${location.host}`);
-  setChildren("update-time", `Updated ${formatTime(Date.now())}`);
+  setChildren("update-time", `Updated ${formatTime(Date.now())} UTC`);
   setChildren("headline", verdict.headline);
   setChildren("explanation", verdict.explanation);
   setChildren("actions", ...verdict.actions.map((action) => createElement("li", {}, action)));
@@ -69,7 +70,7 @@ function renderSummary(status) {
 function getNodeState(node) {
   if (node.is_quarantined) return "quarantined";
   if (!node.is_up) return "down";
-  return node.membership === "draining" ? "draining" : "up";
+  return node.membership === "active" ? "up" : "draining";
 }
 
 function createNodeButton(node) {
@@ -135,10 +136,18 @@ function renderRepair({ repair, durability }) {
 function renderIntegrity(status) {
   const quarantinedNames = status.nodes.filter((node) => node.is_quarantined).map((node) => node.name);
   setEntries("integrity", [
+    ["Oldest scrub pass", formatDate(status.scrub.oldest_pass_time ?? "") || "none yet"],
+    ["Left in running passes", formatBytes(status.scrub.remaining_bytes)],
+    ["Volumes overdue for scrub", formatCount(status.scrub.overdue_volume_count)],
     ["Volumes with damage", formatCount(status.damaged_volume_count)],
     ["Unreadable volumes", formatCount(status.durability.unreadable_volume_count)],
     ["Quarantined nodes", quarantinedNames.join(", ") || "none"],
   ]);
+  const findings = status.recent_findings.map(({ time, kind, node, volume }) => [
+    formatDate(time),
+    `${kind.replaceAll("_", " ")} · ${node} · volume ${volume}`,
+  ]);
+  setEntries("findings", findings.length ? findings : [["No damaged or forged data was found.", ""]]);
 }
 
 function renderServices({ raft_groups, gateways }) {

@@ -27,10 +27,12 @@ pub use self::report::{
 pub use self::verdict::{Safety, Verdict};
 use crate::context::Context;
 use crate::gateway::Gateway;
+use crate::integrity::{describe_findings, describe_scrub};
 use crate::membership::{describe_stuck_volumes, describe_transfers};
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FINDING_COUNT: usize = 5;
 
 impl Gateway {
     /// Reports the state of the cluster. This works without a quorum, when operators need it most.
@@ -113,6 +115,7 @@ fn describe_cluster(
         .filter(|&count| count > 0)
         .collect();
     let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
+    let findings = describe_findings(&view).findings.into_iter();
     let damaged_volumes = view
         .volumes()
         .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
@@ -133,6 +136,8 @@ fn describe_cluster(
         degraded_volume_count: unavailable_counts.len(),
         stuck_volume_count,
         stuck_volumes,
+        scrub: describe_scrub(context, &view),
+        recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
         repair: describe_repair(&view, remaining_seconds),

@@ -6,6 +6,7 @@ use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{DurabilityReport, Verdict};
+use crate::integrity::{FindingReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
 /// The state of the whole cluster.
@@ -39,6 +40,10 @@ pub struct StatusReport {
     pub stuck_volume_count: usize,
     /// Those volumes, at most 100 per gateway.
     pub stuck_volumes: Vec<StuckVolumeReport>,
+    /// The progress of the scrub.
+    pub scrub: ScrubReport,
+    /// The latest observations of damaged or forged data, newest first.
+    pub recent_findings: Vec<FindingReport>,
     /// The largest number of unavailable slots in one volume.
     pub max_unavailable_slot_count: usize,
     /// Repair work since the cluster was created.

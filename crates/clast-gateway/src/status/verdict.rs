@@ -55,7 +55,9 @@ impl Verdict {
             actions.push("Do not stop, wipe or remove any node, even one that is down.".into());
         }
         actions.extend(advise_on_nodes(report, repair_delay));
+        actions.extend(advise_on_repair(report));
         actions.extend(advise_on_space(report));
+        actions.extend(advise_on_scrub(report));
         Self {
             safety,
             headline: headline.into(),
@@ -135,7 +137,7 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
             )
         }),
         find_nodes(|node| node.is_quarantined).map(|names| {
-            format!("Inspect or replace {names}, in quarantine for returning forged data.")
+            format!("Inspect {names}, in quarantine. `clast integrity findings` says why.")
         }),
         find_nodes(|node| !node.is_up && node.slot_count == 0).map(|names| {
             format!("No data depends on {names}. Restart each, or run `clast cluster remove NAME`.")
@@ -145,6 +147,20 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
     ]
     .into_iter()
     .flatten()
+}
+
+fn advise_on_repair(report: &StatusReport) -> Option<String> {
+    let first = report.stuck_volumes.first().filter(|_| report.is_current)?;
+    Some(format!(
+        "Unblock the repair of volume {} ({} blocked in all): {}.",
+        first.id, report.stuck_volume_count, first.reason
+    ))
+}
+
+fn advise_on_scrub(report: &StatusReport) -> Option<String> {
+    let (count, total) = (report.scrub.overdue_volume_count, report.volume_count);
+    (count > 0)
+        .then(|| format!("Run `clast scrub --wait`: it is overdue for {count} of {total} volumes."))
 }
 
 fn advise_on_space(report: &StatusReport) -> Option<String> {

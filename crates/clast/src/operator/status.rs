@@ -63,6 +63,11 @@ impl Report for StatusReport {
                 escape_controls(&volume.reason)
             )?;
         }
+        writeln!(
+            output,
+            "Scrub\t{} volumes overdue, {} with damage that awaits repair",
+            self.scrub.overdue_volume_count, self.damaged_volume_count
+        )?;
         for group in &self.raft_groups {
             writeln!(
                 output,

@@ -1,0 +1,168 @@
+"""The status page in a real browser, the metrics, the alert rules, JSON logs and `clast status`."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from support.cluster import REPOSITORY_ROOT, start_cluster, wait_until
+from support.raw_http import send_request
+
+CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
+BROWSER_OPTIONS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-dev-shm-usage",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--window-size=1280,1000",
+]
+OBJECT_SIZE = 300_000
+MARKUP = '<img src="x" onerror="document.title=1"></section>&amp;'
+
+
+@pytest.fixture(scope="module")
+def small_cluster(clast_binary, tmp_path_factory):
+    """Nine nodes that each hold a slot of every volume, after one write and one read."""
+    directory = tmp_path_factory.mktemp("monitoring")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("CLAST_LOG_FORMAT", "json")
+        with start_cluster(clast_binary, directory, *CLUSTER_OPTIONS) as cluster:
+            client = cluster.create_client()
+            client.create_bucket(Bucket="archive")
+            client.put_object(Bucket="archive", Key="key", Body=bytes(OBJECT_SIZE))
+            client.get_object(Bucket="archive", Key="key")["Body"].read()
+            yield cluster
+
+
+@pytest.fixture(scope="module")
+def browser():
+    paths = {name: shutil.which(name) for name in ("chromium", "chromedriver")}
+    assert all(paths.values()), f"these programs must be on PATH: {paths}"
+    options = webdriver.ChromeOptions()
+    options.binary_location = paths["chromium"]
+    # Chromium refuses to start its sandbox as root.
+    for option in BROWSER_OPTIONS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(option)
+    with webdriver.Chrome(options, Service(paths["chromedriver"])) as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser, small_cluster):
+    browser.get(small_cluster.admin_endpoint)
+    wait_for_text(browser, "#verdict.safe", "The data is safe")
+    yield browser
+    # Script errors, failed requests and violations of the content security policy appear here.
+    assert browser.get_log("browser") == []
+
+
+def get_texts(page, selector):
+    script = "return [...document.querySelectorAll(arguments[0])].map(item => item.textContent)"
+    return page.execute_script(script, selector)
+
+
+def wait_for_text(page, selector, expected):
+    wait_until(
+        lambda: any(expected in text for text in get_texts(page, selector)),
+        f"{selector} contains {expected!r}",
+    )
+
+
+def fetch_metrics(cluster):
+    """Return the value of each series of both endpoints."""
+    lines = []
+    for path in ("metrics", "metrics/nodes"):
+        lines += send_request("GET", f"{cluster.admin_endpoint}/{path}").data.decode().splitlines()
+    samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    return {series.removesuffix("{}"): float(value) for series, value in samples}
+
+
+def sum_series(metrics, pattern):
+    return sum(value for series, value in metrics.items() if re.match(pattern, series))
+
+
+def wait_for_status_output(cluster, pattern):
+    command = [cluster.binary, "status", "--cluster", cluster.directory / "cluster.json"]
+    wait_until(
+        lambda: re.match(pattern, subprocess.check_output(command, text=True), re.DOTALL),
+        f"the output of `clast status` matches {pattern!r}",
+    )
+
+
+def test_gateway_and_nodes_count_a_read(small_cluster):
+    metrics = fetch_metrics(small_cluster)
+    assert metrics["clast_read_requests_total"] == 1
+    assert metrics["clast_read_first_byte_seconds_count"] == 1
+    assert metrics["clast_read_served_bytes_total"] == OBJECT_SIZE
+    assert metrics["clast_read_cross_site_bytes_total"] > 0
+    assert sum_series(metrics, "clast_node_ready") == 9
+    assert sum_series(metrics, 'clast_node_sent_bytes_total.*"read"') >= OBJECT_SIZE
+    assert sum_series(metrics, 'clast_node_received_bytes_total.*"append"') >= OBJECT_SIZE * 9 / 4
+
+
+@pytest.mark.parametrize("path", ["deploy/alerts.yml", "docs/monitoring.md"])
+def test_every_named_metric_exists(small_cluster, path):
+    expected = set(re.findall(r"\bclast_\w+[a-z]\b", (REPOSITORY_ROOT / path).read_text()))
+    actual = {series.partition("{")[0] for series in fetch_metrics(small_cluster)}
+    assert len(expected) > 15
+    assert expected - actual == set()
+
+
+def test_logs_are_json_lines(small_cluster):
+    for name in ("node-0", "gateway-0"):
+        lines = (small_cluster.directory / "logs" / f"{name}.log").read_text().splitlines()
+        assert lines
+        assert all({"timestamp", "level", "message"} <= json.loads(line).keys() for line in lines)
+
+
+def test_page_shows_the_nodes_and_plots_a_read(page):
+    assert get_texts(page, "#sites h3") == ["site-0", "site-1", "site-2"]
+    assert len(get_texts(page, "#sites button.up")) == 9
+    page.find_element("css selector", "#sites button").click()
+    wait_for_text(page, "#node-details", "node-0: up")
+    latency_line = '[aria-label="Time to first byte"] .series-0[d^="M"]'
+    wait_until(lambda: get_texts(page, latency_line), "the latency plot has a point")
+
+
+def test_page_fits_600_nodes_and_treats_markup_as_text(page, small_cluster):
+    document = send_request("GET", f"{small_cluster.admin_endpoint}/status.json").json()
+    status = document["status"]
+    status["nodes"] = [
+        status["nodes"][0] | {"name": MARKUP, "site": f"{MARKUP}{index % 6}"}
+        for index in range(600)
+    ]
+    status["verdict"]["actions"] = [MARKUP]
+    page.execute_script("window.fetch = async () => Response.json(arguments[0])", document)
+    wait_for_text(page, "#actions li", MARKUP)
+    assert get_texts(page, "#sites h3") == [f"{MARKUP}{index}" for index in range(6)]
+    assert get_texts(page, "img") == []
+    assert len(get_texts(page, "#sites button")) == 600
+    assert page.find_element("id", "sites").rect["height"] < 350
+    assert page.execute_script("return document.documentElement.scrollWidth <= innerWidth")
+
+
+def test_page_says_when_it_is_out_of_date(page):
+    page.execute_script("window.fetch = async () => new Response('', {status: 503})")
+    wait_for_text(page, "#error:not([hidden])", "out of date")
+
+
+def test_node_losses_reach_the_page_the_metrics_and_the_status_command(page, small_cluster):
+    wait_for_status_output(small_cluster, r"The data is safe\..* any 3 of .*What to do")
+    for name, safety, margin in [("node-7", "degraded", 2), ("node-8", "at_risk", 1)]:
+        small_cluster.run_dev_command("kill", name)
+        wait_for_text(page, f"#verdict.{safety}", f"any {margin} more")
+        assert fetch_metrics(small_cluster)["clast_cluster_loss_margin"] == margin
+    assert len(get_texts(page, "#sites button.down")) == 2
+    assert sum_series(fetch_metrics(small_cluster), "clast_node_ready") == 7
+    wait_for_status_output(small_cluster, r"The data is at risk.* Restart node-[78], node-[78] ")
+
+    small_cluster.run_dev_command("kill", "node-4", "node-5", "node-6")
+    wait_for_status_output(small_cluster, r"The state .* unknown.* 1\. Restore the metadata quorum")
+    small_cluster.run_dev_command("start", *(f"node-{index}" for index in range(4, 9)))
