@@ -20,6 +20,7 @@ mod validator;
 
 pub use run::{NodeConfig, NodeError, run_node};
 pub use service::StorageNode;
+pub use store::header as slot_header;
 pub use store::{DirectoryError, SlotRequirement};
 
 /// Runs `work` on a blocking thread, and propagates its panic.

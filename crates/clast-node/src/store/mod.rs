@@ -7,7 +7,7 @@ mod append;
 mod deallocation;
 mod directory;
 mod disk;
-mod header;
+pub mod header;
 mod scanner;
 mod slot_file;
 mod transfer;
