@@ -1,5 +1,7 @@
 """Authentication, limits and unsupported features."""
 
+import time
+
 import pytest
 from botocore import UNSIGNED
 from botocore.config import Config
@@ -45,6 +47,12 @@ def test_any_region_is_accepted(cluster, bucket):
 def test_presigned_urls_work(presign_url):
     assert send_request("PUT", presign_url("put_object"), body=b"data").status == 200
     assert send_request("GET", presign_url("get_object", 604_800)).data == b"data"
+
+
+def test_expired_presigned_url_is_refused(presign_url):
+    url = presign_url("get_object", 1)
+    time.sleep(2)
+    assert get_error(send_request("GET", url)) == (403, "AccessDenied")
 
 
 def test_presigned_expiry_is_limited_to_a_week(presign_url):

@@ -169,3 +169,6 @@ impl Peers {
         Some(report)
     }
 }
+
+#[cfg(test)]
+mod tests;

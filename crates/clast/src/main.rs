@@ -68,6 +68,8 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Run a storage node
     Node(server::NodeArguments),
+    /// Run several storage nodes on this machine, and restart those that fail
+    Nodes(server::SupervisorArguments),
     /// Run a gateway
     Gateway(Box<server::GatewayArguments>),
     /// Generate load on any S3 endpoint and check every byte
@@ -101,6 +103,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Volume(command) => run_async(command.run()),
         Command::Cluster(command) => run_async(command.run()),
         Command::Node(arguments) => arguments.run(),
+        Command::Nodes(arguments) => arguments.run(),
         Command::Gateway(arguments) => arguments.run(),
         Command::Bench(arguments) => run_async(arguments.run()),
         Command::Fragment(command) => command.run(),

@@ -3,6 +3,7 @@
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 
 /// Raises the soft limit on open files to the hard limit.
 pub fn raise_descriptor_limit() -> anyhow::Result<()> {
@@ -27,6 +28,18 @@ pub fn watch_termination() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Returns a token that the first termination signal cancels.
+pub fn create_shutdown_token() -> std::io::Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    let termination = watch_termination()?;
+    let guard = shutdown.clone().drop_guard();
+    tokio::spawn(async move {
+        termination.await;
+        drop(guard);
+    });
+    Ok(shutdown)
 }
 
 /// Runs `command` to completion. A termination signal drops it, so that its destructors clean up.

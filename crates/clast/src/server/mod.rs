@@ -3,6 +3,7 @@
 mod config_file;
 mod gateway;
 mod node;
+mod supervisor;
 
 use std::io::IsTerminal;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -20,6 +21,7 @@ use tracing_subscriber::EnvFilter;
 pub use config_file::apply_config_file;
 pub use gateway::GatewayArguments;
 pub use node::NodeArguments;
+pub use supervisor::SupervisorArguments;
 
 /// These libraries log routine events, such as a refused request or an unreachable peer, as errors.
 const LIBRARY_LOG_FILTER: &str = "s3s=off,openraft=off,fjall=warn,lsm_tree=error";
@@ -101,13 +103,7 @@ impl ServerArguments {
                 .build()?,
         };
         let result = runtime.block_on(async {
-            let shutdown = CancellationToken::new();
-            let termination = crate::runtime::watch_termination()?;
-            let guard = shutdown.clone().drop_guard();
-            tokio::spawn(async move {
-                termination.await;
-                drop(guard);
-            });
+            let shutdown = crate::runtime::create_shutdown_token()?;
             tokio::spawn(warn_before_expiry(bundle));
             serve(shutdown).await
         });
