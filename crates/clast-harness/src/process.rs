@@ -47,3 +47,23 @@ impl CpuMeter {
         (!self.last_samples.is_empty()).then_some(self.total_seconds)
     }
 }
+
+/// The memory and file descriptors of a set of processes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ResourceUsage {
+    /// The sum of the resident set sizes.
+    pub resident_bytes: u64,
+    /// The number of open file descriptors, sockets included.
+    pub descriptor_count: u64,
+}
+
+/// Sums the current resource use of `pids`, all of which must exist.
+pub fn measure_resources(pids: impl IntoIterator<Item = i32>) -> anyhow::Result<ResourceUsage> {
+    let mut usage = ResourceUsage::default();
+    for pid in pids {
+        let process = Process::new(pid)?;
+        usage.resident_bytes += process.stat()?.rss * procfs::page_size();
+        usage.descriptor_count += process.fd_count()? as u64;
+    }
+    Ok(usage)
+}

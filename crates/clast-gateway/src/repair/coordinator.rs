@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
+use super::throttle::Throttle;
 use super::transfer::run_transfers;
 use super::{RepairError, build_schedule, is_assigned, wait_for_view};
 use crate::context::Context;
@@ -41,6 +42,7 @@ pub(super) struct Coordinator {
     pub metrics: RepairMetrics,
     /// Traffic that the next commit or abort adds to the cluster's counters.
     pub unreported_traffic: Mutex<RepairCounters>,
+    pub throttle: Throttle,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -54,6 +56,7 @@ impl Coordinator {
         let metrics = RepairMetrics::new(&mut context.metrics.lock());
         Self {
             context,
+            throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
             newcomer_failure_times: Mutex::default(),
             move_planning: tokio::sync::Mutex::default(),
             metrics,

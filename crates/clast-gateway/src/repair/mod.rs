@@ -9,6 +9,7 @@
 //! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
+//! | `throttle` | Bound the traffic per node and per pair of sites |
 //! | `coordinator` | One volume: plan, certify, begin, commit |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
@@ -24,6 +25,7 @@ mod scheduler;
 mod span;
 mod stuck;
 mod sweep;
+mod throttle;
 mod transfer;
 
 use std::sync::Arc;

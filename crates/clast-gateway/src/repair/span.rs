@@ -54,13 +54,26 @@ impl Span<'_> {
         !self.traces.is_empty()
     }
 
-    /// Runs the chains, and returns the unverified offset at which each ended.
+    /// Runs the chains within the rate limits, and returns the unverified offset at which each ended.
     pub async fn stream_records(&self) -> Result<Vec<u64>, SpanFailure> {
-        try_join_all((0..self.plan.chains.len()).map(|index| self.stream_chain(index)))
-            .await
-            .inspect_err(|_| {
-                self.coordinator.metrics.chain_failures.inc();
-            })
+        let Coordinator {
+            context, throttle, ..
+        } = self.coordinator;
+        let length_limit = throttle
+            .acquire_tokens(
+                context,
+                self.view.topology(),
+                &self.plan,
+                self.get_length_limit(),
+            )
+            .await;
+        try_join_all(
+            (0..self.plan.chains.len()).map(|index| self.stream_chain(index, length_limit)),
+        )
+        .await
+        .inspect_err(|_| {
+            self.coordinator.metrics.chain_failures.inc();
+        })
     }
 
     /// Audits every target up to the end of its own chain (I5), so that a false end fails only the
@@ -88,10 +101,15 @@ impl Span<'_> {
         .await
     }
 
-    async fn stream_chain(&self, chain_index: usize) -> Result<u64, SpanFailure> {
+    async fn stream_chain(
+        &self,
+        chain_index: usize,
+        length_limit: u64,
+    ) -> Result<u64, SpanFailure> {
         let context = &self.coordinator.context;
         let chain = &self.plan.chains[chain_index];
-        let plan = self.build_chain_plan(chain_index);
+        let mut plan = self.build_chain_plan(chain_index);
+        plan.span.length_limit = length_limit;
         let run = async {
             self.begin_trace(chain_index, &plan).await?;
             run_chain(&context.rpc, &context.keys.gateway, &plan)

@@ -143,3 +143,27 @@ async fn page_length_is_capped_and_may_be_zero() {
         );
     }
 }
+
+#[tokio::test]
+async fn files_of_a_volume_are_listed_in_pages() {
+    let client = Fixture::start().await.client;
+    let keys: Vec<_> = (0..=MAX_PAGE_LENGTH)
+        .map(|index| format!("{index:04}"))
+        .collect();
+    for key in &keys {
+        client
+            .insert_manifest(build_insert(BUCKET, key, build_chunks([1, 2])))
+            .await
+            .unwrap();
+    }
+    let list_page = async |id, start_after| {
+        client
+            .list_volume_files(clast_planner::VolumeId(id), start_after)
+            .await
+            .unwrap()
+    };
+    let mut names = list_page(1, FileName::default()).await;
+    names.extend(list_page(1, names[MAX_PAGE_LENGTH - 1].clone()).await);
+    assert!(names.into_iter().map(|name| name.key).eq(keys));
+    assert_eq!(list_page(2, FileName::default()).await, []);
+}

@@ -181,3 +181,63 @@ async fn gateway_restart_fences_the_previous_session() {
     );
     fixture.assert_duplicates_change_nothing().await;
 }
+
+#[tokio::test]
+async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    fixture.create_volume(512).await;
+    assert!(
+        !client
+            .retire_node(&load_node(&fixture, 1).await)
+            .await
+            .unwrap()
+    );
+
+    client.set_node_quarantined(NodeId(4), true).await.unwrap();
+    let node = load_node(&fixture, 4).await;
+    assert!(client.retire_node(&node).await.unwrap());
+    assert_eq!(fixture.load_view().await.topology().get_node(node.id), None);
+    assert_eq!(
+        client
+            .update_nodes(vec![NodeUpdate::new(&node)])
+            .await
+            .unwrap(),
+        [false]
+    );
+    assert!(fixture.connect_node(4).is_retired().await.unwrap());
+    fixture.register_node(4).await;
+    assert!(load_node(&fixture, 4).await.quarantined);
+    fixture.assert_duplicates_change_nothing().await;
+
+    client
+        .set_node_membership(node.id, Membership::Removing)
+        .await
+        .unwrap();
+    assert!(
+        client
+            .retire_node(&load_node(&fixture, 4).await)
+            .await
+            .unwrap()
+    );
+    let registration = fixture
+        .connect_node(4)
+        .register_node(build_registration(4))
+        .await;
+    assert_eq!(expect_rejection(registration), Rejection::NodeRemoved);
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn late_duplicates_do_not_revert_settings() {
+    let fixture = Fixture::start().await;
+    for rebalance in [false, true] {
+        fixture
+            .client
+            .update_settings(|settings| settings.rebalance = rebalance)
+            .await
+            .unwrap();
+        assert_eq!(fixture.load_view().await.settings().rebalance, rebalance);
+    }
+    fixture.assert_duplicates_change_nothing().await;
+}

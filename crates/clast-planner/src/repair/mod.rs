@@ -14,6 +14,8 @@ mod chain;
 mod evacuation;
 mod exclusions;
 mod helper_order;
+#[cfg(test)]
+mod move_tests;
 mod moves;
 mod newcomers;
 mod schedule;

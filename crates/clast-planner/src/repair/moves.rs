@@ -184,9 +184,12 @@ impl<'a> MovePlanner<'a> {
         site: SiteId,
         rng: &mut impl Rng,
     ) -> Option<Newcomer> {
-        let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > 1.0;
+        // Gateways that place volumes concurrently leave a small imbalance, which is no reason to
+        // interrupt a writer.
+        let threshold = if volume.owner.is_some() { 2.0 } else { 1.0 };
+        let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
         let nodes = &self.sites[&site].writable_nodes;
-        if !nodes.iter().any(is_unbalanced) {
+        if volume.committed_length == 0 || !nodes.iter().any(is_unbalanced) {
             return None;
         }
         let mut holders: Vec<_> = volume

@@ -2,6 +2,7 @@
 
 mod access;
 mod certificates;
+mod churn;
 mod cli;
 mod consensus;
 #[cfg(feature = "fault-injection")]
@@ -9,6 +10,7 @@ mod faults;
 mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
+mod membership;
 mod reads;
 mod recovery;
 mod repair;

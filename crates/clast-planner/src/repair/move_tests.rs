@@ -1,0 +1,250 @@
+//! Moves are checked by applying them until the planner finds no more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use clast_codec::{Matrix, Profile};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::placement::{has_one_site_per_group, place_volume};
+use crate::{Generation, Liveness, Membership, Node, Slot, Timestamp, Volume, VolumeId};
+
+const PROFILE: Profile = Profile::DEFAULT;
+const TERABYTE: u64 = 1 << 40;
+const SLOT_LENGTH: u64 = 1 << 30;
+
+struct Cluster {
+    topology: Topology,
+    volumes: Vec<Volume>,
+    rng: ChaCha8Rng,
+}
+
+impl Cluster {
+    fn new(site_count: u16, nodes_per_site: u16) -> Self {
+        let mut cluster = Self {
+            topology: Topology::default(),
+            volumes: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(1),
+        };
+        for index in 0..site_count * nodes_per_site {
+            cluster.add_node(index / nodes_per_site, TERABYTE);
+        }
+        cluster
+    }
+
+    fn add_node(&mut self, site: u16, capacity_bytes: u64) -> NodeId {
+        let id = NodeId(self.topology.nodes().count() as u32);
+        self.topology.insert_node(Node {
+            capacity_bytes,
+            free_bytes: capacity_bytes,
+            ..Node::new(id, "node", SiteId(site))
+        });
+        id
+    }
+
+    fn modify_nodes(&mut self, ids: impl IntoIterator<Item = u32>, modify: impl Fn(&mut Node)) {
+        for id in ids {
+            let mut node = self.topology.get_node(NodeId(id)).unwrap().clone();
+            modify(&mut node);
+            self.topology.insert_node(node);
+        }
+    }
+
+    fn add_volumes(&mut self, count: u64) {
+        for id in 0..count {
+            let counts = self.count_slots();
+            let holders = place_volume(
+                PROFILE,
+                &self.topology,
+                |_| true,
+                |id| counts[&id],
+                &mut self.rng,
+            );
+            let slots = holders
+                .unwrap()
+                .into_iter()
+                .map(|node| Slot::new(node, Generation(1)));
+            self.volumes.push(Volume {
+                committed_length: SLOT_LENGTH,
+                ..Volume::new(
+                    VolumeId(id),
+                    Arc::new(Matrix::zero(48, 32)),
+                    slots.collect(),
+                )
+            });
+        }
+    }
+
+    fn count_slots(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts: BTreeMap<_, _> = self.topology.nodes().map(|node| (node.id, 0)).collect();
+        for node in self.volumes.iter().flat_map(Volume::iter_nodes) {
+            *counts.get_mut(&node).unwrap() += 1;
+        }
+        counts
+    }
+
+    /// Applies moves until there are none, checks I3 after each, and returns their number.
+    fn apply_moves(&mut self, may_rebalance: bool) -> usize {
+        let (mut move_count, mut counts) = (0, self.count_slots());
+        for _ in 0..50 {
+            let previous_count = move_count;
+            for volume in &mut self.volumes {
+                let topology = &self.topology;
+                let limit = topology
+                    .get_site_slot_limit(PROFILE)
+                    .max(count_largest_site(topology, volume));
+                let planner =
+                    MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, may_rebalance);
+                for Newcomer { slot, node } in planner.plan_moves(volume, &mut self.rng) {
+                    let source = std::mem::replace(&mut volume.slots[slot.as_usize()].node, node);
+                    *counts.get_mut(&source).unwrap() -= 1;
+                    *counts.get_mut(&node).unwrap() += 1;
+                    move_count += 1;
+                }
+                assert_eq!(BTreeSet::from_iter(volume.iter_nodes()).len(), 48);
+                assert!(count_largest_site(topology, volume) <= limit);
+            }
+            if move_count == previous_count {
+                return move_count;
+            }
+        }
+        panic!("moves have not stopped after {move_count}");
+    }
+
+    fn has_one_site_per_group(&self) -> bool {
+        self.volumes.iter().all(|volume| {
+            has_one_site_per_group(
+                PROFILE,
+                &self.topology,
+                &Vec::from_iter(volume.iter_nodes()),
+            )
+        })
+    }
+
+    fn plan_evacuation(&mut self) -> Result<BTreeMap<NodeId, Evacuation>, EvacuationError> {
+        plan_evacuation(
+            PROFILE,
+            &self.topology,
+            &self.volumes,
+            self.count_slots(),
+            &mut self.rng,
+        )
+    }
+}
+
+fn count_largest_site(topology: &Topology, volume: &Volume) -> usize {
+    let mut sites = Vec::from_iter(volume.iter_nodes().map(|node| get_site(topology, node)));
+    sites.sort_unstable();
+    sites.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn joining_nodes_get_their_share_by_capacity_and_nothing_else_moves() {
+    let mut cluster = Cluster::new(6, 13);
+    cluster.add_volumes(200);
+    cluster.apply_moves(true);
+    let new_nodes = [1, 2].map(|factor| cluster.add_node(0, factor * TERABYTE));
+    assert_eq!(cluster.apply_moves(false), 0);
+    let move_count = cluster.apply_moves(true);
+    let counts = cluster.count_slots();
+    assert_eq!(move_count, counts[&new_nodes[0]] + counts[&new_nodes[1]]);
+    for node in cluster
+        .topology
+        .nodes()
+        .filter(|node| node.site == SiteId(0))
+    {
+        let count_per_terabyte = counts[&node.id] as u64 * TERABYTE / node.capacity_bytes;
+        assert!((95..=105).contains(&count_per_terabyte), "{counts:?}");
+    }
+}
+
+#[test]
+fn groups_placed_during_a_site_outage_move_home() {
+    let mut cluster = Cluster::new(6, 10);
+    cluster.modify_nodes(0..10, |node| {
+        node.liveness = Liveness::Down {
+            since: Timestamp(0),
+        }
+    });
+    cluster.add_volumes(20);
+    cluster.apply_moves(true);
+    cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
+    let move_count = cluster.apply_moves(true);
+    assert!(cluster.has_one_site_per_group());
+    assert!((160..200).contains(&move_count), "{move_count}");
+}
+
+#[test]
+fn a_cluster_that_gains_sites_spreads_its_groups_over_them() {
+    for site_count in [1, 3, 4, 5] {
+        let mut cluster = Cluster::new(site_count, 60 / site_count);
+        cluster.add_volumes(10);
+        for index in site_count * 9..54 {
+            cluster.add_node(index / 9, TERABYTE);
+            cluster.apply_moves(true);
+        }
+        assert!(cluster.has_one_site_per_group(), "{site_count}");
+    }
+}
+
+#[test]
+fn a_drain_moves_what_its_preview_says() {
+    let mut cluster = Cluster::new(6, 9);
+    cluster.add_volumes(18);
+    cluster.modify_nodes(0..2, |node| node.membership = Membership::Draining);
+    let (preview, counts) = (cluster.plan_evacuation().unwrap(), cluster.count_slots());
+    for (node, evacuation) in &preview {
+        assert_eq!(evacuation.byte_count, counts[node] as u64 * SLOT_LENGTH);
+    }
+    let sum_field =
+        |get_field: fn(&Evacuation) -> usize| preview.values().map(get_field).sum::<usize>();
+    assert_eq!(sum_field(|evacuation| evacuation.cross_site_slot_count), 18);
+    assert_eq!(
+        sum_field(|evacuation| evacuation.slot_count),
+        cluster.apply_moves(false)
+    );
+    assert_eq!(cluster.plan_evacuation(), Ok(BTreeMap::new()));
+
+    cluster.modify_nodes(0..2, |node| node.membership = Membership::Active);
+    cluster.apply_moves(true);
+    assert!(cluster.has_one_site_per_group());
+}
+
+#[test]
+fn a_drain_needs_a_destination_with_room_for_every_slot() {
+    for (capacity_gibibytes, is_possible) in [(10, false), (11, true)] {
+        let mut cluster = Cluster::new(6, 8);
+        cluster.add_volumes(10);
+        cluster.add_node(0, capacity_gibibytes << 30);
+        cluster.modify_nodes([0], |node| node.membership = Membership::Removing);
+        assert_eq!(cluster.plan_evacuation().is_ok(), is_possible);
+    }
+}
+
+#[test]
+fn an_interrupted_move_resumes_only_while_its_reason_holds() {
+    let mut cluster = Cluster::new(6, 8);
+    cluster.add_volumes(1);
+    let newcomer = Newcomer {
+        slot: crate::SlotIndex(0),
+        node: cluster.add_node(6, TERABYTE),
+    };
+    for (membership, expected) in [(Membership::Draining, true), (Membership::Active, false)] {
+        cluster.modify_nodes([cluster.volumes[0].slots[0].node.0], |node| {
+            node.membership = membership
+        });
+        let planner = MovePlanner::new(
+            PROFILE,
+            &cluster.topology,
+            cluster.count_slots(),
+            |_| true,
+            true,
+        );
+        assert_eq!(
+            planner.is_move_useful(&cluster.volumes[0], newcomer),
+            expected
+        );
+    }
+}

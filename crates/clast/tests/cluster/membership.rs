@@ -1,0 +1,364 @@
+//! Joins, drains, removals, failed disks and interrupted transfers.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::time::Instant;
+
+use bytes::Bytes;
+use clast_gateway::membership::{MembershipReport, SettingsReport, TransferReport};
+use clast_gateway::status::{NodeReport, StatReport, StatusReport, VolumeReport};
+use clast_harness::process::Signal;
+use clast_harness::{Content, TestCluster, wait_until};
+
+use crate::PROGRAM;
+
+const BUCKET: &str = "membership";
+const OBJECT_COUNT: u64 = 12;
+
+struct Fixture {
+    cluster: TestCluster,
+}
+
+fn split_words(text: &str) -> Vec<&str> {
+    text.split(' ').collect()
+}
+
+fn generate_object(index: u64) -> Bytes {
+    Content::new(index).generate_bytes(1 << 20)
+}
+
+impl Fixture {
+    fn start(options: &str) -> Self {
+        let options = format!("--cache-size 0 --voter-replacement-delay 2s {options}");
+        let cluster = TestCluster::start_small(PROGRAM, &split_words(&options));
+        Self { cluster }
+    }
+
+    async fn store_objects(&self) {
+        let client = self.cluster.create_client(0);
+        client.create_bucket(BUCKET).await.unwrap();
+        for index in 0..OBJECT_COUNT {
+            let key = index.to_string();
+            client
+                .put_object(BUCKET, &key, generate_object(index))
+                .await
+                .unwrap();
+        }
+    }
+
+    async fn verify_objects(&self, gateway_index: usize) {
+        let client = self.cluster.create_client(gateway_index);
+        for index in 0..OBJECT_COUNT {
+            let actual = client.get_object(BUCKET, &index.to_string()).await.unwrap();
+            assert!(
+                actual == generate_object(index),
+                "object {index} has wrong content"
+            );
+        }
+    }
+
+    fn run_command(&self, command: &str) -> String {
+        let output = self.cluster.run_command(&split_words(command));
+        println!("$ clast {command}\n{output}");
+        output
+    }
+
+    fn expect_refusal(&self, command: &str, expected: &str) {
+        let output = self.cluster.try_command(&split_words(command));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected),
+            "{message}"
+        );
+    }
+
+    async fn get_status(&self) -> StatusReport {
+        self.cluster.get_report("status", &[]).await
+    }
+
+    async fn list_volumes(&self) -> Vec<VolumeReport> {
+        self.cluster.get_report("volumes", &[]).await
+    }
+
+    async fn get_volume(&self, id: u64) -> VolumeReport {
+        self.cluster.get_report(&format!("volumes/{id}"), &[]).await
+    }
+
+    async fn find_node(&self, name: &str) -> Option<NodeReport> {
+        let mut nodes = self.get_status().await.nodes.into_iter();
+        nodes.find(|node| node.name == name)
+    }
+
+    fn read_log(&self, name: &str) -> String {
+        fs::read_to_string(self.cluster.directory().join(format!("logs/{name}.log"))).unwrap()
+    }
+
+    async fn wait_until_balanced(&self, site: &str, node_count: usize) {
+        wait_until("each node is within one slot of its share", async || {
+            let mut status = self.get_status().await;
+            status.nodes.retain(|node| node.site == site && node.is_up);
+            let share = (3 * status.volume_count) as f64 / node_count as f64;
+            status.nodes.len() == node_count
+                && status.repair.active_transfer_count == 0
+                && status
+                    .nodes
+                    .iter()
+                    .all(|node| (node.slot_count as f64 - share).abs() <= 1.0)
+        })
+        .await;
+    }
+
+    /// Waits until volume `id` has a transfer that has stored records and satisfies `condition`.
+    async fn wait_for_transfer(
+        &self,
+        id: u64,
+        condition: impl Fn(&TransferReport) -> bool,
+    ) -> TransferReport {
+        let mut found = None;
+        wait_until("a transfer has made progress", async || {
+            found = self
+                .get_volume(id)
+                .await
+                .transfers
+                .into_iter()
+                .find(&condition);
+            found.as_ref().is_some_and(|transfer| {
+                let name = format!(
+                    "volumes/{id}-{}-{}.slot",
+                    transfer.slot, transfer.generation
+                );
+                let path = self.cluster.get_data_directory(&transfer.node).join(name);
+                fs::metadata(path).is_ok_and(|metadata| metadata.len() > 64 << 10)
+            })
+        })
+        .await;
+        found.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_joining_node_is_filled_and_a_leaving_node_is_emptied() {
+    let fixture = Fixture::start("--nodes 9 --volume-size 1MiB --repair-delay 1h");
+    fixture.store_objects().await;
+    fixture.expect_refusal("cluster remove node-0", "no node can take slot");
+    fixture.expect_refusal("cluster drain node-99", "no node named \"node-99\"");
+    fixture.expect_refusal(
+        "cluster set --node-repair-rate 100",
+        "node_repair_rate is 100",
+    );
+
+    fixture.cluster.run_dev("add", &["--site", "site-0"]);
+    fixture.wait_until_balanced("site-0", 4).await;
+    fixture.expect_refusal("cluster drain node-0 node-3", "no node can take slot");
+    let preview = fixture.run_command("cluster drain node-0 --dry-run --json");
+    let preview: MembershipReport = serde_json::from_str(&preview).unwrap();
+    let node = fixture.find_node("node-0").await.unwrap();
+    assert_eq!(
+        (preview.nodes[0].slot_count, "active"),
+        (node.slot_count, &*node.membership)
+    );
+
+    fixture.run_command("cluster drain node-0 --wait");
+    assert_eq!(fixture.find_node("node-0").await.unwrap().slot_count, 0);
+    fixture.run_command("cluster activate node-0");
+    fixture.run_command("cluster remove node-3 --wait");
+    assert!(fixture.find_node("node-3").await.is_none());
+    wait_until("the removed node has stopped", async || {
+        fixture
+            .read_log("node-3")
+            .contains("was removed from the cluster")
+    })
+    .await;
+
+    let status = fixture.get_status().await;
+    assert_eq!(
+        (status.degraded_volume_count, status.repair.cross_site_bytes),
+        (0, 0)
+    );
+    assert!(status.repair.fresh_slot_count > 0);
+    // Without this whole site, every read needs the moved slots.
+    fixture
+        .cluster
+        .run_dev("kill", &["node-1", "node-4", "node-7"]);
+    fixture.verify_objects(0).await;
+}
+
+#[tokio::test]
+async fn borrowed_slots_move_home_when_a_retired_node_returns() {
+    let fixture = Fixture::start("--nodes 9 --volume-size 1MiB --repair-delay 0s");
+    fixture.run_command("cluster set --retirement-delay 1s");
+    fixture.store_objects().await;
+    fixture.cluster.signal_processes(&["node-0"], Signal::STOP);
+
+    wait_until("every volume is reported as stuck", async || {
+        let status = fixture.get_status().await;
+        status.stuck_volumes.len() == status.volume_count
+    })
+    .await;
+    assert!(
+        fixture
+            .run_command("status")
+            .contains("slot of node-0; add a node to site-0")
+    );
+    let id = fixture.get_status().await.stuck_volumes[0].id;
+    let mut expected_urls = BTreeSet::new();
+    for key in (0..OBJECT_COUNT).map(|index| index.to_string()) {
+        let query = [("bucket", BUCKET), ("key", &key)];
+        let stat: StatReport = fixture.cluster.get_report("stat", &query).await;
+        expected_urls.extend(
+            stat.volumes
+                .contains(&id)
+                .then(|| format!("s3://{BUCKET}/{key}")),
+        );
+    }
+    assert!(!expected_urls.is_empty());
+    assert!(
+        fixture
+            .run_command(&format!("volume files {id}"))
+            .lines()
+            .eq(&expected_urls)
+    );
+
+    fixture.cluster.run_dev("add", &["--site", "site-3"]);
+    wait_until(
+        "the paused node is retired and no volume is stuck",
+        async || {
+            fixture.find_node("node-0").await.is_none()
+                && fixture.get_status().await.stuck_volume_count == 0
+        },
+    )
+    .await;
+    fixture.cluster.signal_processes(&["node-0"], Signal::CONT);
+    wait_until("the borrowed node is empty again", async || {
+        fixture.find_node("node-9").await.unwrap().slot_count == 0
+    })
+    .await;
+    fixture.verify_objects(0).await;
+    assert!(
+        fixture
+            .read_log("gateway-0")
+            .matches("repair is stuck")
+            .count()
+            <= 2
+    );
+}
+
+#[tokio::test]
+async fn a_failed_disk_takes_out_only_its_own_slots() {
+    let fixture = Fixture::start("--nodes 9 --volume-size 1MiB --repair-delay 1h");
+    let cluster = &fixture.cluster;
+    // The first directory also holds the Raft store.
+    let directories = [
+        cluster.get_data_directory("node-0"),
+        cluster.directory().join("disk"),
+    ];
+    cluster.run_dev("kill", &["node-0"]);
+    let exit_status = Command::new(PROGRAM)
+        .args(["dev", "start", "node-0", "--dir"])
+        .arg(cluster.directory())
+        .env(
+            "CLAST_DATA_DIRECTORIES",
+            format!("{},{}", directories[0].display(), directories[1].display()),
+        )
+        .status();
+    assert!(exit_status.unwrap().success());
+    wait_until("the node is ready again", async || {
+        fixture.read_log("node-0").matches("node is ready").count() == 2
+    })
+    .await;
+    fixture.store_objects().await;
+    let list_files = |index: usize| -> BTreeSet<_> {
+        let entries = fs::read_dir(directories[index].join("volumes")).unwrap();
+        entries
+            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .collect()
+    };
+    let (lost_files, surviving_files) = (list_files(0), list_files(1));
+    assert!(!lost_files.is_empty() && !surviving_files.is_empty());
+
+    fs::rename(&directories[0], cluster.directory().join("unmounted")).unwrap();
+    wait_until(
+        "the lost slots are recoded onto the other disk",
+        async || {
+            let list_slots = |files: &BTreeSet<String>| -> BTreeSet<_> {
+                files
+                    .iter()
+                    .filter_map(|name| Some(name.rsplit_once('-')?.0.to_owned()))
+                    .collect()
+            };
+            list_slots(&list_files(1)).is_superset(&list_slots(&lost_files))
+                && fixture.get_status().await.degraded_volume_count == 0
+        },
+    )
+    .await;
+    assert!(list_files(1).is_superset(&surviving_files));
+    cluster.run_dev("kill", &["node-3", "node-6", "node-1"]);
+    fixture.verify_objects(0).await;
+}
+
+#[tokio::test]
+async fn a_throttled_transfer_survives_its_newcomer_a_helper_and_its_coordinator() {
+    const RATE: u64 = 64 << 10;
+    const SLOT_HEADER_LENGTH: usize = 4096;
+    const MARKER_OFFSET: usize = 10_000;
+    let fixture = Fixture::start("--nodes 15 --repair-delay 1h");
+    let cluster = &fixture.cluster;
+    fixture.run_command(&format!(
+        "cluster set --rebalance off --node-repair-rate {RATE}/s"
+    ));
+    fixture.store_objects().await;
+    let client = cluster.create_client(0);
+    let padding = Content::new(OBJECT_COUNT).generate_bytes(48 << 20);
+    client.put_object(BUCKET, "padding", padding).await.unwrap();
+    let volumes = fixture.list_volumes().await.into_iter();
+    let VolumeReport { id, slots, .. } = volumes
+        .max_by_key(|volume| volume.committed_length)
+        .unwrap();
+    let get_path = |node: &str, generation: u64| {
+        cluster
+            .get_data_directory(node)
+            .join(format!("volumes/{id}-0-{generation}.slot"))
+    };
+    let mut expected = fs::read(get_path(&slots[0].node, slots[0].generation)).unwrap();
+
+    // A graceful stop releases the lease, which makes gateway-0 the coordinator.
+    cluster.signal_processes(&["gateway-1"], Signal::TERM);
+    cluster.run_dev("kill", &[&slots[0].node]);
+    let start_time = Instant::now();
+    fixture.run_command(&format!("cluster remove {}", slots[0].node));
+    let first = fixture.wait_for_transfer(id, |_| true).await;
+    cluster.run_dev("kill", &[&first.node]);
+    let second = fixture
+        .wait_for_transfer(id, |transfer| transfer.node != first.node)
+        .await;
+    cluster.run_dev("kill", &[&slots[1].node]);
+    let checkpoint = fixture
+        .wait_for_transfer(id, |transfer| transfer.audited_length > 0)
+        .await;
+    assert!(checkpoint.audited_length <= RATE * (start_time.elapsed().as_secs() + 6));
+
+    // Only a transfer that starts again from offset 0 would overwrite this marker.
+    cluster.run_dev("kill", &["gateway-0"]);
+    let path = get_path(&second.node, second.generation);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    expected[MARKER_OFFSET] ^= 1;
+    file.write_all_at(&[expected[MARKER_OFFSET]], MARKER_OFFSET as u64)
+        .unwrap();
+    let mut reader = fs::File::open(&path).unwrap();
+
+    cluster.run_dev("start", &["gateway-1"]);
+    let update = serde_json::json!({ "node_repair_rate": 1 << 30 });
+    let client = cluster.create_client(1);
+    let _: SettingsReport = client.post_command("settings", &update).await.unwrap();
+    wait_until("the slot has a new holder", async || {
+        fixture.get_volume(id).await.slots[0].node == second.node
+    })
+    .await;
+    let mut actual = Vec::new();
+    reader.read_to_end(&mut actual).unwrap();
+    assert!(actual[SLOT_HEADER_LENGTH..] == expected[SLOT_HEADER_LENGTH..]);
+    fixture.verify_objects(1).await;
+}
