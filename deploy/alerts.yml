@@ -110,6 +110,12 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has {{ $value | humanizePercentage }} free space"
           action: Add nodes to the site. Repair needs free space too.
+      - alert: ClastCertificateExpiring
+        expr: clast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          action: Issue a new bundle with `clast cluster issue`, and restart it. Check the nodes' bundles too.
       - alert: ClastReadsFailing
         expr: sum(rate(clast_read_failures_total[5m])) / sum(rate(clast_read_requests_total[5m])) > 0.001
         for: 5m

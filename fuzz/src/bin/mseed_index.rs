@@ -1,0 +1,3 @@
+#![no_main]
+
+clast_fuzz::define_target!(clast_properties::MSEED_INDEX);
