@@ -61,8 +61,9 @@ draw the same row and share the verdict.
 ## A failure is retried once before anything is excluded
 
 Excluding one neighbour turns 7 helpers in one site into about 32 in five. On a loaded machine one
-timeout is weak evidence, so a helper, edge or newcomer is excluded at its second failure, and for
-five minutes. Chain errors are relayed by untrusted nodes, so a range is marked damaged only after
+timeout is weak evidence, so a helper, edge or newcomer is excluded only after a traced rerun fails
+too ([integrity.md](integrity.md)), and for five minutes.
+Chain errors are relayed by untrusted nodes, so a range is marked damaged only after
 an audit of the helper itself. That audit does not end at the offset that the chain reported: a
 false offset inside a record would make an honest helper report damage.
 
@@ -74,8 +75,6 @@ Groups now take their own sites' nodes first.
 
 ## Known gaps
 
-- A node that passes audits but lies in the middle of a chain is not identified. The audit rejects
-  its output, so nothing is polluted, but that repair may keep failing.
 - A damaged range is repaired into a new generation on the same node, which copies the intact ranges
   locally.
 - The cluster's traffic counters omit chains that fail midway, and traffic that a gateway had not yet

@@ -99,6 +99,9 @@ fn store_findings(
     node: NodeId,
     findings: &NodeFindings,
 ) -> Outcome<()> {
+    if load_findings(transaction, node)? == *findings {
+        return Ok(());
+    }
     FINDINGS.put(transaction, node, findings)?;
     record_change(transaction, Entity::Findings(node))
 }
