@@ -28,8 +28,9 @@
 //! that was never tagged, the masks are unknown and the bound is `q / 2^128`.
 //!
 //! The zero row is always rejected, because its fragment is zero in every context. Tags do not hide
-//! payloads. Kernels other than GFNI index tables by key bytes, so the argument excludes an
-//! adversary who can observe the key holder's CPU cache.
+//! payloads. Tags and masks are combined by table lookups, and kernels other than GFNI also index
+//! tables by key bytes, so the argument excludes an adversary who can observe the key holder's CPU
+//! cache.
 
 use std::borrow::Cow;
 use std::fmt;
