@@ -85,7 +85,8 @@ pub async fn drive_chain(
     };
     let report = read_batches(&hop, scanner.await?)
         .map_ok(|batch| complete_batch(&hop, batch))
-        .try_buffer_unordered(MAX_CONCURRENT_BATCH_COUNT)
+        // In order, which bounds the deliveries that a newcomer defers.
+        .try_buffered(MAX_CONCURRENT_BATCH_COUNT)
         .try_fold(empty_report, |mut total, report| {
             total.end = total.end.max(report.end);
             total.traffic += report.traffic;

@@ -3,6 +3,11 @@
 //! Only the gateway opens and closes a transfer, and each has a higher ID than the last. A file
 //! that this process did not create for a transfer, or that has since been opened for appends,
 //! accepts none. So neither a helper nor a stale gateway can change audited bytes (I5).
+//!
+//! Deliveries arrive in any order but are written in offset order. A copy of the disk that is taken
+//! during a transfer is therefore too short for the restart check, instead of having a hole.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use clast_planner::RangeSet;
@@ -12,6 +17,9 @@ use super::header::HEADER_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
 use crate::protocol::{BeginTransfer, Deliver, FinishTransfer, SlotError, TransferId};
 use crate::validator::RecordValidator;
+
+/// More than the batches that a chain has in flight.
+const MAX_DEFERRED_DELIVERY_COUNT: usize = 16;
 
 pub(super) struct Transfer {
     id: TransferId,
@@ -25,6 +33,10 @@ struct OpenTransfer {
     /// Held until the sync, so that the kernel reports every write-back error to it.
     file: DiskFile,
     received: RangeSet,
+    /// The end of the deliveries that are written.
+    written_end: u64,
+    /// Deliveries that wait for an earlier one, by offset.
+    deferred: BTreeMap<u64, Bytes>,
 }
 
 impl Writer {
@@ -60,6 +72,8 @@ impl SlotFile {
         writer.mode = WriteMode::Staging(Transfer {
             id: request.transfer,
             open: Some(Box::new(OpenTransfer {
+                written_end: request.span.range.start,
+                deferred: BTreeMap::new(),
                 request,
                 validator,
                 file: self.open_file()?,
@@ -87,16 +101,29 @@ impl SlotFile {
             let message = format!("range {range:?} is repeated or outside the transfer");
             return Err(SlotError::InvalidRecord { message });
         }
+        if range.start != transfer.written_end
+            && transfer.deferred.len() >= MAX_DEFERRED_DELIVERY_COUNT
+        {
+            let message = format!(
+                "too many deliveries wait for offset {}",
+                transfer.written_end
+            );
+            return Err(SlotError::InvalidRecord { message });
+        }
         transfer
             .validator
             .verify_records(records.clone(), range.start)?;
         #[cfg(feature = "fault-injection")]
         let records = crate::forgery::intercept_staged_write(records);
-        transfer
-            .file
-            .write_all_at(&records, HEADER_LENGTH + range.start)
-            .map_err(|error| self.handle_error(error))?;
+        transfer.deferred.insert(range.start, records);
         transfer.received.insert(range);
+        while let Some(records) = transfer.deferred.remove(&transfer.written_end) {
+            transfer
+                .file
+                .write_all_at(&records, HEADER_LENGTH + transfer.written_end)
+                .map_err(|error| self.handle_error(error))?;
+            transfer.written_end += records.len() as u64;
+        }
         Ok(())
     }
 
@@ -110,7 +137,7 @@ impl SlotFile {
         let range = transfer.request.span.range.start..request.end;
         if range.is_empty() {
             extend_file(&transfer.file, range.end).map_err(|error| self.handle_error(error))?;
-        } else if !transfer.received.covers(&range) {
+        } else if transfer.written_end < range.end {
             let message = format!("not all of range {range:?} was delivered");
             return Err(SlotError::InvalidRecord { message });
         }
