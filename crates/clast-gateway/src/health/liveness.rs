@@ -11,6 +11,7 @@ use clast_planner::{GatewayId, Liveness, Node, Timestamp};
 const FAILURE_THRESHOLD: u32 = 2;
 /// Consecutive answers from a node that is still starting that make it suspect.
 const NOT_READY_THRESHOLD: u32 = 15;
+const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 /// Free space is committed when it has changed by this fraction of the committed value.
 const USAGE_CHANGE_DIVISOR: u64 = 20;
 const MIN_USAGE_CHANGE_BYTES: u64 = 16 << 20;
@@ -82,8 +83,11 @@ pub(super) fn plan_update(
         }
         Verdict::Suspect => {
             votes.insert(observer);
-            update.liveness =
-                (node.is_up() && votes.len() >= majority).then_some(Liveness::Down { since: now });
+            // A failure that a fast clock has dated would postpone repair by that clock's error.
+            let is_postdated = matches!(node.liveness, Liveness::Down { since }
+                if since.0 > now.0 + MAX_CLOCK_SKEW_MS);
+            update.liveness = (is_postdated || (node.is_up() && votes.len() >= majority))
+                .then_some(Liveness::Down { since: now });
         }
     }
     update.suspected_by = (votes != node.suspected_by).then_some(votes);
@@ -203,5 +207,19 @@ mod tests {
             history.record_outcome(ProbeOutcome::NotReady),
             Some(Verdict::Suspect)
         ));
+    }
+
+    #[test]
+    fn failure_time_in_the_future_is_corrected() {
+        let mut node = create_node();
+        node.liveness = Liveness::Down {
+            since: Timestamp(3_600_000),
+        };
+        let (observer, now) = (GatewayId(0), Timestamp(1000));
+        let update = plan_update(&node, &[observer], observer, Verdict::Suspect, now);
+        assert_eq!(
+            update.unwrap().liveness,
+            Some(Liveness::Down { since: now })
+        );
     }
 }

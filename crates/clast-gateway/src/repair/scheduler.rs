@@ -6,6 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_metadata::ClusterView;
 use clast_planner::repair::{RepairPriority, list_draining_slots};
@@ -23,6 +24,9 @@ use crate::context::Context;
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
 /// A move starts only while fewer volumes are running, which leaves workers free for repair.
 const MAX_MOVING_VOLUME_COUNT: usize = 4;
+
+/// Start times are on the wall clock, which may jump while the scheduler waits for one.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Scheduler {
     context: Arc<Context>,
@@ -58,10 +62,19 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
         running_volumes: HashMap::new(),
     };
     scheduler.assess_volumes(volumes);
+    let mut previous_time = Timestamp::now();
     loop {
         let now = Timestamp::now();
+        if now < std::mem::replace(&mut previous_time, now) {
+            // The clock has jumped back, so retry times may be arbitrarily far ahead.
+            scheduler.queue.clear_all_backoffs();
+            scheduler.assess_volumes(scheduler.degraded_volumes.clone());
+        }
         let next_start_time = scheduler.start_due_repairs(now);
-        let timeout = next_start_time.map(|time| time.saturating_duration_since(now));
+        let timeout = next_start_time.map(|time| {
+            time.saturating_duration_since(now)
+                .min(CLOCK_CHECK_INTERVAL)
+        });
         scheduler.update_metrics();
         let may_move = scheduler.tasks.len() < MAX_MOVING_VOLUME_COUNT;
         tokio::select! {
