@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
+use clast_harness::faults::LinkRule;
 use clast_harness::process::Signal;
 use clast_harness::{Content, TestCluster, wait_until};
 
@@ -246,26 +247,37 @@ async fn repair_survives_its_newcomer_and_its_coordinator() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
     let volume = fixture.get_longest_volume().await;
     let victim = &volume.slots[0];
-    let mut nodes = fixture.cluster.load_cluster_file().nodes.into_iter();
-    let spare = nodes.find(|node| {
-        node.site == victim.site && volume.slots.iter().all(|slot| slot.node != node.name)
-    });
-    let spare = spare.unwrap().name;
 
-    // A killed node is detected before a paused one, so transfers that use the paused node stall.
-    fixture.cluster.signal_processes(&[&spare], Signal::STOP);
+    // Frames between the nodes of the victim's site are held, so a transfer starts but cannot end.
+    let mut site_nodes = fixture.cluster.load_cluster_file().nodes;
+    site_nodes.retain(|node| node.site == victim.site);
+    let rule = LinkRule {
+        senders: vec![victim.site.clone()],
+        is_blocked: true,
+        ..LinkRule::default()
+    };
+    for node in &site_nodes {
+        fixture.cluster.set_fault(&node.name, "network", [&rule]);
+    }
     fixture.cluster.run_dev("kill", &[&victim.node]);
-    wait_until("a transfer has begun", async || {
-        let slot = &fixture.get_longest_volume().await.slots[0];
-        slot.state == SlotStatus::Repairing || slot.node != victim.node
+    let mut transfers = Vec::new();
+    wait_until("a transfer is under way", async || {
+        transfers = fixture.get_longest_volume().await.transfers;
+        !transfers.is_empty()
     })
     .await;
-    fixture.cluster.run_dev("kill", &["gateway-1"]);
+    let newcomer = transfers.remove(0).node;
+    fixture
+        .cluster
+        .run_dev("kill", &[&newcomer, "gateway-0", "gateway-1"]);
+    for node in &site_nodes {
+        fixture.cluster.clear_fault(&node.name, "network");
+    }
+    fixture.cluster.run_dev("start", &["gateway-0"]);
     fixture.wait_until_down_nodes_are_replaced(2).await;
     fixture.verify_objects().await;
 
-    fixture.cluster.run_dev("kill", &[&spare]);
-    fixture.cluster.run_dev("start", &[&spare, &victim.node]);
+    fixture.cluster.run_dev("start", &[&newcomer, &victim.node]);
     fixture.wait_until_only_current_files_remain().await;
 }
 
