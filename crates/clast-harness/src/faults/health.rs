@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checker::{Violation, ViolationKind};
@@ -101,6 +101,18 @@ impl Testbed {
                     !line.contains("slot file is lost") || self.damaged.contains(&name),
                     describe_line,
                 )?;
+            }
+            // A gateway exits some time after a second one has used its certificate.
+            if !running.contains_key(&name)
+                && self.duplicated_gateways.contains(&name)
+                && log
+                    .lines()
+                    .rev()
+                    .take(10)
+                    .any(|line| line.contains("another process has registered"))
+            {
+                self.start_processes(&[name]);
+                bail!("a superseded gateway has exited");
             }
             ViolationKind::Misbehaviour.require_that(running.contains_key(&name), || {
                 format!("{name} exited: {}", log.lines().last().unwrap_or_default())

@@ -243,6 +243,7 @@ impl Testbed {
         let options: &[&str] = if self.nodes.contains(name) {
             &["--data-directories", &path]
         } else {
+            self.duplicated_gateways.insert(name.clone());
             &["--admin-listen", "127.0.0.1:0", "--peer-cache", &path]
         };
         let child =

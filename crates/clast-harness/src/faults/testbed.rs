@@ -41,6 +41,7 @@ pub(super) struct Testbed {
     pub reserved: BTreeSet<String>,
     /// Nodes that may have lost slots since the cluster was last healthy.
     pub damaged: BTreeSet<String>,
+    pub duplicated_gateways: BTreeSet<String>,
     /// The length up to which each log has been checked.
     pub log_offsets: BTreeMap<String, usize>,
     raft_groups: Vec<RaftGroup>,
@@ -103,6 +104,7 @@ impl Testbed {
             counts: Counts::default(),
             reserved: BTreeSet::new(),
             damaged: BTreeSet::new(),
+            duplicated_gateways: BTreeSet::new(),
             log_offsets: BTreeMap::new(),
             raft_groups: Vec::new(),
             link_rules: BTreeMap::new(),
