@@ -129,7 +129,10 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
 
     begin_transfer(second).await.unwrap();
     assert_eq!(deliver_record("helper-1", first, 0).await, refused);
+    let get_file_length = || newcomer.get_slot_path(slot_file).metadata().unwrap().len();
+    let length_before = get_file_length();
     deliver_record("helper-1", second, 1).await.unwrap();
+    assert_eq!(get_file_length(), length_before, "record 1 is not deferred");
     let result = finish_transfer(second, volume.offsets[2]).await;
     assert!(
         matches!(result, Err(SlotError::InvalidRecord { .. })),
