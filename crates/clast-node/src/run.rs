@@ -145,7 +145,8 @@ async fn wait_for_fatal_failure(host: &RaftHost, directory_count: usize) -> Host
     std::future::pending().await
 }
 
-/// Joins the cluster again after a retirement during a long partition or pause.
+/// Joins the cluster again after a retirement during a long partition or pause, or after the end of
+/// another process that had registered with the same certificate.
 /// Fails once the node has been removed.
 async fn maintain_registration(
     node: &Arc<StorageNode>,
@@ -155,7 +156,7 @@ async fn maintain_registration(
     loop {
         tokio::time::sleep(RETIREMENT_CHECK_INTERVAL).await;
         let was_probed = node.was_probed.swap(false, Ordering::Relaxed);
-        if !was_probed && metadata.is_retired().await == Ok(true) {
+        if !was_probed && metadata.needs_registration(address).await == Ok(true) {
             join_cluster(node, metadata, address).await?;
         }
     }

@@ -1,11 +1,13 @@
 //! Calls about run-time settings, retired nodes and stuck volumes.
 
+use std::net::SocketAddr;
+
 use clast_planner::{GatewayId, Node, VolumeId};
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::volume_files::ListVolumeFiles;
-use crate::cluster::retirement::{IsCallerRetired, RetireNode};
+use crate::cluster::retirement::{NeedsRegistration, RetireNode};
 use crate::cluster::settings::{GetSettings, ReplaceSettings};
 use crate::cluster::stuck_volumes::ReportStuckVolumes;
 use crate::{ClusterSettings, FileName, MAX_PAGE_LENGTH, StuckVolumes};
@@ -38,8 +40,8 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Returns whether the calling node must register again to be part of the cluster.
-    pub async fn is_retired(&self) -> Result<bool> {
-        self.query_cluster(IsCallerRetired {}).await
+    pub async fn needs_registration(&self, address: SocketAddr) -> Result<bool> {
+        self.query_cluster(NeedsRegistration { address }).await
     }
 
     /// Replaces the list of the volumes that `gateway` fails to repair.

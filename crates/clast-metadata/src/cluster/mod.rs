@@ -31,7 +31,7 @@ use recovery::{
 };
 use registration::DescribeCaller;
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
-use retirement::{IsCallerRetired, RetireNode};
+use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
@@ -93,7 +93,7 @@ crate::request::define_machine! {
         ListOwnSlots,
         ListChanges,
         GetSettings,
-        IsCallerRetired,
+        NeedsRegistration,
     },
 
     fn list_candidates(&self, view: &ReadView) -> Result<Vec<Candidate>, MachineError> {

@@ -3,6 +3,8 @@
 //! The entry moves to a table that is only read by key and is not replicated to gateways. A node
 //! that returns gets its entry back, with any quarantine or drain, unless it was removed.
 
+use std::net::SocketAddr;
+
 use clast_codec::Profile;
 use clast_planner::{Membership, Node, NodeId};
 use clast_raft::{ReadView, Transaction};
@@ -60,14 +62,22 @@ pub(super) fn take_retired_node(
     Ok(node)
 }
 
+/// Whether the calling node, which listens at `address`, is retired or is listed as down at another
+/// address. The latter is what a second process with its certificate leaves behind.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct IsCallerRetired {}
+pub(crate) struct NeedsRegistration {
+    pub address: SocketAddr,
+}
 
-impl Query for IsCallerRetired {
+impl Query for NeedsRegistration {
     type Response = bool;
     const CALLERS: &'static [Role] = &[Role::Node];
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<bool> {
-        RETIRED_NODES.contains(view, find_node_id(view, &caller.name)?)
+        let id = find_node_id(view, &caller.name)?;
+        match NODES.get(view, id)? {
+            Some(node) => Ok(!node.is_up() && node.address != self.address),
+            None => RETIRED_NODES.contains(view, id),
+        }
     }
 }
