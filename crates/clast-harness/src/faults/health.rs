@@ -52,10 +52,11 @@ impl Testbed {
         for client in &self.workload.clients {
             let status: Status = client.get_report("status", &[]).await?;
             ensure!(status.is_current, "the cluster group does not answer");
-            ViolationKind::Misbehaviour
-                .require_that(status.nodes.len() == self.nodes.len(), || {
-                    format!("the members are {:?}", status.nodes)
-                })?;
+            ensure!(
+                status.nodes.len() == self.nodes.len(),
+                "the members are {:?}",
+                status.nodes
+            );
             for member in status.nodes.iter().chain(&status.gateways) {
                 ensure!(member.is_up, "{} is down", member.name);
                 ensure!(!member.is_quarantined, "{} is in quarantine", member.name);
@@ -67,6 +68,7 @@ impl Testbed {
                     "{group:?} is incomplete"
                 );
             }
+            self.raft_groups = status.raft_groups;
             let counts = [
                 status.degraded_volume_count,
                 status.damaged_volume_count,

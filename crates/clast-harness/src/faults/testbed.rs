@@ -44,7 +44,8 @@ pub(super) struct Testbed {
     pub duplicated_gateways: BTreeSet<String>,
     /// The length up to which each log has been checked.
     pub log_offsets: BTreeMap<String, usize>,
-    raft_groups: Vec<RaftGroup>,
+    /// The last known state.
+    pub raft_groups: Vec<RaftGroup>,
     /// The receivers and the rule of each network fault.
     link_rules: BTreeMap<usize, (Vec<String>, LinkRule)>,
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
+use clast_gateway::status::{SlotReport, StatusReport, VolumeReport};
 use clast_harness::faults::LinkRule;
 use clast_harness::process::Signal;
 use clast_harness::{Content, TestCluster, wait_until};
