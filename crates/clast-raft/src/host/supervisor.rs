@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::errors::Fatal;
-use openraft::{LogIdOptionExt, RaftMetrics};
-use tokio::time::sleep;
+use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Host;
@@ -19,6 +19,10 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
 /// second they outlast a snapshot transfer of an hour.
 const MAX_RETAINED_ENTRY_COUNT: u64 = 2_000_000;
 
+/// A leader that no quorum has answered for this long resigns. If it can send but not receive, its
+/// heartbeats would otherwise prevent an election forever.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// Runs until `replica` is closed.
 pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
     tokio::join!(
@@ -29,6 +33,7 @@ pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
 
 async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
     let mut leader_task = None;
+    let mut elected_at = Instant::now();
     while !replica.closed.is_cancelled() {
         if host.is_superseded(replica) && replica.get_instance().is_some() {
             tracing::warn!(group = %replica.group, "stopping a replica that a recovery superseded");
@@ -44,6 +49,7 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
         if let Some((metrics, instance)) = state {
             if let Some(vote) = leader_vote {
                 leader_task.get_or_insert_with(|| {
+                    elected_at = Instant::now();
                     let task = lead_group(
                         host.clone(),
                         instance.clone(),
@@ -52,6 +58,15 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
                     );
                     (vote, AbortOnDropHandle::new(tokio::spawn(task)))
                 });
+                let silence = metrics
+                    .last_quorum_acked
+                    .map_or(elected_at.elapsed(), |acked_at| acked_at.elapsed());
+                if silence > QUORUM_TIMEOUT && metrics.running_state.is_ok() {
+                    tracing::warn!(group = %replica.group, ?silence, "resigning: no quorum answers");
+                    if replica.fence_term(vote.leader_id.term + 1).await.is_ok() {
+                        continue;
+                    }
+                }
             }
             instance.enable_elections_unless_behind();
             let compaction =
