@@ -225,6 +225,7 @@ fn describe_volume(profile: Profile, view: &ClusterView, volume: &Volume) -> Vol
         id: volume.id.0,
         epoch: volume.epoch.0,
         committed_length: volume.committed_length,
+        released: volume.released.iter().collect(),
         owner: owner.map(|record| record.name.clone()),
         transfers: describe_transfers(topology, volume),
         slots: volume.iter_slots().map(describe_slot).collect(),

@@ -1,6 +1,7 @@
 //! The JSON documents of the admin API. Scripts depend on the field names: add, but do not rename.
 
 use std::fmt;
+use std::ops::Range;
 
 use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,8 @@ pub struct VolumeReport {
     pub epoch: u64,
     /// The committed length of each slot file in bytes.
     pub committed_length: u64,
+    /// The ranges that no file refers to, and that holders deallocate.
+    pub released: Vec<Range<u64>>,
     /// The name of the gateway that appends to the volume, or `None` if it is sealed.
     pub owner: Option<String>,
     /// The slots in group order.

@@ -1,5 +1,7 @@
 //! The parts of the admin API's reports that the checks use.
 
+use std::ops::Range;
+
 use clast_codec::Profile;
 use serde::Deserialize;
 
@@ -41,6 +43,7 @@ pub(super) struct Member {
 pub(super) struct Volume {
     pub id: u64,
     pub committed_length: u64,
+    pub released: Vec<Range<u64>>,
     pub owner: Option<String>,
     pub slots: Vec<Slot>,
 }

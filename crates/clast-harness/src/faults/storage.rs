@@ -75,18 +75,18 @@ impl Volume {
         let plan = DecodePlan::new(&matrix, &Vec::from_iter(0..files.len()), &symbol_indices)?;
         let (mut offset, mut previous_write_epoch) = (0, 0);
         while offset < self.committed_length as usize {
+            if let Some(range) = self
+                .released
+                .iter()
+                .find(|range| range.start == offset as u64)
+            {
+                offset = range.end as usize;
+                continue;
+            }
             let records: Vec<_> = files
                 .iter()
                 .map(|file| &file[SLOT_HEADER_LENGTH + offset..])
                 .collect();
-            // A released range is deallocated in every slot. The final reads show that no file is in one.
-            if records
-                .iter()
-                .all(|record| record[..RECORD_ALIGNMENT] == [0; RECORD_ALIGNMENT])
-            {
-                offset += RECORD_ALIGNMENT;
-                continue;
-            }
             let (chunk, length) = decode_records(profile, &matrix, &plan, &records)
                 .with_context(|| format!("offset {offset}"))?;
             let mut address = &records[0][16..];
