@@ -60,6 +60,8 @@ pub struct DamageReport {
     pub file: SlotFileId,
     /// The range, in record space and on record boundaries.
     pub range: Range<u64>,
+    /// Whether the node answered with an error, which is not a lie, instead of an invalid record.
+    pub is_read_error: bool,
 }
 
 impl Context {

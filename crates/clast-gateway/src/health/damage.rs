@@ -62,6 +62,9 @@ async fn classify_report(
         .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)
         .await
     {
+        Ok(Some(inspection)) if inspection.damaged.is_empty() && report.is_read_error => {
+            FindingKind::Damage
+        }
         Ok(Some(inspection)) if inspection.damaged.is_empty() => FindingKind::FalseRead,
         Ok(None) => FindingKind::Damage,
         // The inspection has recorded its own finding.

@@ -86,7 +86,11 @@ impl<'a> Attempt<'a> {
         self.last_progress_at = Instant::now();
         match result.map(|bytes| self.fragments.insert_record(slot, &bytes)) {
             Ok(Ok(())) => self.statuses[slot] = SlotStatus::Requested,
-            Ok(Err(_)) | Err(RequestError::Damaged) => self.mark_damaged(slot),
+            Ok(Err(_)) => self.mark_damaged(slot),
+            Err(RequestError::Damaged) => {
+                self.source.report_damage(slot, true);
+                self.mark_failed(slot);
+            }
             Err(RequestError::Unavailable) => self.mark_failed(slot),
         }
     }
@@ -115,7 +119,7 @@ impl<'a> Attempt<'a> {
     }
 
     fn mark_damaged(&mut self, slot: usize) {
-        self.source.report_damage(slot);
+        self.source.report_damage(slot, false);
         self.mark_failed(slot);
     }
 

@@ -200,8 +200,9 @@ impl RecordSource<'_> {
     }
 
     /// Queues the chunk's record in `slot` for repair.
-    pub fn report_damage(&self, slot: usize) {
+    pub fn report_damage(&self, slot: usize, is_read_error: bool) {
         let report = DamageReport {
+            is_read_error,
             file: self.get_slot_file(slot),
             range: self.get_record_range(),
         };
