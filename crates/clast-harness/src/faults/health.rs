@@ -47,6 +47,33 @@ impl Testbed {
             .await
     }
 
+    /// Stands in for the periodic scrub, without which undetected damage would add up beyond the tolerance.
+    pub async fn run_scrub(&self) -> Result<(), Violation> {
+        let run_command = async || {
+            let mut command = tokio::process::Command::new(self.cluster.program());
+            command
+                .args(["scrub", "--wait"])
+                .env(
+                    "CLAST_CLUSTER",
+                    self.cluster.directory().join("cluster.json"),
+                )
+                .kill_on_drop(true);
+            let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output())
+                .await
+                .context("the scrub does not end")??;
+            ensure!(
+                output.status.success(),
+                "the scrub failed: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+            Ok(())
+        };
+        self.workload
+            .history
+            .wait_until(ViolationKind::NoRecovery, RECOVERY_TIMEOUT, run_command)
+            .await
+    }
+
     async fn check_health(&mut self) -> anyhow::Result<()> {
         self.check_processes()?;
         for client in &self.workload.clients {

@@ -1,8 +1,5 @@
 //! Starts and ends each kind of fault.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -29,7 +26,6 @@ pub(super) enum HealStep {
     ClearFault(Vec<String>, &'static str),
     RemoveLinkRule(usize),
     KillExtraProcess(Box<Child>),
-    RestoreBytes(File, Vec<(u64, u8)>),
 }
 
 /// Returns those of `names` that are not in `excluded`.
@@ -112,7 +108,10 @@ impl Testbed {
             DiskFull | WriteError | ReadError | SyncError => {
                 self.fail_disks(fault, victims, rng)?
             }
-            BitRot => self.corrupt_slots(&victims, rng).await?,
+            BitRot => {
+                self.corrupt_slots(&victims, rng).await?;
+                Vec::new()
+            }
             EmptyDisk => {
                 self.kill_processes(&victims);
                 victims
@@ -173,9 +172,6 @@ impl Testbed {
                     .for_each(|name| self.cluster.clear_fault(name, fault)),
                 HealStep::RemoveLinkRule(id) => self.remove_link_rule(id),
                 HealStep::KillExtraProcess(mut child) => child.kill().await?,
-                HealStep::RestoreBytes(file, bytes) => bytes
-                    .into_iter()
-                    .try_for_each(|(offset, byte)| file.write_all_at(&[byte], offset))?,
             }
         }
         Ok(())

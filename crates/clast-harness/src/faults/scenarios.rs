@@ -194,8 +194,7 @@ impl Testbed {
         &mut self,
         victims: &[String],
         rng: &mut StdRng,
-    ) -> anyhow::Result<Vec<HealStep>> {
-        let mut steps = Vec::new();
+    ) -> anyhow::Result<()> {
         for volume in self
             .fetch_report::<Vec<Volume>>("volumes")
             .await
@@ -208,22 +207,18 @@ impl Testbed {
                 let Ok(file) = File::options().read(true).write(true).open(path) else {
                     continue;
                 };
-                let (mut original_bytes, mut byte) = (Vec::new(), [0]);
+                let mut byte = [0];
                 let mut offset = SLOT_HEADER_LENGTH as u64 + rng.random_range(0..2000);
                 while offset < SLOT_HEADER_LENGTH as u64 + volume.committed_length
                     && file.read_at(&mut byte, offset)? == 1
                 {
                     file.write_all_at(&[!byte[0]], offset)?;
-                    original_bytes.push((offset, byte[0]));
+                    self.counts.add_observations("bytes corrupted", 1);
                     offset += rng.random_range(1..MAX_CORRUPTION_DISTANCE);
                 }
-                self.counts
-                    .add_observations("bytes corrupted", original_bytes.len());
-                // No scrub pass fits between two rounds, so undetected damage would add up beyond the tolerance.
-                steps.push(HealStep::RestoreBytes(file, original_bytes));
             }
         }
-        Ok(steps)
+        Ok(())
     }
 
     pub async fn share_directory(&mut self, name: &String) -> anyhow::Result<Vec<HealStep>> {

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Counts;
 use super::checker::{Violation, ViolationKind};
-use super::plan::Fault;
+use super::plan::{Fault, FaultKind};
 use super::reports::Status;
 use super::testbed::Testbed;
 
@@ -77,6 +77,9 @@ impl Testbed {
         for round in &schedule.rounds {
             self.run_round(round, &mut rng).await?;
             self.wait_until_healthy().await?;
+            if round.iter().any(|fault| fault.kind == FaultKind::BitRot) {
+                self.run_scrub().await?;
+            }
         }
         if let Some(result) = clients.try_join_next() {
             result?;
