@@ -1,0 +1,48 @@
+# The fault harness
+
+## Problem
+
+The scripted tests each covered one fault at a chosen moment. None partitioned the network or paused a Raft leader, and
+SIGKILL leaves the page cache intact, so nothing tested `fsync`. The harness was written by a model that wrote none of
+the code that it first checked. Its record parser follows docs/formats.md, not the node's code.
+
+## Decisions
+
+Only the chosen options were built, so the rejected ones have reasons and no numbers.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Power loss | An `LD_PRELOAD` library that keeps an undo log per file and the last synced listing per directory | Hooks in `store/disk.rs` miss fjall and trust the code under test to use them. Truncating to the synced length misses fjall's preallocated journal. FUSE and device-mapper need privileges |
+| Network faults | The receiver holds frames, with a due time for each | Sleeping per frame caps throughput at one frame per delay. A TCP proxy cannot see who calls. `tc` needs privileges |
+| Checker | Online, per key: the writers that can have won, and when the key was first seen | A general linearizability search is unnecessary for write-once keys |
+| Schedule | Rounds of overlapping faults, with full health between rounds | Unbounded faults exceed P4's limit, and then a loss proves nothing |
+
+The library skips the real `fsync` and sleeps 2 ms, so many clusters can share one disk.
+
+## Defects in the product
+
+| How it was found | Defect | Fix |
+|---|---|---|
+| Seed 114 | A leader that can send but not receive suppresses elections with its heartbeats. Metadata was unavailable for the whole 60 s, with 13 of 16 nodes healthy | It moves to the next term after 8 s without a quorum |
+| Seed 2 | 18 s of EIO on reads, followed by clean audits, put two honest nodes in quarantine | An error is damage, not a false read |
+| Code reading, for `SharedNodeCertificate` | A second process with a node's certificate replaces its address, so the original stays down after the second has gone | A node that is listed as down at another address registers again |
+| Code reading | Repair deliveries were written out of order, so a disk image could have the full length and a hole | They are written in offset order |
+| Code reading | A failure time or retry time from a fast clock postponed repair by that clock's error | Probers correct future failure times, and a backward jump clears the backoffs |
+
+Two suspects needed no change. EIO on a plain read does mark the range as damaged, through the gateway. Chain tickets
+expire by wall clock, which costs only the help of a node whose clock is 15 minutes ahead.
+
+## Mistakes in the harness
+
+- It took a range as released only if all slots had zeros. An unreachable holder deallocates later, so 5 of the first 30
+  schedules failed. It now uses the volume table's list, and zeros anywhere else are a violation.
+- It ended bit rot by restoring the bytes. A node that serves a bad record and then proves the good one is, by design, a
+  liar. The scrub now repairs the rot.
+
+## Review of the repair tests
+
+Clusters of 15 nodes are needed: with 3 sites a slot cannot leave its site, and two tests take two nodes from one site.
+Exempting empty volumes is sound, because only a missing file is excused and I2 requires no record of them. But
+`repair_survives_its_newcomer_and_its_coordinator` paused one of two spare nodes, killed one of two gateways and accepted
+a finished transfer, so it could pass without interrupting anything. It now stalls the chain with a network fault, and
+kills the newcomer that the volume table names together with both gateways.
