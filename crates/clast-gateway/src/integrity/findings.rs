@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use clast_metadata::{ClusterView, Finding, FindingKind, MetadataError, Rejection};
+use clast_metadata::{ClusterView, Finding, FindingKind, MetadataError};
 use clast_planner::{SlotIndex, Timestamp, Volume};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use super::report::{FindingsReport, describe_findings, get_node_name};
 use crate::Gateway;
 use crate::context::Context;
+use crate::membership::MembershipError;
 
 /// This gateway's findings, by kind.
 #[derive(Default)]
@@ -98,14 +99,13 @@ impl Gateway {
         &self,
         name: &str,
         is_quarantined: bool,
-    ) -> Result<(), MetadataError> {
+    ) -> Result<(), MembershipError> {
         let Context {
             cluster, metadata, ..
         } = &*self.context;
         let view = cluster.refresh().await?;
         let node = view.topology().find_node(name);
-        let node =
-            node.ok_or_else(|| Rejection::InvalidArgument(format!("no node is named {name:?}")))?;
+        let node = node.ok_or_else(|| MembershipError::NoSuchNode(name.to_owned()))?;
         if is_quarantined {
             metadata.set_node_quarantined(node.id, true).await?;
         } else {
