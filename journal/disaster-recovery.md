@@ -51,4 +51,6 @@ slots are unknown when the table lacks the volume, but they need not be known: a
   instance, and two tests stalled for about 50 s each. Gateways now `exec` themselves.
 - The first version ignored empty slot files. A write that failed during the outage left one record on 3 of 9 holders
   of an empty volume, which was then reported as lost. An empty file is evidence that nothing was committed.
+- A lost rotation of the tag key looked like a lost setting. It would have put records of two keys in one volume, whose
+  audits then fail on honest nodes. The rotation is now restored from the audited records.
 - A leader does not show that its group has a quorum: it outlives the quorum by one lease.

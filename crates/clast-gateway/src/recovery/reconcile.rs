@@ -26,6 +26,8 @@ pub(super) struct VerifiedFile {
     pub id: SlotFileId,
     pub row: Vec<u8>,
     pub runs: Vec<Run>,
+    /// The key of the records, if they were audited.
+    pub tag_key_id: Option<u32>,
 }
 
 /// What is known about one volume.

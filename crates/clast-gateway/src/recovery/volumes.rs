@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::reconcile::{Evidence, Reconciled, VerifiedFile, list_committed_runs, may_be_committed};
 use super::{RETRY_DELAY, RecoveryReport, retry_request};
-use crate::audit::{AuditSubject, audit_range};
+use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
 use crate::context::{Context, get_peer};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -149,7 +149,13 @@ async fn collect_evidence(
         passed_count: audited.len() as u64,
         has_data: may_be_committed(context.profile, empty.len(), headers.len()),
     };
-    files.extend(audited);
+    // A volume has one key, so records of an older one were forged after that key had leaked.
+    let tag_key_id = audited.iter().filter_map(|file| file.tag_key_id).max();
+    files.extend(
+        audited
+            .into_iter()
+            .filter(|file| file.tag_key_id == tag_key_id),
+    );
     let evidence = Evidence {
         profile: context.profile,
         id,
@@ -176,6 +182,7 @@ fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<Veri
         id,
         row: entry.matrix.row(id.slot.as_usize()).to_vec(),
         runs: list_committed_runs(entry),
+        tag_key_id: None,
     })
 }
 
@@ -187,6 +194,7 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
         id: slot_file,
         row: Vec::new(),
         runs: Vec::new(),
+        tag_key_id: None,
     };
     let mut volume = Volume::new(slot_file.volume, Arc::new(Matrix::zero(0, 0)), Vec::new());
     let mut offset = 0;
@@ -216,8 +224,16 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
             };
             let (mut start, mut valid) = (range.start, RangeSet::default());
             while start < range.end {
-                let audit = audit_range(context, &subject, start..range.end, SURVEY_WINDOW_LENGTH);
-                let outcome = audit.await.ok()?;
+                let audit = audit_batch(
+                    context,
+                    &subject,
+                    start..range.end,
+                    SURVEY_WINDOW_LENGTH,
+                    AUDIT_TIMEOUT,
+                );
+                let (outcome, _) = audit.await.ok()?;
+                let key_id = outcome.records.first().map(|record| record.key_id);
+                file.tag_key_id = file.tag_key_id.into_iter().chain(key_id).min();
                 valid.insert(start..outcome.end);
                 outcome
                     .damaged
@@ -239,6 +255,7 @@ async fn restore_volume(
     evidence: Evidence,
 ) -> Result<Option<Reconciled>, MetadataError> {
     let entry = evidence.entry.clone();
+    let tag_key_id = evidence.files.iter().find_map(|file| file.tag_key_id);
     let reconciled = context
         .certifier
         .run_blocking(move || evidence.reconcile_volume())
@@ -251,7 +268,7 @@ async fn restore_volume(
         retry_request(|| {
             context
                 .metadata
-                .restore_volume(recovery_epoch, volume.clone())
+                .restore_volume(recovery_epoch, volume.clone(), tag_key_id)
         })
         .await?;
     }
@@ -282,7 +299,7 @@ pub(super) async fn finalize_volumes(
                 volume = retry_request(|| {
                     context
                         .metadata
-                        .restore_volume(recovery_epoch, volume.clone())
+                        .restore_volume(recovery_epoch, volume.clone(), None)
                 })
                 .await?;
             }

@@ -73,10 +73,17 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Stores `volume`, sealed and with a new write epoch, and returns the entry. The default node
     /// ID or generation in a slot means that it is unknown. The caller has certified the matrix.
-    pub async fn restore_volume(&self, recovery_epoch: u32, volume: Volume) -> Result<Volume> {
+    /// `tag_key_id` is the key of its records, if any were audited.
+    pub async fn restore_volume(
+        &self,
+        recovery_epoch: u32,
+        volume: Volume,
+        tag_key_id: Option<u32>,
+    ) -> Result<Volume> {
         self.propose_to_cluster(RestoreVolume {
             recovery_epoch,
             volume,
+            tag_key_id,
         })
         .await
     }

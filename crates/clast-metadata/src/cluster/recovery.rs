@@ -21,6 +21,7 @@ use super::registration::{CallerDescription, RegistrationClaim};
 use super::schema::{
     GATEWAYS, NODE_REGISTRATIONS, NODES, Registration, SITES, Sequence, VOLUMES, issue_generation,
 };
+use super::security::restore_rotation;
 use super::volume_store::{release_matrix, retain_matrix, store_volume};
 use super::volumes::check_matrix_shape;
 use crate::error::{Outcome, ensure_argument};
@@ -144,6 +145,8 @@ impl Command for RestoreNodes {
 pub(crate) struct RestoreVolume {
     pub recovery_epoch: u32,
     pub volume: Volume,
+    /// The key of the volume's audited records.
+    pub tag_key_id: Option<u32>,
 }
 
 impl Command for RestoreVolume {
@@ -160,6 +163,9 @@ impl Command for RestoreVolume {
             "the volume has {slot_count} slots"
         );
         fill_unknown_slots(transaction, profile, &mut volume)?;
+        if let Some(key_id) = self.tag_key_id {
+            restore_rotation(transaction, volume.id, key_id)?;
+        }
 
         let previous = VOLUMES.get(transaction, volume.id)?;
         let (epoch, write_epoch) = (previous.as_ref())

@@ -58,6 +58,21 @@ impl SecurityState {
     }
 }
 
+/// Restores a rotation that the recovered state lacks, given that `volume` has records of `key_id`.
+pub(super) fn restore_rotation(
+    transaction: &mut Transaction,
+    volume: VolumeId,
+    key_id: u32,
+) -> Outcome<()> {
+    let mut state = SECURITY_STATE.get(transaction, ())?.unwrap_or_default();
+    if state.get_tag_key_id(volume) >= key_id {
+        return Ok(());
+    }
+    state.first_volumes.insert(key_id, volume);
+    SECURITY_STATE.put(transaction, (), &state)?;
+    record_change(transaction, Entity::Security)
+}
+
 /// A change to the [`SecurityState`].
 #[derive(Serialize, Deserialize)]
 pub enum UpdateSecurity {

@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use bytes::Bytes;
+use clast_client::Request;
 use clast_harness::{Content, TestCluster, wait_until};
+use http::Method;
 use serde_json::{Value, json};
 
 const BUCKET: &str = "archive";
@@ -25,6 +27,18 @@ async fn start_cluster(options: &[&str]) -> TestCluster {
 
 fn generate_content(index: u64) -> Bytes {
     Content::new(index).generate_bytes(400_000)
+}
+
+/// Returns a miniSEED 2 record of 100 samples at 1 Hz from 2024-01-01T12:00:00.
+fn build_miniseed_record() -> Bytes {
+    let mut record = b"000001D STA01  HHZXX".to_vec();
+    let start_time = [2024, 1, 12 << 8, 0, 0];
+    let sample_layout = [100, 1, 1, 0, 1, 0, 0, 64, 48];
+    let blockette = [1000, 0, 0x0301, 9 << 8];
+    let fields: Vec<u16> = [&start_time[..], &sample_layout, &blockette].concat();
+    record.extend(fields.into_iter().flat_map(u16::to_be_bytes));
+    record.resize(512, 0);
+    record.into()
 }
 
 async fn put_objects(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
@@ -64,15 +78,12 @@ async fn verify_objects(cluster: &TestCluster, bucket: &str, indices: Range<u64>
 /// Asserts that the gateway gives no answer that an incomplete catalog would make wrong.
 async fn assert_catalog_closed(cluster: &TestCluster) {
     let client = cluster.create_client(0);
-    let errors = [
-        client.get_object(BUCKET, "absent").await.unwrap_err(),
-        client.list_objects(BUCKET, "").await.map(drop).unwrap_err(),
-        client
-            .put_object(BUCKET, "0", "other".into())
-            .await
-            .map(drop)
-            .unwrap_err(),
-    ];
+    let (read, listing, write) = tokio::join!(
+        client.get_object(BUCKET, "absent"),
+        client.list_objects(BUCKET, ""),
+        client.put_object(BUCKET, "0", "other".into()),
+    );
+    let errors = [read.map(drop), listing.map(drop), write.map(drop)].map(Result::unwrap_err);
     for error in errors {
         // A conflict is right too: the gateway may have cached the manifest.
         let is_conflict = error
@@ -163,8 +174,9 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     assert!(copy.unwrap().success());
     cluster.run_dev("start", &["node-4"]);
 
-    // The backup misses appends, volumes, a bucket, a node, and a repair of every volume.
+    // The backup misses appends, volumes, a key rotation, a bucket, a node and repairs.
     put_objects(&cluster, BUCKET, 4..12).await;
+    cluster.run_command(&["cluster", "rotate-tag-key"]);
     client.create_bucket("late").await.unwrap();
     put_objects(&cluster, "late", 12..20).await;
     let lost_site = cluster.load_cluster_file().nodes.remove(8).site;
@@ -216,6 +228,9 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     let new_files = &list_slot_files(&cluster) - &old_files;
     assert!(new_files.iter().map(|&(_, generation)| generation).min() > last_generation);
     assert_recovery_refused(&cluster);
+    cluster.run_command(&["scrub", "--wait"]);
+    let status: Value = cluster.get_report("status", &[]).await;
+    assert_eq!(status["nodes_quarantined"], 0);
 
     // The reconciled matrices tolerate the full number of losses.
     cluster.run_dev("kill", &["node-0", "node-1", "node-2"]);
@@ -226,6 +241,12 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
 #[tokio::test]
 async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
     let cluster = start_cluster(&["--nodes=10", "--catalog-shards=1"]).await;
+    let client = cluster.create_client(0);
+    client.create_bucket("waveforms").await.unwrap();
+    client
+        .put_object("waveforms", "record", build_miniseed_record())
+        .await
+        .unwrap();
     for (prefix, object_count) in [("catalog", 4), ("cluster", 5)] {
         let mut nodes = list_running_nodes(&cluster);
         let holders = cluster.get_holders(BUCKET, "0").await;
@@ -252,12 +273,21 @@ async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
         }
 
         let report = run_recovery(&cluster, &["--apply"]);
-        assert_eq!(report["object_count"], object_count, "{report}");
+        assert_eq!(report["object_count"], object_count + 1, "{report}");
         put_objects(&cluster, BUCKET, object_count..object_count + 1).await;
         verify_objects(&cluster, BUCKET, 0..object_count + 1).await;
         cluster.wait_until_repaired().await;
     }
+    cluster.run_command(&["bucket", "anonymous-read", "waveforms", "on"]);
+    let query = Request::new(Method::GET, "/fdsnws/dataselect/1/query")
+        .with_query("station", "STA01")
+        .with_query("start", "2024-01-01")
+        .with_query("end", "2024-01-02");
     let client = cluster.create_client(0);
+    assert_eq!(
+        client.send_request(&query).await.unwrap().into_body(),
+        build_miniseed_record()
+    );
     assert_eq!(client.list_objects(BUCKET, "").await.unwrap().len(), 6);
     let overwrite = client.put_object(BUCKET, "0", "other".into()).await;
     assert!(overwrite.is_err_and(|error| !error.is_retryable()));
@@ -327,6 +357,7 @@ async fn service_resumes_after_a_majority_of_voters_is_destroyed() {
     voters.truncate(voter_count / 2 + 1);
     cluster.run_dev("destroy", &voters);
 
+    println!("{}", cluster.run_command(&["cluster", "recover"]));
     let report = run_recovery(&cluster, &["--apply"]);
     println!(
         "destroyed {} of {voter_count} voters: {report}",

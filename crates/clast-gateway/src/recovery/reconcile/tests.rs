@@ -18,6 +18,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     entry.committed_length = 100;
     let files = entry.iter_slots().map(|(index, slot)| VerifiedFile {
         node: slot.node,
+        tag_key_id: None,
         id: entry.get_slot_file(index),
         row: entry.matrix.row(index.as_usize()).to_vec(),
         runs: Vec::from_iter(
