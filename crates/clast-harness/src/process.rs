@@ -1,7 +1,7 @@
 //! Signals to, and resource use of, local processes.
 
 use anyhow::Context;
-use procfs::process::Process;
+use procfs::process::{FDTarget, Process};
 use rustix::process::Pid;
 pub use rustix::process::Signal;
 
@@ -53,7 +53,8 @@ impl CpuMeter {
 pub struct ResourceUsage {
     /// The sum of the resident set sizes.
     pub resident_bytes: u64,
-    /// The number of open file descriptors, sockets included.
+    /// The number of open file descriptors, except those of existing slot files, which nodes cache
+    /// up to a limit.
     pub descriptor_count: u64,
 }
 
@@ -63,7 +64,15 @@ pub fn measure_resources(pids: impl IntoIterator<Item = i32>) -> anyhow::Result<
     for pid in pids {
         let process = Process::new(pid)?;
         usage.resident_bytes += process.stat()?.rss * procfs::page_size();
-        usage.descriptor_count += process.fd_count()? as u64;
+        usage.descriptor_count += process
+            .fd()?
+            .flatten()
+            .filter(|descriptor| !is_slot_file(&descriptor.target))
+            .count() as u64;
     }
     Ok(usage)
+}
+
+fn is_slot_file(target: &FDTarget) -> bool {
+    matches!(target, FDTarget::Path(path) if path.extension() == Some("slot".as_ref()))
 }

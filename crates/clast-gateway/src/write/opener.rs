@@ -35,6 +35,8 @@ const SEAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum OpenError {
     #[error("storage nodes are still starting")]
     Starting,
+    #[error("the volumes with room await repair")]
+    Deferred,
     #[error("this gateway's bundle lacks tag key {0}")]
     MissingTagKey(u32),
     #[error(transparent)]
@@ -89,11 +91,15 @@ impl Opener {
     }
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
-    pub(super) async fn open_volume(&self) -> Result<Appender, OpenError> {
+    ///
+    /// Unless `is_urgent`, no volume is created while a sealed one with room cannot be reopened.
+    pub(super) async fn open_volume(&self, is_urgent: bool) -> Result<Appender, OpenError> {
         self.seal_orphaned_volumes();
-        let (view, volume) = self.acquire_volume().await.inspect_err(|_| {
+        let (view, volume) = self.acquire_volume(is_urgent).await.inspect_err(|error| {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
-            self.suspects.lock().clear();
+            if !matches!(error, OpenError::Deferred) {
+                self.suspects.lock().clear();
+            }
         })?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
         let tag_key = self.fetch_tag_key(id).await?;
@@ -148,7 +154,10 @@ impl Opener {
 
     /// Becomes the owner of a volume whose holders all answer, and returns it with the view from
     /// which it was chosen.
-    async fn acquire_volume(&self) -> Result<(Arc<ClusterView>, Volume), OpenError> {
+    async fn acquire_volume(
+        &self,
+        is_urgent: bool,
+    ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
         let metadata = &self.context.metadata;
         let matrix = self.get_template_matrix().await?;
         (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
@@ -158,6 +167,12 @@ impl Opener {
                 existing,
                 mut holders,
             } = self.choose_candidate(&view)?;
+            let is_awaited = |volume: &Arc<Volume>| {
+                volume.owner.is_none() && has_room(&self.context, volume.committed_length)
+            };
+            if existing.is_none() && !is_urgent && view.volumes().any(is_awaited) {
+                return Err(OpenError::Deferred);
+            }
             let reports = probe_nodes(&self.context, view.topology(), &holders).await;
             if reports.len() < holders.len() {
                 holders.retain(|holder| !reports.contains_key(holder));

@@ -23,6 +23,11 @@ const ACTIVE_VOLUME_COUNT: usize = 2;
 /// Volumes that are kept open. The active ones fill at the same time, so each has a successor.
 const OPEN_VOLUME_COUNT: usize = 2 * ACTIVE_VOLUME_COUNT;
 
+/// One failed node can close every open volume. A gateway replaces more than one of them by new
+/// volumes only after this many chunks, so that failures do not multiply nearly empty volumes.
+const MIN_SUBMISSIONS_PER_NEW_VOLUME: usize = 16;
+
+const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Chunks wait for a volume until opening one has been failing for this long.
@@ -42,6 +47,7 @@ pub(super) struct VolumePool {
 struct PoolState {
     /// Oldest first; the first `ACTIVE_VOLUME_COUNT` are active.
     volumes: Vec<VolumeHandle>,
+    /// The chunks submitted since a volume was last opened.
     submission_count: usize,
     /// Why the latest attempt to open a volume failed.
     open_error: Option<String>,
@@ -57,8 +63,13 @@ impl PoolState {
         WriteError::Unavailable(cause.unwrap_or("no volume is open yet").to_owned())
     }
 
+    fn is_volume_urgent(&self) -> bool {
+        self.volumes.is_empty() || self.submission_count >= MIN_SUBMISSIONS_PER_NEW_VOLUME
+    }
+
     fn add_volume(&mut self, volume: VolumeHandle) {
         self.volumes.push(volume);
+        self.submission_count = 0;
         self.open_error = None;
         self.failing_since = None;
         self.is_unavailable = false;
@@ -156,10 +167,16 @@ impl VolumePool {
             while self.lock_state().volumes.len() >= OPEN_VOLUME_COUNT {
                 self.volume_removed.notified().await;
             }
-            let result = self.opener.open_volume().await;
+            let is_urgent = self.lock_state().is_volume_urgent();
+            let result = self.opener.open_volume(is_urgent).await;
             let has_failed = result.is_err();
             match result {
                 Ok(appender) => self.start_volume(appender),
+                Err(OpenError::Deferred) => {
+                    let removal = self.volume_removed.notified();
+                    let _ = tokio::time::timeout(DEFERRAL_INTERVAL, removal).await;
+                    continue;
+                }
                 Err(error) => self.state.lock().record_failure(&error),
             }
             self.open_attempted.notify_waiters();

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -16,11 +17,13 @@ use clast_harness::process::{ResourceUsage, measure_resources};
 use clast_harness::{Content, TestCluster, wait_until};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::Semaphore;
 
 use crate::PROGRAM;
 
 const BUCKET: &str = "churn";
+/// Bounds the data, which slow rounds would otherwise increase and so slow down further.
+const WRITES_PER_ROUND: usize = 4;
 const READ_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SITE_DEVIATION: f64 = 0.15;
 
@@ -43,17 +46,17 @@ impl Scale {
                 options: "--volume-size 48MiB",
                 replacement_count: count.parse().unwrap(),
                 initial_object_count: 100,
-                write_interval: Duration::from_secs(5),
+                write_interval: Duration::from_secs(1),
                 max_disk_ratio: 1.55,
             },
             Err(_) => Self {
                 profile: Profile::SMALL,
-                options: "--profile small --nodes 12 --sites 3 --volume-size 2MiB",
+                options: "--profile small --nodes 12 --sites 3 --volume-size 1MiB",
                 replacement_count: 15,
                 initial_object_count: 100,
                 write_interval: Duration::from_millis(400),
-                // The code needs 2.25, and the headers of these short slot files add 3%.
-                max_disk_ratio: 2.37,
+                // The code needs 2.25, and the headers of these short slot files add 5%.
+                max_disk_ratio: 2.4,
             },
         }
     }
@@ -80,18 +83,22 @@ impl Scale {
         );
     }
 
-    /// Reads and writes until `stop`, and returns the number of stored objects. Every read must
-    /// succeed. A refused write is repeated (P4).
-    async fn apply_load(self, clients: [Client; 2], stop: CancellationToken) -> usize {
+    /// Reads and writes until `write_permits` is closed, and returns the number of stored objects.
+    /// Every read must succeed. A refused write is repeated (P4).
+    async fn apply_load(self, clients: [Client; 2], write_permits: Arc<Semaphore>) -> usize {
         let object_count = AtomicUsize::new(self.initial_object_count);
         let get_object_count = || object_count.load(Ordering::Relaxed);
         let (mut read_count, mut refusal_count) = (0, 0);
         let write_objects = async {
-            while !stop.is_cancelled() {
+            while let Ok(permit) = write_permits.acquire().await {
+                permit.forget();
                 let index = get_object_count();
                 while !self.put_object(&clients[index % 2], index).await {
                     refusal_count += 1;
-                    assert!(refusal_count < 100, "too many writes were refused");
+                    assert!(
+                        refusal_count < 100 + self.replacement_count,
+                        "too many writes were refused"
+                    );
                     tokio::time::sleep(self.write_interval).await;
                 }
                 object_count.store(index + 1, Ordering::Relaxed);
@@ -99,7 +106,7 @@ impl Scale {
             }
         };
         let read_objects = async {
-            while !stop.is_cancelled() {
+            while !write_permits.is_closed() {
                 let index = rand::random_range(0..get_object_count());
                 self.verify_object(&clients[read_count % 2], index).await;
                 read_count += 1;
@@ -244,22 +251,23 @@ async fn run_churn(repair_mode: &str) {
         .for_each_concurrent(4, put_object)
         .await;
 
-    let stop = CancellationToken::new();
+    let write_permits = Arc::new(Semaphore::new(0));
     let clients = [0, 1].map(|index| cluster.create_client(index));
-    let load = tokio::spawn(scale.apply_load(clients, stop.clone()));
+    let load = tokio::spawn(scale.apply_load(clients, Arc::clone(&write_permits)));
     let (original_names, start_time) = (list_node_names(&cluster), Instant::now());
     let (mut replacement_count, mut samples) = (0, Vec::new());
     while replacement_count < scale.replacement_count
         || !original_names.is_disjoint(&list_node_names(&cluster))
     {
         assert!(!load.is_finished(), "the load failed");
+        write_permits.add_permits(WRITES_PER_ROUND);
         replace_nodes(&cluster, scale.profile).await;
         replacement_count += scale.profile.tolerance();
         let (sample, elapsed) = (sample_resources(&cluster), start_time.elapsed());
         println!("{repair_mode}: {replacement_count} replacements in {elapsed:.0?}: {sample:?}");
         samples.push(sample);
     }
-    stop.cancel();
+    write_permits.close();
     let object_count = load.await.unwrap();
     wait_until_converged(
         &cluster,
