@@ -1,0 +1,65 @@
+# Membership: moves, rate limits and retirement
+
+Repair alone left a joining node empty and a borrowed slot in the wrong site for ever, and every node that had ever
+registered kept a table entry and a probe task. Options without figures below were rejected by reasoning, not built. The
+figures come from the small profile on an 8-core machine with a load average above 100.
+
+## Who plans moves
+
+| Option | Problem |
+|---|---|
+| One gateway plans for the cluster | Needs a leader and a stored plan, which goes stale with every failure |
+| Every gateway computes the same global plan | Views differ, and a plan visits 140,000 volumes |
+| A pure function of one volume and the nodes' slot counts | Concurrent plans correct the same imbalance twice |
+
+The third was chosen. The counts include transfers under way, a gateway plans one move at a time, and ties are broken at
+random. A move goes only from a node above its share to one below, so a join moves nothing between old nodes.
+
+A transfer does not record whether it is a move or a repair. A gateway that takes one over asks whether it is still
+useful, which also covers a cancelled drain.
+
+The first version balanced every volume. In a new cluster it moved two empty, open volumes within seconds, because two
+gateways had placed them from the same view. Empty volumes are now skipped, and an open one needs twice the imbalance.
+
+Balance counts slots. Bytes would contradict placement, which has to count an empty volume as the space that it will
+take. The cost shows when many volumes are partly filled: with data for 33 volumes spread over 73, nodes of one site
+differed from their mean by 13.7% in bytes. With mostly full volumes the figure was 4.2%.
+
+## Failures multiplied volumes
+
+Those 73 volumes were not expected. Reopening keeps restarts from multiplying volumes, but a volume with a dead holder
+cannot be reopened, and each gateway at once replaced its four open volumes by new ones. While sealed volumes with room
+await repair, a gateway now creates one, and another only after 16 chunks. The same 15 replacements, with volumes of half
+the size, ended with 83 volumes for data that fills 80. A burst that touches every partly filled volume still costs one
+new volume per gateway.
+
+The short churn test first had the default profile's allowance of 3.3% over the code's ratio, 2.325x, and measured
+2.363x. Slot files of 200 to 450 KiB lose 3% to 5% to headers and block rounding, which no repair can recover, so the short
+form now allows 2.4x. The long form keeps 1.55x.
+
+## Where rates are enforced
+
+A bucket on each node would be exact, but a waiting hop looks like a stalled one to its successor, and a node cannot see
+the traffic of a site pair. Gateways therefore reserve tokens before a span. Dividing a rate by all live gateways would
+give a single repair 1/18 of it in a cluster with 18, so it is divided by those that have transfers in the volume table.
+
+Waiting until all buckets of a chain are free at once would starve 32-helper chains, which serve the weakest volumes.
+Reservations are served in order. They are counted in tokens, not time, so a changed rate applies to waiting spans.
+
+## Removal and retirement
+
+Marking a node removed at once would discard up to one slot of each volume and break P1 until repair ends. `remove` is
+therefore a drain that ends in removal.
+
+Deleting a dead node's entry would forget its quarantine and reset its revision, so that a late duplicate could apply
+again. The entry moves to a table that gateways do not replicate. A tombstone per node would make the change log grow, so
+one log row stands for all retirements and carries the current set of node IDs.
+
+A paused node can be retired without restarting, and would never be probed again. A node that gets no probe therefore
+asks whether it is retired, and registers again.
+
+## Known gaps
+
+- A repair that becomes due discards the progress of a move of the same volume.
+- A drain waits for a degraded volume's repair.
+- The gateways' shares of a rate are equal, whatever their demand.
