@@ -54,3 +54,6 @@ slots are unknown when the table lacks the volume, but they need not be known: a
 - A lost rotation of the tag key looked like a lost setting. It would have put records of two keys in one volume, whose
   audits then fail on honest nodes. The rotation is now restored from the audited records.
 - A leader does not show that its group has a quorum: it outlives the quorum by one lease.
+- The reverse failed too. Discovery accepted a leader only with a recent acknowledgement from a quorum, and an idle group
+  of one voter has none. Small clusters enlisted voters within the 2 s lease; 66 nodes on an overloaded 8-core machine
+  did not, and the restored leader was never found again. A sole voter is now its own quorum.

@@ -119,9 +119,11 @@ impl Instance {
     pub(crate) fn get_report(&self) -> InstanceReport {
         let receiver = self.raft.metrics();
         let metrics = receiver.borrow_watched();
-        let has_quorum = metrics
-            .last_quorum_acked
-            .is_some_and(|acked_at| acked_at.elapsed() < LEADER_LEASE);
+        // The only voter of a restored group receives no acknowledgements while it is idle.
+        let has_quorum = metrics.membership_config.voter_ids().eq([self.id])
+            || metrics
+                .last_quorum_acked
+                .is_some_and(|acked_at| acked_at.elapsed() < LEADER_LEASE);
         let is_leader = metrics.state.is_leader() && has_quorum;
         if is_leader {
             self.record_leader_contact();

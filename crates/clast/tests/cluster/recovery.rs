@@ -369,3 +369,18 @@ async fn service_resumes_after_a_majority_of_voters_is_destroyed() {
     cluster.wait_until_repaired().await;
     verify_objects(&cluster, BUCKET, 0..28).await;
 }
+
+#[tokio::test]
+async fn idle_sole_voter_remains_the_leader() {
+    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
+    cluster.run_dev("kill", &["--all"]);
+    cluster.run_dev("start", &["node-0"]);
+    wait_for_nodes(&cluster).await;
+    let output = cluster.try_command(&["cluster", "recover", "--apply"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--accept-data-loss"));
+    // Longer than the leader lease.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for group in run_recovery(&cluster, &[])["groups"].as_array().unwrap() {
+        assert!(group["quorum"] == "available" && group["is_unfinished"] == true);
+    }
+}
