@@ -36,7 +36,7 @@ def main() -> None:
     parser.add_argument(
         "--rate",
         type=float,
-        help="reads/s in `main` (default: MinIO's closed-loop rate x 2 for Clast, x 0.65 for MinIO)",
+        help="reads/s in `main` (default: MinIO's closed-loop rate x2 for Clast, x0.65 for MinIO)",
     )
     parser.add_argument(
         "--fault-program",
