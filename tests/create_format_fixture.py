@@ -1,0 +1,98 @@
+"""Writes the archive of a stopped cluster that test_formats.py opens. See docs/formats.md.
+
+The archive holds the development cluster in `cluster/`, the fragments of one chunk in
+`fragments/`, and `expected.json`, whose digests are computed from the uploaded bytes.
+"""
+
+import argparse
+import io
+import json
+import subprocess
+import tempfile
+from hashlib import sha256
+from pathlib import Path
+
+import numpy as np
+from obspy import Stream, Trace, UTCDateTime
+
+from support.cluster import Cluster, start_cluster
+from support.s3 import MIB, Upload, generate_bytes
+
+CLUSTER_OPTIONS = ["--profile", "small", "--nodes", "9", "--sites", "3", "--gateways", "1"]
+CHUNK_SIZE = 256 << 10
+# Linear combinations of periodic data are periodic, so parity slots compress too.
+PERIOD = 251
+
+
+def generate_periodic_bytes(size: int, seed: int) -> bytes:
+    return (generate_bytes(PERIOD, seed) * (size // PERIOD + 1))[:size]
+
+
+def generate_miniseed(network: str, station_count: int) -> bytes:
+    """Return an hour at 1 Hz from 2024-03-01, in which sample `i` of station `s` is `i + s`."""
+    header = {"network": network, "channel": "LHZ", "starttime": UTCDateTime("2024-03-01")}
+    traces = [
+        Trace(np.arange(3600, dtype=np.int32) + index, header | {"station": f"S{index}"})
+        for index in range(station_count)
+    ]
+    output = io.BytesIO()
+    Stream(traces).write(output, format="MSEED", reclen=512, encoding="STEIM2")
+    return output.getvalue()
+
+
+def store_files(client) -> dict[str, bytes]:
+    """Fill the bucket "archive" and return the content of each key."""
+    files = {
+        "empty": b"",
+        "inline": b"small enough to be stored in its manifest",
+        "chunks/Zürich": generate_periodic_bytes(2 * CHUNK_SIZE + 5000, seed=1),
+        "inline-index.mseed": generate_miniseed("XA", station_count=2),
+        "coded-index.mseed": generate_miniseed("XB", station_count=150),
+    }
+    for key, body in files.items():
+        client.put_object(Bucket="archive", Key=key, Body=body, Metadata={"origin": "fixture"})
+
+    client.copy_object(Bucket="archive", Key="copy", CopySource="archive/chunks/Zürich")
+    parts = [generate_periodic_bytes(5 * MIB + 1, seed=2), generate_periodic_bytes(9000, seed=3)]
+    upload = Upload(client, "archive", "multipart", Metadata={"origin": "fixture"})
+    # The replaced part leaves a released range in a volume.
+    upload.upload_part(1, generate_periodic_bytes(CHUNK_SIZE, seed=4))
+    upload.complete(upload.upload_parts(parts))
+    return files | {"copy": files["chunks/Zürich"], "multipart": b"".join(parts)}
+
+
+def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
+    """Store files, create a key, export fragments, and return the content of expected.json."""
+    client = cluster.create_client()
+    for bucket in ["archive", "private"]:
+        client.create_bucket(Bucket=bucket)
+    files = store_files(client)
+    source = ["s3://archive/multipart", "--chunk", "0"]
+    cluster.get_report("fragment", "export", *source, "--output-dir", fragment_directory)
+    cluster.get_report("scrub", "--wait")
+    return {
+        "file_digests": {key: sha256(body).hexdigest() for key, body in files.items()},
+        "chunk_digest": sha256(files["multipart"][:CHUNK_SIZE]).hexdigest(),
+        "read_key": cluster.create_key("--read", "archive"),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the clast binary that writes the cluster")
+    parser.add_argument("output", type=Path, help="the .tar.xz file to create")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        with start_cluster(arguments.binary, directory / "cluster", *CLUSTER_OPTIONS) as cluster:
+            expected = populate_cluster(cluster, directory / "fragments")
+            (directory / "expected.json").write_text(json.dumps(expected, indent=2))
+            cluster.run_dev_command("down")
+            members = ["cluster/dev.json", "cluster/credentials", "cluster/data", "fragments"]
+            command = ["tar", "--create", "--xz", "--sparse", "expected.json", *members]
+            with arguments.output.open("xb") as output:
+                subprocess.run(command, cwd=directory, stdout=output, check=True)
+
+
+if __name__ == "__main__":
+    main()

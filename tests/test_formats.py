@@ -1,0 +1,125 @@
+"""The current binary opens a cluster that an earlier one wrote in format version 1.
+
+If a test here fails, a change has broken existing archives: fix the change, and never regenerate
+the fixture. The fixture's credentials are public test values.
+"""
+
+import json
+import random
+import socket
+import subprocess
+import tarfile
+from collections.abc import Iterator
+from hashlib import sha256
+from pathlib import Path
+
+import pytest
+from obspy import UTCDateTime
+from obspy.clients.fdsn import Client
+
+from support.cluster import COMMAND_TIMEOUT_SECONDS, start_cluster
+from support.s3 import MIB, expect_error, generate_bytes, read_object
+
+FIXTURE_PATH = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
+# Below the ephemeral ports, which an outgoing connection could take before a server starts.
+SERVER_PORTS = range(20_000, 32_768)
+
+
+def iterate_free_addresses() -> Iterator[str]:
+    """Yield free ports of a random loopback address, so that concurrent runs do not collide."""
+    host = ".".join(["127", *(str(random.randrange(1, 255)) for _ in range(3))])
+    for port in SERVER_PORTS:
+        try:
+            socket.create_server((host, port)).close()
+        except OSError:
+            continue
+        yield f"{host}:{port}"
+
+
+@pytest.fixture(scope="module")
+def fixture_directory(tmp_path_factory):
+    """The extracted archive, with a new address for every process."""
+    directory = tmp_path_factory.mktemp("format-1")
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(directory, filter="data")
+    for name in ["config", "logs"]:
+        (directory / "cluster" / name).mkdir()
+    state_path = directory / "cluster" / "dev.json"
+    state = json.loads(state_path.read_text())
+    addresses = iterate_free_addresses()
+    for member in state["members"]:
+        member["address"] = next(addresses)
+        if member["admin_address"]:
+            member["admin_address"] = next(addresses)
+    state_path.write_text(json.dumps(state))
+    return directory
+
+
+@pytest.fixture(scope="module")
+def expected(fixture_directory):
+    return json.loads((fixture_directory / "expected.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def cluster(clast_binary, fixture_directory):
+    # A node that starts slowly must not cause a repair, which the scrub test would report.
+    options = ["--repair-delay", "10m", "--site-outage-delay", "10m"]
+    with start_cluster(clast_binary, fixture_directory / "cluster", *options) as cluster:
+        yield cluster
+
+
+def test_every_file_is_listed_and_readable(client, expected):
+    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
+    digests = {key: sha256(read_object(client, "archive", key)).hexdigest() for key in keys}
+    assert digests == expected["file_digests"]
+    for key in keys:
+        assert client.head_object(Bucket="archive", Key=key)["Metadata"] == {"origin": "fixture"}
+
+
+def test_access_key_keeps_its_scope(cluster, expected):
+    client = cluster.create_client(**expected["read_key"])
+    digest = sha256(read_object(client, "archive", "copy")).hexdigest()
+    assert digest == expected["file_digests"]["copy"]
+    with expect_error(403, "AccessDenied"):
+        client.put_object(Bucket="archive", Key="new", Body=b"")
+    with expect_error(403, "AccessDenied"):
+        client.list_objects_v2(Bucket="private")
+
+
+@pytest.mark.parametrize("network", ["XA", "XB"], ids=["inline index", "coded index"])
+def test_time_query_returns_the_stored_samples(cluster, network):
+    description = cluster.description
+    client = Client(
+        cluster.endpoint, user=description["access_key"], password=description["secret_key"]
+    )
+    start = UTCDateTime("2024-03-01") + 1000
+    [trace] = client.get_waveforms(network, "S1", "", "LHZ", start, start + 999)
+    assert trace.stats.starttime == start
+    assert trace.data.tolist() == list(range(1001, 2001))
+
+
+def test_scrub_accepts_every_original_slot_file(cluster, fixture_directory):
+    report = cluster.get_report("scrub", "--wait")
+    assert (report["damaged_slot_count"], report["skipped_slot_count"]) == (0, 0)
+    with tarfile.open(FIXTURE_PATH) as archive:
+        slot_names = [name for name in archive.getnames() if name.endswith(".slot")]
+    assert slot_names
+    assert [name for name in slot_names if not (fixture_directory / name).exists()] == []
+    status = cluster.get_report("status")
+    assert (status["degraded_volume_count"], status["repair"]["restored_bytes"]) == (0, 0)
+
+
+def test_cluster_accepts_a_new_file(client):
+    data = generate_bytes(MIB)
+    client.put_object(Bucket="private", Key="new", Body=data)
+    assert read_object(client, "private", "new") == data
+
+
+@pytest.mark.parametrize("indices", [(0, 1, 3, 4), (2, 5, 6, 7, 8)])
+def test_exported_fragments_decode(clast_binary, fixture_directory, expected, tmp_path, indices):
+    paths = sorted((fixture_directory / "fragments").iterdir())
+    output_path = tmp_path / "chunk"
+    command = [clast_binary, "fragment", "decode", "--output", output_path]
+    command += [paths[index] for index in indices]
+    subprocess.run(command, check=True, timeout=COMMAND_TIMEOUT_SECONDS)
+    assert sha256(output_path.read_bytes()).hexdigest() == expected["chunk_digest"]
