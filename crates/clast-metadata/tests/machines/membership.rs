@@ -205,7 +205,13 @@ async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
             .unwrap(),
         [false]
     );
-    assert!(fixture.connect_node(4).is_retired().await.unwrap());
+    assert!(
+        fixture
+            .connect_node(4)
+            .needs_registration(node.address)
+            .await
+            .unwrap()
+    );
     fixture.register_node(4).await;
     assert!(load_node(&fixture, 4).await.quarantined);
     fixture.assert_duplicates_change_nothing().await;
