@@ -19,6 +19,10 @@ the nodes already have. We drop the buffers instead, only while another read wai
 again later. The read resumes with 512 KiB and doubles, so a client that stays slow does not fetch
 4 MiB for each socket buffer that it takes. The other three options were not built.
 
+We thought that this bounded the memory. In the first overload test, a gateway with an 8 MiB read
+budget grew by 341 MiB: it had admitted about 700 stalled downloads in turn, and hyper kept 0.5 MiB
+for each. Those send buffers now have a budget of their own.
+
 ## Uploads
 
 Writes now use the admission queue of reads. Only the first chunk of a request is refused quickly;

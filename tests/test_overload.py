@@ -54,17 +54,27 @@ def has_response(connection) -> bool:
     return bool(poller.poll(0))
 
 
+def test_stalled_downloads_do_not_block_their_key_and_can_resume(cluster, bucket, object_url):
+    client = cluster.create_client(config=NO_RETRIES)
+    client.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
+    eviction_count = read_counter(cluster, "read_evictions")
+    request = SignedRequest(cluster, "GET", object_url)
+    stalled = [request.begin().getresponse() for _ in range(22)]
+    assert {response.status for response in stalled} == {200}
+    assert read_object(client, bucket, "key") == LARGE_DATA
+    assert read_counter(cluster, "read_evictions") > eviction_count
+    assert all(response.read() == LARGE_DATA for response in stalled)
+
+
 def test_excess_uploads_get_slow_down_and_spare_other_keys(cluster, bucket, object_url, other_user):
-    requests = [
-        SignedRequest(cluster, "PUT", f"{object_url}{index}") for index in range(REQUEST_COUNT)
-    ]
-    connections = [request.begin(len(CHUNK), CHUNK[:1]) for request in requests]
+    request = SignedRequest(cluster, "PUT", object_url)
+    connections = [request.begin(len(CHUNK), CHUNK[:1]) for _ in range(REQUEST_COUNT)]
     other_user.put_object(Bucket=bucket, Key="other", Body=CHUNK)
 
     # The first request is admitted, whatever happens to the others.
     connections[0].send(CHUNK[1:])
     assert receive_response(connections[0]).status == 200
-    assert read_object(other_user, bucket, "key0") == CHUNK
+    assert read_object(other_user, bucket, "key") == CHUNK
     answered = [connection for connection in connections[1:] if has_response(connection)]
     assert len(answered) > REQUEST_COUNT // 2
     assert {get_error(receive_response(connection)) for connection in answered} == {
@@ -90,17 +100,3 @@ def test_excess_downloads_get_slow_down_and_spare_other_keys(
     assert admitted[0].read() == LARGE_DATA
     for connection in connections:
         connection.close()
-
-
-def test_stalled_downloads_do_not_block_their_key_and_can_resume(cluster, bucket, object_url):
-    client = cluster.create_client(config=NO_RETRIES)
-    client.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
-    eviction_count = read_counter(cluster, "read_evictions")
-    request = SignedRequest(cluster, "GET", object_url)
-    stalled = [request.begin().getresponse() for _ in range(30)]
-    assert {response.status for response in stalled} == {200}
-    assert read_object(client, bucket, "key") == LARGE_DATA
-    assert read_counter(cluster, "read_evictions") > eviction_count
-    assert all(response.read() == LARGE_DATA for response in stalled[:3])
-    for response in stalled:
-        response.close()

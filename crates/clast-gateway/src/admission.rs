@@ -108,6 +108,24 @@ impl Admission {
         self.wait_for_permit(receiver).await
     }
 
+    /// Admits a request only if it need not wait.
+    pub fn try_admit_request(
+        self: &Arc<Self>,
+        access_key: &Arc<str>,
+        byte_count: usize,
+    ) -> Option<Permit> {
+        let mut state = self.state.lock();
+        self.has_room(state.used_bytes, state.get_usage(access_key), byte_count)
+            .then(|| self.create_permit(&mut state, access_key.clone(), byte_count))
+    }
+
+    /// A request above the limits is admitted alone.
+    fn has_room(&self, used_bytes: usize, key_usage: usize, byte_count: usize) -> bool {
+        used_bytes == 0
+            || used_bytes + byte_count <= self.limits.total_bytes
+                && key_usage + byte_count <= self.limits.bytes_per_key
+    }
+
     /// Admits read-ahead, which may use only the first half of the capacity.
     pub fn try_admit_read_ahead(
         self: &Arc<Self>,
@@ -163,9 +181,7 @@ impl Admission {
         let usage = state.get_usage(&access_key);
         let queue = state.queues.get_mut(&access_key)?;
         let waiter = queue.pop_front_if(|waiter| {
-            let has_room = state.used_bytes + waiter.byte_count <= self.limits.total_bytes
-                && usage + waiter.byte_count <= self.limits.bytes_per_key;
-            has_room || state.used_bytes == 0 || waiter.sender.is_closed()
+            self.has_room(state.used_bytes, usage, waiter.byte_count) || waiter.sender.is_closed()
         })?;
         if queue.is_empty() {
             state.queues.remove(&access_key);

@@ -18,17 +18,48 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{ReadError, ReadStream, Reader, segment::SegmentCursor, stream::resume_stream};
+use crate::admission::{Admission, AdmissionLimits, Permit};
 
 const STALL_DURATION: Duration = Duration::from_millis(750);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// The write buffer of an HTTP connection, rounded up to whole symbols.
+const SEND_BUFFER_LENGTH: u64 = 512 << 10;
 const INITIAL_RESUME_LENGTH: u64 = 512 << 10;
 
 /// A stream between two polls, and the time of the first of them.
 type StreamCell = Mutex<Option<(ReadStream, Instant)>>;
 
 /// The cells of all downloads in progress.
-#[derive(Default)]
-pub(super) struct DownloadRegistry(Mutex<Vec<Weak<StreamCell>>>);
+pub(super) struct DownloadRegistry {
+    cells: Mutex<Vec<Weak<StreamCell>>>,
+    /// Bounds the bytes that connections have taken but not sent, which no eviction can free.
+    send_buffers: Arc<Admission>,
+}
+
+impl DownloadRegistry {
+    pub fn new(read_limits: AdmissionLimits) -> Self {
+        let limits = AdmissionLimits {
+            total_bytes: 2 * read_limits.total_bytes,
+            bytes_per_key: 2 * read_limits.bytes_per_key,
+            ..read_limits
+        };
+        Self {
+            cells: Mutex::default(),
+            send_buffers: Arc::new(Admission::new(limits)),
+        }
+    }
+
+    pub fn reserve_send_buffer(
+        &self,
+        access_key: &Arc<str>,
+        length: u64,
+    ) -> Result<Permit, ReadError> {
+        let byte_count = length.min(SEND_BUFFER_LENGTH) as usize;
+        self.send_buffers
+            .try_admit_request(access_key, byte_count)
+            .ok_or(ReadError::SlowDown)
+    }
+}
 
 impl Reader {
     /// Makes `stream`, which yields `range` of `chunks`, subject to eviction.
@@ -38,15 +69,17 @@ impl Reader {
         chunks: Arc<[ChunkRef]>,
         range: Range<u64>,
         access_key: Arc<str>,
+        send_buffer: Permit,
     ) -> ReadStream {
         let cell = Arc::new(Mutex::new(Some((stream, Instant::now()))));
-        self.downloads.0.lock().push(Arc::downgrade(&cell));
+        self.downloads.cells.lock().push(Arc::downgrade(&cell));
         let download = Download {
             reader: self.clone(),
             chunks,
             remaining: range,
             access_key,
             cell,
+            _send_buffer: send_buffer,
             resume_length: INITIAL_RESUME_LENGTH,
         };
         Box::pin(stream::try_unfold(download, |mut download| async {
@@ -61,13 +94,13 @@ impl Reader {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.downloads
-                .0
+                .cells
                 .lock()
                 .retain(|cell| cell.strong_count() > 0);
             if !self.admission.has_waiters() {
                 continue;
             }
-            let cells = self.downloads.0.lock().clone();
+            let cells = self.downloads.cells.lock().clone();
             for cell in cells.iter().filter_map(Weak::upgrade) {
                 let stalled = cell
                     .lock()
@@ -86,6 +119,7 @@ struct Download {
     remaining: Range<u64>,
     access_key: Arc<str>,
     cell: Arc<StreamCell>,
+    _send_buffer: Permit,
     resume_length: u64,
 }
 

@@ -81,15 +81,16 @@ impl Reader {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_limit = (core_count * MEMORY_PER_CORE).max(MIN_MEMORY);
         let memory_limit = context.config.read_memory.unwrap_or(default_limit);
+        let limits = AdmissionLimits {
+            total_bytes: memory_limit,
+            bytes_per_key: memory_limit / 4 * 3,
+            waiters_per_key: MAX_WAITERS_PER_KEY,
+            queue_timeout: QUEUE_TIMEOUT,
+        };
         let reader = Self {
             fetcher: Arc::new(Fetcher::new(context.clone(), memory_limit / 2)),
-            admission: Arc::new(Admission::new(AdmissionLimits {
-                total_bytes: memory_limit,
-                bytes_per_key: memory_limit / 4 * 3,
-                waiters_per_key: MAX_WAITERS_PER_KEY,
-                queue_timeout: QUEUE_TIMEOUT,
-            })),
-            downloads: Arc::default(),
+            admission: Arc::new(Admission::new(limits)),
+            downloads: Arc::new(DownloadRegistry::new(limits)),
         };
         context.spawn(reader.clone().evict_stalled_downloads());
         reader
@@ -109,12 +110,18 @@ impl Reader {
         let segments = SegmentCursor::new(self.fetcher.clone(), chunks.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
-        let result =
-            stream::open_stream(segments, self.admission.clone(), access_key.clone()).await;
+        let open_download = async {
+            let send_buffer = self
+                .downloads
+                .reserve_send_buffer(&access_key, range.end - range.start)?;
+            let stream =
+                stream::open_stream(segments, self.admission.clone(), access_key.clone()).await?;
+            Ok(self.register_download(stream, chunks, range, access_key, send_buffer))
+        };
+        let result = open_download.await;
         if let Err(ReadError::SlowDown) = result {
             metrics.refusals.inc();
         }
-        let result = result.map(|stream| self.register_download(stream, chunks, range, access_key));
         metrics.observe_stream(result, start_time.elapsed())
     }
 
