@@ -42,6 +42,13 @@ The old timeout ran on decoded bytes, so a client with 1 MiB aws-chunked chunks 
 new one runs on the raw body of every request, counts only the time spent waiting for the client,
 and asks for 16 KiB per period.
 
+## Rolling restarts
+
+The first test tied each boto3 client to one gateway, with 10 attempts. On a machine with a load
+average of 120 that gateway was away for over 10 s, and one request used up its attempts on a closed
+port. That measured start-up time against boto3's backoff. The test now sends successive attempts to
+alternate gateways, with the same number of attempts.
+
 ## Open
 
 Connections are limited as a whole, not per address or key, so idle connections of one client can

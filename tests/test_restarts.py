@@ -1,5 +1,6 @@
 """SIGTERM drains a gateway, and a rolling restart fails no request of a client that retries."""
 
+import itertools
 import os
 import select
 import signal
@@ -40,6 +41,20 @@ def is_refused(request: SignedRequest) -> bool:
     return False
 
 
+def create_round_robin_client(cluster):
+    """Send each attempt to the next gateway, running or not, as round-robin DNS does."""
+    endpoints = [gateway["endpoint"] for gateway in cluster.description["gateways"]]
+    rotation = itertools.cycle(endpoints)
+
+    def redirect_request(request, **_) -> None:
+        request.url = request.url.replace(endpoints[0], next(rotation))
+
+    config = Config(retries={"mode": "standard", "total_max_attempts": 10})
+    client = cluster.create_client(config=config)
+    client.meta.events.register("before-sign.s3", redirect_request)
+    return client
+
+
 def test_sigterm_lets_transfers_finish(cluster, client, other_client, bucket, object_url):
     data = generate_bytes(16 * MIB)
     client.put_object(Bucket=bucket, Key="key", Body=data)
@@ -73,11 +88,9 @@ def test_rolling_restart_fails_no_request(cluster, client, bucket):
             assert read_object(client, bucket, key) == key.encode() + data
             keys.append(key)
 
-    # Each client stays with one gateway, so its retries have to outlast that gateway's restart.
-    config = Config(retries={"mode": "standard", "total_max_attempts": 10})
     with ThreadPoolExecutor() as executor:
         workers = [
-            executor.submit(write_and_read, index, cluster.create_client(index % 2, config))
+            executor.submit(write_and_read, index, create_round_robin_client(cluster))
             for index in range(4)
         ]
         try:
