@@ -82,8 +82,10 @@ def test_unsigned_amz_header_is_refused(cluster, client, bucket, object_url, pre
     request = SignedRequest(cluster, "PUT", object_url)
     request.headers |= unsigned_header
     assert get_error(request.send(b"data")) == (403, "AccessDenied")
-    response = send_request("PUT", presign_url("put_object"), unsigned_header, b"data")
-    assert get_error(response) == (403, "AccessDenied")
+    url = presign_url("put_object")
+    # SigV2 signs every x-amz header that is present.
+    expected_code = "AccessDenied" if "X-Amz-Signature" in url else "SignatureDoesNotMatch"
+    assert get_error(send_request("PUT", url, unsigned_header, b"data")) == (403, expected_code)
     assert_bucket_is_empty(client, bucket)
 
 
