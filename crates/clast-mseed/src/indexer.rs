@@ -1,6 +1,8 @@
 //! Builds the index of a byte stream that arrives in slices of any length.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
 
 use crate::index::check_limits;
 use crate::scanner::{Boundary, Item, scan_item};
