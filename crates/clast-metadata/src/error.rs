@@ -71,7 +71,7 @@ pub enum Rejection {
     #[error("invalid placement: {0}")]
     InvalidPlacement(String),
     /// A search has more results than its caller accepts.
-    #[error("more than {max_row_count} rows match")]
+    #[error("the search selects more than {max_row_count} rows, or examines too many")]
     TooManyRows {
         /// The caller's limit.
         max_row_count: usize,

@@ -9,6 +9,8 @@ use crate::catalog::secondary::{Cursor, FindSecondaryRows, GetExclusion, SetExcl
 use crate::{Exclusion, ObjectRow, Rejection, RowSelector};
 
 const SELECTORS_PER_REQUEST: usize = 500;
+/// Bounds the work of a search that examines many rows but selects few.
+const MAX_PAGE_COUNT_PER_SHARD: usize = 250;
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns every row that matches a pattern in `buckets` and one of `selectors`, with the index
@@ -21,7 +23,7 @@ impl<T: Transport> MetadataClient<T> {
     ) -> Result<Vec<(usize, ObjectRow)>> {
         let row_count = &AtomicUsize::new(0);
         let search_shard = |shard| async move {
-            let mut rows = Vec::new();
+            let (mut rows, mut page_count) = (Vec::new(), 0);
             for (batch_index, batch) in selectors.chunks(SELECTORS_PER_REQUEST).enumerate() {
                 let mut next_cursor = Some(Cursor::default());
                 while let Some(cursor) = next_cursor {
@@ -31,8 +33,10 @@ impl<T: Transport> MetadataClient<T> {
                         cursor,
                     };
                     let page = self.query_shard(shard, query).await?;
-                    if row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
-                        > max_row_count
+                    page_count += 1;
+                    if page_count > MAX_PAGE_COUNT_PER_SHARD
+                        || row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
+                            > max_row_count
                     {
                         return Err(Rejection::TooManyRows { max_row_count }.into());
                     }
