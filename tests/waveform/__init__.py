@@ -1,0 +1,1 @@
+"""Tests of the time index and the FDSN services."""

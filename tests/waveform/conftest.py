@@ -1,0 +1,27 @@
+"""Fixtures: a small-profile cluster with a station proxy, and an archive for each test."""
+
+import itertools
+
+import pytest
+
+from support.cluster import start_cluster
+from support.station_service import start_station_service
+from support.waveforms import Archive
+
+NETWORK_NUMBERS = itertools.count(10)
+
+
+@pytest.fixture(scope="package")
+def waveform_cluster(clast_binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("waveform-cluster")
+    options = ["--profile", "small", "--nodes", "9", "--sites", "3", "--cache-size", "0"]
+    with (
+        start_station_service() as url,
+        start_cluster(clast_binary, directory, *options, "--station-url", url) as cluster,
+    ):
+        yield cluster
+
+
+@pytest.fixture
+def archive(waveform_cluster):
+    return Archive(waveform_cluster, str(next(NETWORK_NUMBERS)))
