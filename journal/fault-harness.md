@@ -23,6 +23,7 @@ The library skips the real `fsync` and sleeps 2 ms, so many clusters can share o
 
 | How it was found | Defect | Fix |
 |---|---|---|
+| Seed 129 | fjall 3.1.14 does not sync `keyspaces/` after it creates a keyspace. Power loss on all nodes removed three directories of every replica, and with them all metadata. Earlier seeds dropped only some entries and recovered, which hid it | The store syncs that directory |
 | Seed 114 | A leader that can send but not receive suppresses elections with its heartbeats. Metadata was unavailable for the whole 60 s, with 13 of 16 nodes healthy | It moves to the next term after 8 s without a quorum |
 | Seed 2 | 18 s of EIO on reads, followed by clean audits, put two honest nodes in quarantine | An error is damage, not a false read |
 | Code reading; then seeds 111, 115, 122, 125 and 128 | A second process with a node's certificate replaces its address, so the original stays down after the second has gone | A node that is listed as down at another address registers again |

@@ -149,14 +149,20 @@ impl Store {
 }
 
 pub(super) fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace, StoreError> {
-    Ok(database.keyspace(name, || {
+    let keyspace = database.keyspace(name, || {
         // An unpartitioned filter or index can be too large for the cache, and every lookup would
         // then read all of it again.
         KeyspaceCreateOptions::default()
             .max_memtable_size(MEMTABLE_SIZE)
             .filter_block_partitioning_policy(PartitioningPolicy::all(true))
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
-    })?)
+    })?;
+    // fjall does not sync the entry of a new keyspace's directory, so a power loss could remove it.
+    let directory = keyspace.path().join("..");
+    std::fs::File::open(&directory)
+        .and_then(|file| file.sync_all())
+        .map_err(StoreError::for_path(&directory))?;
+    Ok(keyspace)
 }
 
 /// Syncs the journal, opens the current state and deletes the remains of interrupted transfers.
