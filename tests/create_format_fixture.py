@@ -44,7 +44,7 @@ def store_files(client) -> dict[str, bytes]:
     """Fill the bucket "archive" and return the content of each key."""
     files = {
         "empty": b"",
-        "inline": b"small enough to be stored in its manifest",
+        "short": b"shorter than one symbol",
         "chunks/Zürich": generate_periodic_bytes(2 * CHUNK_SIZE + 5000, seed=1),
         "inline-index.mseed": generate_miniseed("XA", station_count=2),
         "coded-index.mseed": generate_miniseed("XB", station_count=150),
