@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::ClusterView;
+use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, VolumeId};
 use tokio::task::{self, JoinError, JoinSet};
@@ -173,6 +173,11 @@ impl Scheduler {
     }
 
     fn finish_repair(&mut self, result: Result<(task::Id, Result<(), RepairError>), JoinError>) {
+        // A lost quorum is no fault of one volume, and status reports it separately.
+        let lacks_quorum = matches!(
+            result,
+            Ok((_, Err(RepairError::Metadata(MetadataError::Unavailable(_)))))
+        );
         let (task, error) = match result {
             Ok((task, result)) => (task, result.err().map(|error| error.to_string())),
             Err(error) => (error.id(), Some(error.to_string())),
@@ -188,7 +193,9 @@ impl Scheduler {
             }
             Some(error) => {
                 tracing::debug!(%volume, error, "repair failed and will be retried");
-                self.stuck_reasons.lock().insert(volume, error);
+                if !lacks_quorum {
+                    self.stuck_reasons.lock().insert(volume, error);
+                }
                 self.queue.record_failure(volume, Timestamp::now());
             }
         }
