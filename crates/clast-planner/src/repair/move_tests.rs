@@ -18,6 +18,7 @@ const SLOT_LENGTH: u64 = 1 << 30;
 struct Cluster {
     topology: Topology,
     volumes: Vec<Volume>,
+    cross_site_move_count: usize,
     rng: ChaCha8Rng,
 }
 
@@ -26,6 +27,7 @@ impl Cluster {
         let mut cluster = Self {
             topology: Topology::default(),
             volumes: Vec::new(),
+            cross_site_move_count: 0,
             rng: ChaCha8Rng::seed_from_u64(1),
         };
         for index in 0..site_count * nodes_per_site {
@@ -102,6 +104,8 @@ impl Cluster {
                     *counts.get_mut(&source).unwrap() -= 1;
                     *counts.get_mut(&node).unwrap() += 1;
                     move_count += 1;
+                    self.cross_site_move_count +=
+                        usize::from(get_site(topology, source) != get_site(topology, node));
                 }
                 assert_eq!(BTreeSet::from_iter(volume.iter_nodes()).len(), 48);
                 assert!(count_largest_site(topology, volume) <= limit);
@@ -171,9 +175,9 @@ fn groups_placed_during_a_site_outage_move_home() {
     cluster.add_volumes(20);
     cluster.apply_moves(true);
     cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
-    let move_count = cluster.apply_moves(true);
+    cluster.apply_moves(true);
     assert!(cluster.has_one_site_per_group());
-    assert!((160..200).contains(&move_count), "{move_count}");
+    assert_eq!(cluster.cross_site_move_count, 20 * PROFILE.group_size());
 }
 
 #[test]
