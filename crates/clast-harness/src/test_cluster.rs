@@ -59,8 +59,20 @@ impl TestCluster {
     /// The variable `CLAST_PROGRAM` overrides `program`, for a test binary that runs on another machine.
     pub fn start(program: impl Into<PathBuf>, options: &[&str]) -> Self {
         let cluster = Self::new(program);
-        cluster.run_dev("up", &[&["--port", "0"], options].concat());
+        cluster.create_processes(options);
         cluster
+    }
+
+    /// Runs the first `dev up`.
+    pub(crate) fn create_processes(&self, options: &[&str]) {
+        // With an address of its own, no other cluster can take the port of a stopped gateway.
+        let [first, second, third] = [(); 3].map(|()| rand::random_range(1..255));
+        let host = format!("--host=127.{first}.{second}.{third}");
+        let mut arguments = [&["--port", "0"], options].concat();
+        if !options.contains(&"--https") {
+            arguments.push(&host);
+        }
+        self.run_dev("up", &arguments);
     }
 
     /// Starts 12 nodes in 3 sites with the small profile. `options` may override these.

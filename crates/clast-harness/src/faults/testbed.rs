@@ -70,7 +70,7 @@ impl Testbed {
             Machine::new(cluster.directory(), name).create_control_file()?;
         }
         let options = format!(
-            "--port 0 --profile {profile_name} --nodes {node_count} --sites {site_count} --gateways {GATEWAY_COUNT} \
+            "--profile {profile_name} --nodes {node_count} --sites {site_count} --gateways {GATEWAY_COUNT} \
              --volume-size {volume_size} --repair-delay 1s --site-outage-delay 4s \
              --cache-size {} --repair-mode {} --encrypt-loopback={}",
             if schedule.seed % 5 == 4 { "16MiB" } else { "0" },
@@ -81,7 +81,7 @@ impl Testbed {
             },
             schedule.seed % 7 == 6,
         );
-        cluster.run_dev("up", &Vec::from_iter(options.split(' ')));
+        cluster.create_processes(&Vec::from_iter(options.split(' ')));
         let create_client = |index| {
             Client::new(ClientConfig {
                 timeout: REQUEST_TIMEOUT,

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -128,9 +129,12 @@ impl DevCluster {
             cluster.state.add_node(&get_site(index))?;
         }
         for index in 0..options.gateways.unwrap_or(2) {
-            cluster
-                .state
-                .add_gateway(index, &get_site(index), options.port.unwrap_or(9000))?;
+            cluster.state.add_gateway(
+                index,
+                &get_site(index),
+                options.host.unwrap_or(Ipv4Addr::LOCALHOST),
+                options.port.unwrap_or(9000),
+            )?;
         }
         cluster
             .state

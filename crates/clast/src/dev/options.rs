@@ -1,5 +1,7 @@
 //! The options of `clast dev up`.
 
+use std::net::Ipv4Addr;
+
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use clast_codec::Profile;
@@ -21,6 +23,9 @@ pub struct UpOptions {
     /// Number of gateways [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=100))]
     pub gateways: Option<u16>,
+    /// Address on which the gateways of a new cluster listen [default: 127.0.0.1]
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "https")]
+    pub host: Option<Ipv4Addr>,
     /// S3 port of the first gateway; admin ports start 100 higher; 0 picks free ports [default: 9000]
     #[arg(long, value_parser = value_parser!(u16).range(..=65_000))]
     pub port: Option<u16>,

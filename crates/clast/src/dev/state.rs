@@ -99,8 +99,14 @@ impl DevState {
     }
 
     /// Adds the gateway at `index`. A `base_port` of 0 picks free ports.
-    pub fn add_gateway(&mut self, index: u16, site: &str, base_port: u16) -> anyhow::Result<()> {
-        let (address, admin_address) = self.choose_gateway_addresses(index, base_port)?;
+    pub fn add_gateway(
+        &mut self,
+        index: u16,
+        site: &str,
+        host: Ipv4Addr,
+        base_port: u16,
+    ) -> anyhow::Result<()> {
+        let (address, admin_address) = self.choose_gateway_addresses(index, host, base_port)?;
         let name = format!("gateway-{index}");
         self.members.push(Member {
             name,
@@ -130,12 +136,11 @@ impl DevState {
     fn choose_gateway_addresses(
         &self,
         index: u16,
+        host: Ipv4Addr,
         base_port: u16,
     ) -> anyhow::Result<(SocketAddr, SocketAddr)> {
-        let get_addresses = |port| {
-            [port, port + ADMIN_PORT_OFFSET]
-                .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        };
+        let get_addresses =
+            |port| [port, port + ADMIN_PORT_OFFSET].map(|port| SocketAddr::from((host, port)));
         if base_port != 0 {
             return Ok(get_addresses(base_port + index).into());
         }
