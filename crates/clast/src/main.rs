@@ -18,7 +18,7 @@ mod simulate;
 mod validity;
 mod waveform;
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
@@ -74,6 +74,8 @@ enum Command {
     Gateway(Box<server::GatewayArguments>),
     /// Generate load on any S3 endpoint and check every byte
     Bench(bench::BenchArguments),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
     /// Export the fragments of a chunk, and recode or decode them offline
     #[command(subcommand)]
     Fragment(fragment::FragmentCommand),
@@ -105,6 +107,11 @@ fn run_command() -> anyhow::Result<()> {
         Command::Node(arguments) => arguments.run(),
         Command::Nodes(arguments) => arguments.run(),
         Command::Gateway(arguments) => arguments.run(),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "clast", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
         Command::Bench(arguments) => run_async(arguments.run()),
         Command::Fragment(command) => command.run(),
         Command::Simulate(arguments) => arguments.run(),
