@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_node::record::{ChunkKind, get_record_length};
@@ -26,6 +27,9 @@ use crate::release::PendingChunk;
 
 /// Appends in flight per volume. Small chunks that arrive beyond it share the next append.
 const MAX_APPEND_COUNT: usize = 16;
+
+/// The time between length commits while further appends are in flight.
+const BULK_COMMIT_INTERVAL: Duration = Duration::from_millis(150);
 
 type Reply = oneshot::Sender<Result<PendingChunk, WriteError>>;
 
@@ -121,6 +125,7 @@ impl VolumeTask {
         let mut appends = FuturesOrdered::new();
         let mut commit = pin!(Fuse::terminated());
         let mut committing_count = 0;
+        let mut last_commit_time = Instant::now();
         let mut is_accepting = true;
         while is_accepting || !self.replies.is_empty() {
             tokio::select! {
@@ -136,9 +141,17 @@ impl VolumeTask {
                 verdict = &mut commit => self.finish_commit(committing_count, verdict)?,
                 Ok(()) = views.changed() => self.check_view(&self.context.cluster.get_view())?,
             }
+            // A commit costs every voter an fsync, so a stream of full chunks shares a few.
+            let chunk_size = self.context.profile.chunk_size();
+            let may_defer = !appends.is_empty()
+                && last_commit_time.elapsed() < BULK_COMMIT_INTERVAL
+                && (self.durable_chunks.iter())
+                    .all(|chunk| chunk.address.length as usize == chunk_size);
             if commit.is_terminated()
+                && !may_defer
                 && let Some(advance) = self.get_length_advance()
             {
+                last_commit_time = Instant::now();
                 committing_count = self.durable_chunks.len();
                 commit.set(committer.commit_length(advance).fuse());
             }
