@@ -1,6 +1,7 @@
 //! The state that all subsystems of a gateway share.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use clast_codec::Profile;
@@ -16,7 +17,7 @@ use crate::certifier::Certifier;
 use crate::config::GatewayConfig;
 use crate::integrity::FindingCounters;
 use crate::keys::Keys;
-use crate::read::CircuitBreakers;
+use crate::read::{CircuitBreakers, FragmentLatency};
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
 
@@ -45,6 +46,7 @@ pub struct Context {
     pub metrics: Mutex<Registry>,
     /// Cancelled when the gateway stops.
     pub shutdown: CancellationToken,
+    pub(crate) fragment_latency: Arc<FragmentLatency>,
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,

@@ -215,6 +215,7 @@ pub(crate) async fn join_cluster(
         keys,
         certifier: Certifier::new(profile),
         circuit_breakers: CircuitBreakers::default(),
+        fragment_latency: Arc::default(),
         metrics: Mutex::new(Registry::with_prefix("clast")),
         shutdown: CancellationToken::new(),
         abandoned_chunks: Default::default(),

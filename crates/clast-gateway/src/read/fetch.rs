@@ -51,7 +51,7 @@ impl Fetcher {
         let cache_size = context.config.cache_size;
         Self {
             metrics,
-            hedge_policy: HedgePolicy::new(),
+            hedge_policy: HedgePolicy::new(context.fragment_latency.clone()),
             buffer_pool: BufferPool::new(MAX_IDLE_BUFFER_BYTES),
             extra_memory: Semaphore::new(extra_memory_limit),
             plans: Cache::new(PLAN_CACHE_CAPACITY),

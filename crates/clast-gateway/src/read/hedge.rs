@@ -5,53 +5,43 @@
 //! of the ordinary requests.
 
 use std::{
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
+
+use super::FragmentLatency;
 
 /// A read that has received nothing for this long hedges regardless of the token bucket.
 pub(super) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Covers scheduling delays, which do not shrink with the usual latency.
 const DELAY_MARGIN: Duration = Duration::from_millis(15);
-const INITIAL_LATENCY: Duration = Duration::from_millis(40);
-/// The estimate moves by this fraction of itself per step.
-const STEP_DIVISOR: u64 = 512;
-/// Nine steps up for a slower sample and one down for a faster one balance at the 90th percentile.
-const UPWARD_STEP_COUNT: u64 = 9;
 /// Each needed symbol earns one token, so hedges add at most 4% once the burst is spent.
 const TOKENS_PER_HEDGED_FRAGMENT: usize = 25;
 const MAX_TOKEN_COUNT: usize = 4096 * TOKENS_PER_HEDGED_FRAGMENT;
 
 pub(super) struct HedgePolicy {
-    p90_latency_nanoseconds: AtomicU64,
+    latency: Arc<FragmentLatency>,
     token_count: AtomicUsize,
 }
 
 impl HedgePolicy {
-    pub fn new() -> Self {
+    pub fn new(latency: Arc<FragmentLatency>) -> Self {
         Self {
-            p90_latency_nanoseconds: AtomicU64::new(INITIAL_LATENCY.as_nanos() as u64),
+            latency,
             token_count: AtomicUsize::new(MAX_TOKEN_COUNT),
         }
     }
 
     /// Returns how long a read may go without a response before its open requests count as late.
     pub fn get_delay(&self) -> Duration {
-        let latency = Duration::from_nanos(self.p90_latency_nanoseconds.load(Relaxed));
-        (2 * latency + DELAY_MARGIN).min(MAX_HEDGE_DELAY)
+        (2 * self.latency.get_p90() + DELAY_MARGIN).min(MAX_HEDGE_DELAY)
     }
 
-    /// Updates the estimate. A sample that is lost to a concurrent update does not matter.
     pub fn record_latency(&self, latency: Duration) {
-        let estimate = self.p90_latency_nanoseconds.load(Relaxed);
-        let step = estimate / STEP_DIVISOR;
-        let is_slower = latency.as_nanos() > u128::from(estimate);
-        let updated = if is_slower {
-            estimate + UPWARD_STEP_COUNT * step + 1
-        } else {
-            estimate - step
-        };
-        self.p90_latency_nanoseconds.store(updated, Relaxed);
+        self.latency.record_sample(latency);
     }
 
     pub fn add_tokens(&self, symbol_count: usize) {
@@ -73,7 +63,7 @@ mod tests {
 
     #[test]
     fn delay_ignores_a_slow_minority_and_follows_a_general_slowdown() {
-        let policy = HedgePolicy::new();
+        let policy = HedgePolicy::new(Arc::default());
         for index in 0..2000 {
             policy.record_latency(Duration::from_millis(if index % 20 == 0 {
                 300
@@ -88,7 +78,7 @@ mod tests {
 
     #[test]
     fn hedges_are_a_fraction_of_requests_after_the_burst() {
-        let policy = HedgePolicy::new();
+        let policy = HedgePolicy::new(Arc::default());
         while policy.try_spend_tokens(1) {}
         policy.add_tokens(1000);
         assert!(!policy.try_spend_tokens(41));

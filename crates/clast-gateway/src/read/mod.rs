@@ -9,7 +9,7 @@
 //! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
 //! | `request` | Reads records from one holder |
 //! | `fragments` | Verifies and decodes fragments (I6) |
-//! | `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
+//! | `latency`, `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
 
 mod attempt;
 mod breaker;
@@ -18,6 +18,7 @@ mod eviction;
 mod fetch;
 mod fragments;
 mod hedge;
+mod latency;
 mod metrics;
 mod request;
 mod segment;
@@ -35,6 +36,7 @@ use clast_metadata::ChunkRef;
 use futures::{Stream, TryStreamExt};
 
 pub use self::breaker::CircuitBreakers;
+pub(crate) use self::latency::{FragmentLatency, ReadLoad};
 use self::{eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor};
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
 use crate::context::Context;

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
+use super::pacer::Pacer;
 use super::throttle::Throttle;
 use super::transfer::run_transfers;
 use super::{RepairError, build_schedule, is_assigned, wait_for_view};
@@ -43,6 +44,7 @@ pub(super) struct Coordinator {
     /// Traffic that the next commit or abort adds to the cluster's counters.
     pub unreported_traffic: Mutex<RepairCounters>,
     pub throttle: Throttle,
+    pub pacer: Pacer,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -56,6 +58,7 @@ impl Coordinator {
         let metrics = RepairMetrics::new(&mut context.metrics.lock());
         Self {
             context,
+            pacer: Pacer::new(),
             throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
             newcomer_failure_times: Mutex::default(),
             move_planning: tokio::sync::Mutex::default(),

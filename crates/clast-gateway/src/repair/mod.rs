@@ -20,6 +20,7 @@ mod coordinator;
 mod diagnosis;
 mod failures;
 mod metrics;
+mod pacer;
 mod queue;
 mod scheduler;
 mod span;

@@ -14,7 +14,8 @@ use clast_rpc::Payload;
 use futures::future::try_join_all;
 
 use super::coordinator::Coordinator;
-use super::wait_for_view;
+use super::pacer::SpanPermit;
+use super::{build_schedule, wait_for_view};
 use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
 use crate::context::get_peer;
 
@@ -59,12 +60,15 @@ impl Span<'_> {
         let Coordinator {
             context, throttle, ..
         } = self.coordinator;
+        let permit = self.yield_to_reads().await;
         let length_limit = throttle
             .acquire_tokens(
                 context,
                 self.view.topology(),
                 &self.plan,
-                self.get_length_limit(),
+                permit
+                    .as_ref()
+                    .map_or(self.get_length_limit(), |permit| permit.length),
             )
             .await;
         try_join_all(
@@ -74,6 +78,24 @@ impl Span<'_> {
         .inspect_err(|_| {
             self.coordinator.metrics.chain_failures.inc();
         })
+    }
+
+    /// Waits until reads leave room for this span, unless its volume is close to its tolerance.
+    async fn yield_to_reads(&self) -> Option<SpanPermit<'_>> {
+        let Coordinator { context, pacer, .. } = self.coordinator;
+        let assessment = build_schedule(context, &self.view).assess_volume(&self.volume);
+        if self.plan.range.is_empty() || assessment.is_some_and(|assessment| assessment.is_critical)
+        {
+            return None;
+        }
+        let max_length = self
+            .get_length_limit()
+            .min(self.plan.range.end - self.plan.range.start);
+        Some(
+            pacer
+                .acquire_permit(&context.fragment_latency, max_length)
+                .await,
+        )
     }
 
     /// Audits every target up to the end of its own chain (I5), so that a false end fails only the
