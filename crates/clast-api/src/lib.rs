@@ -71,7 +71,7 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> Result<(), ServeError> {
     let bind_address = |address| {
-        server::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
+        clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
     };
     let s3_listener = bind_address(config.listen)?;
     let admin_listener = bind_address(config.admin_listen)?;

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use s3s::{HttpResponse, s3_error};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -28,22 +28,12 @@ use crate::router::{Endpoint, Router};
 /// Connections beyond the limit that are being refused. Yet more wait in the listen backlog.
 const MAX_REFUSAL_COUNT: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
-const LISTEN_BACKLOG: u32 = 4096;
+/// Holds one TLS record; rustls alone reads 4 KiB per system call.
+const TLS_READ_BUFFER_LENGTH: usize = 17 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()?
-    } else {
-        TcpSocket::new_v6()?
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 /// What the connections of both endpoints share.
 pub(crate) struct HttpServer {
@@ -149,7 +139,11 @@ impl Connection {
             let Some(acceptor) = &self.server.tls else {
                 return self.serve_requests(stream, peer).await;
             };
-            let stream = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            let stream = timeout(
+                TLS_HANDSHAKE_TIMEOUT,
+                acceptor.accept(BufReader::with_capacity(TLS_READ_BUFFER_LENGTH, stream)),
+            )
+            .await??;
             self.serve_requests(stream, peer).await
         };
         match self.service_permit {

@@ -76,7 +76,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let client = Client::new(&bundle, config.transport);
     // The directory locks also protect the Raft store, so they come first.
     let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
-    let (listener, address) = bind_listener(&config).await?;
+    let (listener, address) = bind_listener(&config)?;
 
     bundle.revocations().attach_file(
         node.find_subdirectory(RAFT_DIRECTORY_NAME)
@@ -120,10 +120,10 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
 }
 
 /// Returns the listener and the address to advertise.
-async fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeError> {
+fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeError> {
     let address = config.listen;
     let to_error = |error| NodeError::Listen { address, error };
-    let listener = TcpListener::bind(address).await.map_err(to_error)?;
+    let listener = clast_rpc::bind_listener(address).map_err(to_error)?;
     let advertised = config
         .advertise
         .unwrap_or(listener.local_addr().map_err(to_error)?);

@@ -17,20 +17,21 @@ use rustls::{
     version::TLS13,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     Certificate, RevocationList,
-    socket::{Socket, configure_socket},
+    socket::{EncryptedStream, Socket, configure_socket},
 };
 
 /// The DNS name in every node certificate. Addresses change, so certificates name none.
 pub(crate) const NODE_SERVER_NAME: &str = "node.clast.invalid";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;
 const ENCRYPTED_PROTOCOL: &[u8] = b"clast/1";
 const PLAIN_PROTOCOL: &[u8] = b"clast/1+plain";
 const ACCEPTED: u8 = 1;
@@ -110,6 +111,7 @@ impl TlsEndpoint {
         configure_socket(&stream)?;
         let mut client = self.client.clone();
         client.alpn_protocols = config.list_protocols(&stream)?;
+        let stream = buffer_input(stream, &client.alpn_protocols);
         let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
         run_with_timeout(async {
             let connector = TlsConnector::from(Arc::new(client));
@@ -140,6 +142,7 @@ impl TlsEndpoint {
         configure_socket(&stream)?;
         let mut server = self.server.clone();
         server.alpn_protocols = config.list_protocols(&stream)?;
+        let stream = buffer_input(stream, &server.alpn_protocols);
         run_with_timeout(async {
             let acceptor = TlsAcceptor::from(Arc::new(server));
             let mut stream = TlsStream::from(acceptor.accept(stream).await?);
@@ -156,6 +159,19 @@ impl TlsEndpoint {
     }
 }
 
+/// rustls reads 4 KiB per call. A connection that may switch to plain TCP gets the minimal buffer.
+fn buffer_input(stream: TcpStream, protocols: &[Vec<u8>]) -> BufReader<TcpStream> {
+    let may_be_plain = protocols.iter().any(|protocol| protocol == PLAIN_PROTOCOL);
+    BufReader::with_capacity(
+        if may_be_plain {
+            1
+        } else {
+            TLS_READ_BUFFER_LENGTH
+        },
+        stream,
+    )
+}
+
 /// Boxes `handshake`, so that its TLS state does not stay in the connection's task afterwards.
 fn run_with_timeout<T>(
     handshake: impl Future<Output = io::Result<T>>,
@@ -164,7 +180,7 @@ fn run_with_timeout<T>(
     async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await? }
 }
 
-fn get_peer_certificate(stream: &TlsStream<TcpStream>) -> io::Result<Certificate> {
+fn get_peer_certificate(stream: &EncryptedStream) -> io::Result<Certificate> {
     let certificate = stream
         .get_ref()
         .1
@@ -174,14 +190,14 @@ fn get_peer_certificate(stream: &TlsStream<TcpStream>) -> io::Result<Certificate
     Certificate::parse(certificate).map_err(io::Error::other)
 }
 
-fn apply_negotiated_protocol(stream: TlsStream<TcpStream>) -> io::Result<Socket> {
+fn apply_negotiated_protocol(stream: EncryptedStream) -> io::Result<Socket> {
     #[cfg(feature = "fault-injection")]
     let peer = get_peer_certificate(&stream)?.identity;
     let socket: io::Result<Socket> = match stream.get_ref().1.alpn_protocol() {
         Some(ENCRYPTED_PROTOCOL) => Ok(Socket::from_encrypted(stream)),
         Some(PLAIN_PROTOCOL) => Ok(Socket::from_plain(match stream {
-            TlsStream::Client(stream) => stream.into_inner().0,
-            TlsStream::Server(stream) => stream.into_inner().0,
+            TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
+            TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
         })),
         _ => Err(io::Error::other("peer offered no protocol version")),
     };

@@ -21,6 +21,7 @@ mod payload;
 mod send_queue;
 mod server;
 mod socket;
+mod tcp;
 
 pub use buffer_pool::PooledBuffer;
 pub use client::{ByteCounts, Client, Peer};
@@ -35,3 +36,4 @@ pub use handshake::TransportConfig;
 pub use method::{Lane, Method};
 pub use payload::Payload;
 pub use server::{Router, serve};
+pub use tcp::bind_listener;

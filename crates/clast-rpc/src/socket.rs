@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
 use tokio::{
-    io::{AsyncWriteExt, Interest, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, BufReader, Interest, ReadHalf, WriteHalf},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -28,6 +28,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// also bounds the retransmission backoff which a healed partition leaves behind.
 pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Holds a whole fragment, so that it is sent with one system call.
+const TLS_SEND_BUFFER_LENGTH: usize = 144 << 10;
+
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(stream, true)?;
@@ -37,7 +40,8 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<TlsStream<TcpStream>>>;
+pub(crate) type EncryptedStream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<EncryptedStream>>;
 #[cfg(feature = "fault-injection")]
 pub(crate) type SocketReader = crate::faults::FaultyReader;
 #[cfg(not(feature = "fault-injection"))]
@@ -57,7 +61,12 @@ impl Socket {
         }
     }
 
-    pub fn from_encrypted(stream: TlsStream<TcpStream>) -> Self {
+    pub fn from_encrypted(mut stream: EncryptedStream) -> Self {
+        let limit = Some(TLS_SEND_BUFFER_LENGTH);
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+        }
         let (reader, writer) = tokio::io::split(stream);
         Self {
             reader: SocketReader::new(Either::Right(reader)),
@@ -68,7 +77,7 @@ impl Socket {
 
 pub(crate) enum SocketWriter {
     Plain(OwnedWriteHalf),
-    Encrypted(WriteHalf<TlsStream<TcpStream>>),
+    Encrypted(WriteHalf<EncryptedStream>),
 }
 
 impl SocketWriter {
@@ -104,7 +113,7 @@ fn to_io_slices(buffers: &[Bytes]) -> Vec<IoSlice<'_>> {
 }
 
 async fn write_encrypted(
-    writer: &mut WriteHalf<TlsStream<TcpStream>>,
+    writer: &mut WriteHalf<EncryptedStream>,
     buffers: &[Bytes],
 ) -> io::Result<()> {
     let mut remaining = &mut to_io_slices(buffers)[..];

@@ -8,10 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::{
-    net::TcpStream,
-    sync::{Semaphore, oneshot},
-};
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{
     Endpoint, Peer,
@@ -23,6 +20,7 @@ use crate::{
     send_queue::{SendQueue, SendQueueReceiver},
     server::MAX_RUNNING_REQUESTS,
     socket::{Socket, SocketReader, SocketWriter},
+    tcp::connect_stream,
 };
 
 /// Short, because a new attempt notices a healed network sooner than SYN backoff does.
@@ -158,7 +156,7 @@ async fn open_socket(
     endpoint: &Endpoint,
     peer: &Peer,
 ) -> Result<(Certificate, Socket), TransportError> {
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(peer.address))
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect_stream(peer.address))
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()))
         .map_err(|error| TransportError::Connect(format!("{peer}: {error}")))?;
