@@ -94,7 +94,7 @@ fn check_command(
             || view.gateways().any(|gateway| gateway.name == *name);
         if !is_registered && !command.allow_unregistered {
             return Err(format!(
-                "no node or gateway has registered as {name:?}; pass --allow-unregistered to revoke it anyway"
+                "no current node or gateway is named {name:?}; pass --allow-unregistered to revoke it anyway"
             ));
         }
     }

@@ -15,6 +15,8 @@ use humantime::Duration;
 
 use super::{ServerArguments, resolve_address};
 
+const MIN_SECRET_LENGTH: usize = 16;
+
 #[derive(Args)]
 pub struct GatewayArguments {
     #[command(flatten)]
@@ -232,7 +234,13 @@ fn check_tls_files(
 fn load_access_key(path: &Path) -> anyhow::Result<AccessKeyPair> {
     let text = read_secret_file(path)?;
     // The full parser error quotes the line, which may hold the secret.
-    toml::from_str(&text).map_err(|error| {
+    let key: AccessKeyPair = toml::from_str(&text).map_err(|error| {
         anyhow::anyhow!("invalid key file {}: {}", path.display(), error.message())
-    })
+    })?;
+    anyhow::ensure!(
+        !key.access_key.trim().is_empty() && key.secret_key.trim().len() >= MIN_SECRET_LENGTH,
+        "invalid key file {}: access_key must not be empty, and secret_key needs at least {MIN_SECRET_LENGTH} characters",
+        path.display()
+    );
+    Ok(key)
 }

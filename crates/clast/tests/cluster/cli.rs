@@ -142,6 +142,17 @@ fn configuration_errors_name_the_file_key_and_value() {
 }
 
 #[test]
+fn an_administrator_key_with_an_empty_secret_is_refused() {
+    let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9", "--gateways", "1"]);
+    cluster.run_dev("kill", &["gateway-0"]);
+    let key_path = cluster.directory().join("credentials/admin-key.toml");
+    fs::write(key_path, "access_key = \"ADMIN\"\nsecret_key = \"\"").unwrap();
+    let directory = cluster.directory().to_str().unwrap();
+    let output = cluster.try_command(&["dev", "start", "--dir", directory, "gateway-0"]);
+    assert_failure(&output, &["admin-key.toml", "at least 16 characters"]);
+}
+
+#[test]
 fn missing_credentials_are_reported_before_any_connection() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
