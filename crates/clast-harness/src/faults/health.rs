@@ -1,6 +1,6 @@
 //! The checks of a whole cluster, between rounds and at the end of a schedule.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -75,7 +75,19 @@ impl Testbed {
     }
 
     async fn check_health(&mut self) -> anyhow::Result<()> {
+        // Read first, so that `check_processes` sees the losses of every node that counts as ready.
+        let mut logs = BTreeMap::new();
+        for name in &self.nodes {
+            logs.insert(name.clone(), self.read_current_log(name)?);
+        }
         self.check_processes()?;
+        // The reports list a restarting node as up, with intact slots, until its probes time out.
+        for (name, log) in &logs {
+            ensure!(
+                log.contains("node is ready"),
+                "{name} has not finished its restart check"
+            );
+        }
         for client in &self.workload.clients {
             let status: Status = client.get_report("status", &[]).await?;
             ensure!(status.is_current, "the cluster group does not answer");
@@ -110,6 +122,15 @@ impl Testbed {
             volume
                 .check_placement(self.profile)
                 .map_err(|error| describe_invalid_volume(&volume, error))?;
+            for (index, slot) in volume.slots.iter().enumerate() {
+                let path = volume.get_slot_path(self.cluster.directory(), index);
+                let message = format!("slot file is lost path={}", path.display());
+                ensure!(
+                    !logs[&slot.node].contains(&message),
+                    "{} is lost and has not been replaced",
+                    path.display()
+                );
+            }
         }
         Ok(())
     }

@@ -110,6 +110,13 @@ static char *format_undo_name(const struct target *target, char name[static 32])
     return name;
 }
 
+/* The caller's descriptor may be write-only, and its position must not change. */
+static int open_reader(int descriptor) {
+    char link[32];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    return open(link, O_RDONLY | O_CLOEXEC);
+}
+
 /* Saves up to `length` bytes at `offset`, and the file's length. The caller holds the lock. */
 static void record_undo(int descriptor, struct target *target, off_t offset, uint64_t length) {
     require_success(fstat(descriptor, &target->status) == 0, "measure a file");
@@ -121,9 +128,7 @@ static void record_undo(int descriptor, struct target *target, off_t offset, uin
     struct undo_header header = {file_length, offset, length < remaining_length ? length : remaining_length};
     char name[32], *bytes = calloc(header.byte_count + 1, 1);
     if (header.byte_count > 0) {
-        /* The caller's descriptor may be write-only. */
-        snprintf(name, sizeof name, "/proc/self/fd/%d", descriptor);
-        int reader = open(name, O_RDONLY | O_CLOEXEC);
+        int reader = open_reader(descriptor);
         require_success(syscall(SYS_pread64, reader, bytes, header.byte_count, offset) >= 0, "read a file");
         close(reader);
     }
@@ -185,11 +190,21 @@ ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
     return syscall(SYS_pread64, descriptor, bytes, length, offset);
 }
 
+/* Returns the number of bytes from `offset` to a trailing hole, or an upper bound. Restoring the
+ * length restores that hole, which is most of a preallocated Raft journal. */
+static uint64_t measure_allocated_tail(int descriptor, off_t offset) {
+    int reader = open_reader(descriptor);
+    off_t hole = lseek(reader, offset, SEEK_HOLE);
+    int is_trailing = hole >= 0 && lseek(reader, hole, SEEK_DATA) < 0 && errno == ENXIO;
+    close(reader);
+    return is_trailing ? (uint64_t)(hole - offset) : UINT64_MAX;
+}
+
 int ftruncate64(int descriptor, off64_t length) {
     struct target target;
     if (!find_target(descriptor, &target)) return syscall(SYS_ftruncate, descriptor, length);
     pthread_mutex_lock(target.lock);
-    record_undo(descriptor, &target, length, UINT64_MAX);
+    record_undo(descriptor, &target, length, measure_allocated_tail(descriptor, length));
     int result = syscall(SYS_ftruncate, descriptor, length);
     pthread_mutex_unlock(target.lock);
     return result;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,8 @@ const GATEWAY_COUNT: usize = 3;
 /// Longer than a gateway's own timeouts, so that its late responses are recorded.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Separates the log lines of a restarted process from those of its predecessor.
+const RESTART_MARKER: &str = "--- restarted by the fault harness ---\n";
 
 pub(super) struct Testbed {
     pub cluster: TestCluster,
@@ -124,6 +127,12 @@ impl Testbed {
         self.cluster.directory().join(format!("logs/{name}.log"))
     }
 
+    /// Returns what `name` has logged since its last start.
+    pub fn read_current_log(&self, name: &str) -> std::io::Result<String> {
+        let mut log = fs::read_to_string(self.get_log_path(name))?;
+        Ok(log.split_off(log.rfind(RESTART_MARKER).unwrap_or(0)))
+    }
+
     /// Fetches an admin report from the gateway that answers first.
     pub async fn fetch_report<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         let requests = self
@@ -195,6 +204,14 @@ impl Testbed {
 
     /// Starts those of `names` that have exited. The health check reports one that exits again.
     pub fn start_processes(&self, names: &[String]) {
+        let running = self.find_running(names);
+        for name in names.iter().filter(|name| !running.contains_key(*name)) {
+            File::options()
+                .append(true)
+                .open(self.get_log_path(name))
+                .and_then(|mut log| log.write_all(RESTART_MARKER.as_bytes()))
+                .expect("cannot append to a server's log");
+        }
         let directory = self.cluster.directory().to_string_lossy();
         let arguments = ["dev", "start", "--dir", &directory]
             .into_iter()
