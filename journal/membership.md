@@ -65,3 +65,11 @@ asks whether it is retired, and registers again.
 - A repair that becomes due discards the progress of a move of the same volume.
 - A drain waits for a degraded volume's repair.
 - The gateways' shares of a rate are equal, whatever their demand.
+
+## Seeds that knew only dead voters
+
+The first long churn run stopped at 130 replacements: ten new nodes could not register for minutes,
+in a healthy cluster. An idle node makes no request, so it never refreshed its list of voters, and
+the three seeds had outlived the voters that they knew. The short test cannot reach that state,
+because 9 of its 12 nodes vote. Each new `cluster` leader now announces itself once to every node,
+which costs nothing while the leader stays.

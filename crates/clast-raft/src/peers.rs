@@ -141,13 +141,31 @@ impl Peers {
         group: GroupId,
         names: &[String],
     ) -> Option<NodeReport> {
+        self.send_inspection(peer, self.build_inspection(group, names))
+            .await
+    }
+
+    /// Tells `peer` that this node leads the cluster group.
+    pub(crate) async fn announce_leadership(&self, peer: Peer) -> Option<NodeReport> {
         let request = Inspect {
+            is_cluster_leader: true,
+            ..self.build_inspection(GroupId::Cluster, &[])
+        };
+        self.send_inspection(peer, request).await
+    }
+
+    fn build_inspection(&self, group: GroupId, names: &[String]) -> Inspect {
+        Inspect {
             group,
             caller_address: self.own_address,
             has_seen_cluster: self.has_seen_cluster(),
             names: names.to_vec(),
             fences: self.fences.list_tickets(),
-        };
+            is_cluster_leader: false,
+        }
+    }
+
+    async fn send_inspection(&self, peer: Peer, request: Inspect) -> Option<NodeReport> {
         let result = self
             .rpc
             .call_and_identify(&peer, &request, Payload::empty(), INSPECT_TIMEOUT)

@@ -79,6 +79,9 @@ pub(crate) struct Inspect {
     /// The caller's advertised address; gateways have none.
     pub caller_address: Option<SocketAddr>,
     pub has_seen_cluster: bool,
+    /// Whether the caller announces itself as the leader of the cluster group.
+    #[serde(default)]
+    pub is_cluster_leader: bool,
     /// Nodes whose current addresses the caller needs.
     pub names: Vec<String>,
     pub fences: Vec<FenceTicket>,

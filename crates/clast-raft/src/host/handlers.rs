@@ -1,6 +1,7 @@
 //! Routes the Raft layer's RPC methods to replicas.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_rpc::{Identity, Method, Payload, Role, Router};
 
@@ -111,11 +112,22 @@ async fn handle_inspect(
         host.peers.mark_cluster_seen();
     }
     if let (Role::Node, Some(address)) = (caller.role, request.caller_address) {
-        host.peers.record_contact(Member {
+        let member = Member {
             name: caller.name.clone(),
             site: caller.site.clone(),
             address,
-        });
+        };
+        host.peers.record_contact(member.clone());
+        if request.is_cluster_leader && caller.may_vote {
+            let discovery = host.client.discovery.clone();
+            discovery.add_voter(GroupId::Cluster, member);
+            // The search replaces the list of voters and the peer cache.
+            tokio::spawn(host.shutdown.clone().run_until_cancelled_owned(async move {
+                discovery
+                    .find_leader(GroupId::Cluster, Duration::ZERO)
+                    .await
+            }));
+        }
     }
     let replica = match host.get_replica(request.group) {
         Ok(replica) => Some(replica.get_report().await?),

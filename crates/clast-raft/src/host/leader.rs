@@ -1,15 +1,17 @@
 //! What a group's leader does besides replicating: it readmits restarted voters, replaces dead and
 //! ineligible ones, and publishes the result in the group directory.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt, Precondition, RaftMetrics};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Host;
-use super::bootstrap::{announce_to_seeds, inspect_peers};
+use super::bootstrap::announce_to_seeds;
 use super::catalogs::{create_catalogs, fetch_roster};
 use super::enlistment::Enlister;
 use crate::GroupId;
@@ -21,6 +23,8 @@ use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_
 
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_ROSTER_INTERVAL: Duration = Duration::from_secs(15);
+/// The number of live nodes to which a new leader announces itself per roster interval.
+const MAX_ANNOUNCEMENT_COUNT: usize = 128;
 /// A learner that is at most this many entries behind may be promoted.
 const MAX_PROMOTION_LAG: u64 = 256;
 
@@ -78,6 +82,7 @@ struct Leader<'a> {
 impl Leader<'_> {
     async fn refresh_roster(&self) {
         let delay = self.host.config.timing.voter_replacement_delay;
+        let mut informed_names = HashSet::new();
         loop {
             if let Some(roster) = fetch_roster(self.host).await {
                 *self.planner.lock() = SeatPlanner::new(self.group, self.host.voter_count, &roster);
@@ -89,21 +94,43 @@ impl Leader<'_> {
                     .map(|record| record.voters.clone())
                     .unwrap_or_default();
                 if self.group == GroupId::Cluster {
-                    self.announce_to_down_nodes(&roster).await;
+                    self.announce_to_nodes(&roster, &mut informed_names).await;
                 }
             }
             sleep((delay / 4).clamp(RECONCILE_INTERVAL, MAX_ROSTER_INTERVAL)).await;
         }
     }
 
-    /// Lets a node that returns after its seeds and cached peers have all gone find the cluster.
-    async fn announce_to_down_nodes(&self, roster: &Roster) {
-        let down_nodes = roster
+    /// Announces this leader once to each node, and repeatedly to those that are down. An idle node
+    /// makes no request, so every voter that it knows may have been replaced. It could then neither
+    /// find the cluster nor serve as a seed.
+    async fn announce_to_nodes(&self, roster: &Roster, informed_names: &mut HashSet<String>) {
+        let (up_nodes, down_nodes): (Vec<_>, Vec<_>) = roster
             .candidates
             .iter()
-            .filter(|node| node.is_eligible && !node.is_up);
-        let members: Vec<_> = down_nodes.map(|node| node.to_member()).collect();
-        inspect_peers(self.host, self.host.peers.resolve_members(&members)).await;
+            .filter(|node| node.is_eligible)
+            .partition(|node| node.is_up);
+        let (informed_nodes, uninformed_nodes): (Vec<_>, Vec<_>) = up_nodes
+            .into_iter()
+            .partition(|node| informed_names.contains(&node.name));
+        let members: Vec<_> = uninformed_nodes
+            .iter()
+            .take(MAX_ANNOUNCEMENT_COUNT)
+            .chain(&down_nodes)
+            .map(|node| node.to_member())
+            .collect();
+        let peers = self.host.peers.resolve_members(&members).into_iter();
+        let reports = join_all(peers.map(|peer| self.host.peers.announce_leadership(peer))).await;
+        *informed_names = informed_nodes
+            .iter()
+            .map(|node| node.name.clone())
+            .collect();
+        informed_names.extend(
+            reports
+                .into_iter()
+                .flatten()
+                .map(|report| report.member.name),
+        );
     }
 
     async fn publish_voters(&self, recovery_epoch: u32) {
