@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clast_client::Client;
 use clast_codec::Profile;
+use clast_gateway::membership::{SettingsReport, SettingsUpdate};
 use clast_gateway::status::{StatusReport, VolumeReport};
 use clast_harness::Content;
 use rustix::process::Signal;
@@ -58,6 +59,12 @@ pub async fn run_demo() -> anyhow::Result<()> {
     cluster.start_cluster().await?;
 
     let client = Client::new(file.get_client_config(&file.gateways[0].endpoint))?;
+    // Moves would change the holders, and count towards the repair traffic that is reported.
+    let update = SettingsUpdate {
+        rebalance: Some(false),
+        ..SettingsUpdate::default()
+    };
+    let _: SettingsReport = client.post_command("settings", &update).await?;
     let url: ObjectUrl = "s3://demo/waveforms.bin".parse()?;
     let content = Content::new(rand::random()).generate_bytes(FILE_SIZE.0 as usize);
     client.create_bucket(&url.bucket).await?;
