@@ -20,15 +20,22 @@ const READ_CONCURRENCY: usize = 8;
 impl Testbed {
     /// Waits until every gateway reports full health and a new write is acknowledged.
     pub async fn wait_until_healthy(&mut self) -> Result<(), Violation> {
+        self.wait_for_healthy_reports().await?;
+        self.wait_for_write(ViolationKind::NoRecovery).await?;
+        // A node that has only just registered again logs its losses after the first reports.
+        self.wait_for_healthy_reports().await?;
+        self.damaged.clear();
+        Ok(())
+    }
+
+    async fn wait_for_healthy_reports(&mut self) -> Result<(), Violation> {
         let workload = self.workload.clone();
         workload
             .history
             .wait_until(ViolationKind::NoRecovery, RECOVERY_TIMEOUT, async || {
                 self.check_health().await
             })
-            .await?;
-        self.damaged.clear();
-        self.wait_for_write(ViolationKind::NoRecovery).await
+            .await
     }
 
     /// Waits for the acknowledgement of a write that starts after this call.
@@ -99,6 +106,14 @@ impl Testbed {
             for member in status.nodes.iter().chain(&status.gateways) {
                 ensure!(member.is_up, "{} is down", member.name);
                 ensure!(!member.is_quarantined, "{} is in quarantine", member.name);
+            }
+            for node in &status.nodes {
+                let field = format!("address={}\n", node.address);
+                ensure!(
+                    logs[&node.name].contains(&field),
+                    "{} is registered at the address of another process",
+                    node.name
+                );
             }
             for group in &status.raft_groups {
                 let voter_count = BTreeSet::from_iter(&group.voters).len();

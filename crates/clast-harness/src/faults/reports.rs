@@ -35,6 +35,9 @@ pub(super) struct RaftGroup {
 pub(super) struct Member {
     pub name: String,
     pub is_up: bool,
+    /// Empty for a gateway.
+    #[serde(default)]
+    pub address: String,
     #[serde(default)]
     pub is_quarantined: bool,
 }
