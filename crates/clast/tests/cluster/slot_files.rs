@@ -1,7 +1,6 @@
 //! Direct access to the slot files of a test cluster.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -20,7 +19,10 @@ pub fn read_records(path: &Path) -> Bytes {
     Bytes::from(fs::read(path).unwrap()).slice(SLOT_HEADER_LENGTH..)
 }
 
+#[cfg(feature = "fault-injection")]
 pub fn overwrite_records(path: &Path, offset: usize, bytes: &[u8]) {
+    use std::os::unix::fs::FileExt;
+
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(bytes, (SLOT_HEADER_LENGTH + offset) as u64)
         .unwrap();
