@@ -1,6 +1,6 @@
 //! Joins, drains, removals, failed disks and interrupted transfers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
@@ -203,24 +203,23 @@ async fn borrowed_slots_move_home_when_a_retired_node_returns() {
             .run_command("status")
             .contains("slot of node-0; add a node to site-0")
     );
-    let id = fixture.get_status().await.stuck_volumes[0].id;
-    let mut expected_urls = BTreeSet::new();
+    let mut expected_urls = BTreeMap::<_, BTreeSet<_>>::new();
     for key in (0..OBJECT_COUNT).map(|index| index.to_string()) {
         let query = [("bucket", BUCKET), ("key", &key)];
         let stat: StatReport = fixture.cluster.get_report("stat", &query).await;
-        expected_urls.extend(
-            stat.volumes
-                .contains(&id)
-                .then(|| format!("s3://{BUCKET}/{key}")),
-        );
+        for id in stat.volumes {
+            let url = format!("s3://{BUCKET}/{key}");
+            expected_urls.entry(id).or_default().insert(url);
+        }
     }
     assert!(!expected_urls.is_empty());
-    assert!(
-        fixture
-            .run_command(&format!("volume files {id}"))
-            .lines()
-            .eq(&expected_urls)
-    );
+    for volume in fixture.get_status().await.stuck_volumes {
+        let output = fixture.run_command(&format!("volume files {}", volume.id));
+        // A volume may have been opened and never written.
+        let urls = expected_urls.remove(&volume.id).unwrap_or_default();
+        assert!(output.lines().eq(&urls), "{output:?} is not {urls:?}");
+    }
+    assert!(expected_urls.is_empty(), "not stuck: {expected_urls:?}");
 
     fixture.cluster.run_dev("add", &["--site", "site-3"]);
     wait_until(
