@@ -205,16 +205,17 @@ async fn join_cluster(
     Ok(())
 }
 
-/// Returns `None` for a slot that need not hold any record.
+/// Returns `None` for a slot that need not have a file.
 fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
     if slot.state == ExpectedSlotState::Staged {
         return None;
     }
+    // A volume that is released in full still needs its files, or it could never be reopened.
     let length = slot
         .released
         .find_gaps(0..slot.committed_length)
-        .last()?
-        .end;
+        .last()
+        .map_or(slot.committed_length, |range| range.end);
     // A write epoch is committed before holders learn of it, so only one with records counts.
     let &(write_epoch, _) = slot
         .write_epochs
@@ -225,4 +226,29 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
         length,
         write_epoch,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_planner::{SlotFileId, WriteEpoch};
+
+    use super::*;
+
+    fn get_required_length(committed_length: u64, released: Vec<(u64, u64)>) -> Option<u64> {
+        let slot = ExpectedSlot {
+            file: SlotFileId::default(),
+            state: ExpectedSlotState::Active,
+            committed_length,
+            write_epochs: vec![(WriteEpoch(1), 0)],
+            released: released.into(),
+        };
+        get_requirement(&slot).map(|requirement| requirement.length)
+    }
+
+    #[test]
+    fn only_an_empty_volume_needs_no_file() {
+        assert_eq!(get_required_length(0, vec![]), None);
+        assert_eq!(get_required_length(1536, vec![(512, 1536)]), Some(512));
+        assert_eq!(get_required_length(1536, vec![(0, 1536)]), Some(1536));
+    }
 }

@@ -38,7 +38,7 @@ const MAX_CACHED_DESCRIPTOR_COUNT: u64 = 16_384;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotRequirement {
     pub slot_file: SlotFileId,
-    /// The end of the last committed record that is not released.
+    /// The end of the last committed record that is not released, or the committed length if all are.
     pub length: u64,
     /// The write epoch of that record.
     pub write_epoch: WriteEpoch,
