@@ -79,6 +79,7 @@ impl Testbed {
             self.wait_until_healthy().await?;
             if round.iter().any(|fault| fault.kind == FaultKind::BitRot) {
                 self.run_scrub().await?;
+                self.wait_until_healthy().await?;
             }
         }
         if let Some(result) = clients.try_join_next() {
