@@ -72,7 +72,7 @@ def test_sigterm_lets_transfers_finish(cluster, client, other_client, bucket, ob
     assert read_object(other_client, bucket, "key-2") == data[: 2 * MIB]
 
 
-def test_rolling_restart_fails_no_request(cluster, client, bucket):
+def test_rolling_restart_fails_no_request(cluster, client, other_client, bucket):
     description, stop_event = cluster.description, threading.Event()
     data = generate_bytes(300_000)
     keys = []
@@ -107,5 +107,8 @@ def test_rolling_restart_fails_no_request(cluster, client, bucket):
             stop_event.set()
     for worker in workers:
         worker.result()
-    for key in keys:
-        assert read_object(client, bucket, key) == key.encode() + data
+    # Retries on the other gateway would hide one that no longer serves after its restart.
+    for index, gateway_client in enumerate([client, other_client]):
+        gateway_client.put_object(Bucket=bucket, Key=f"final-{index}", Body=data)
+        for key in keys:
+            assert read_object(gateway_client, bucket, key) == key.encode() + data
