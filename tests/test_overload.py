@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import wait_until
 from support.raw_http import SignedRequest, get_error, read_counter, receive_response
 from support.s3 import MIB, NO_RETRIES, generate_bytes, read_object
 
@@ -57,13 +58,19 @@ def has_response(connection) -> bool:
 def test_stalled_downloads_do_not_block_their_key_and_can_resume(cluster, bucket, object_url):
     client = cluster.create_client(config=NO_RETRIES)
     client.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
-    eviction_count = read_counter(cluster, "read_evictions")
     request = SignedRequest(cluster, "GET", object_url)
-    stalled = [request.begin().getresponse() for _ in range(22)]
-    assert {response.status for response in stalled} == {200}
-    assert read_object(client, bucket, "key") == LARGE_DATA
-    assert read_counter(cluster, "read_evictions") > eviction_count
-    assert all(response.read() == LARGE_DATA for response in stalled)
+
+    def check_stalled_downloads() -> bool:
+        eviction_count = read_counter(cluster, "read_evictions")
+        stalled = [request.begin().getresponse() for _ in range(22)]
+        assert {response.status for response in stalled} == {200}
+        assert read_object(client, bucket, "key") == LARGE_DATA
+        has_evicted = read_counter(cluster, "read_evictions") > eviction_count
+        assert all(response.read() == LARGE_DATA for response in stalled)
+        return has_evicted
+
+    # The memory that a stalled download holds depends on the offset at which its socket fills.
+    wait_until(check_stalled_downloads, "stalled downloads exhaust the memory and are evicted")
 
 
 def test_excess_uploads_get_slow_down_and_spare_other_keys(cluster, bucket, object_url, other_user):
