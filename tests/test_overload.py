@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import wait_until
 from support.raw_http import SignedRequest, get_error, read_counter, receive_response
 from support.s3 import MIB, NO_RETRIES, generate_bytes, read_object
 
@@ -21,11 +20,12 @@ MAX_MEMORY_GROWTH = 192 * MIB
 
 
 @pytest.fixture(scope="module")
-def cluster(start_small_cluster):
+def cluster(start_small_cluster, request):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    options = ["--cache-size", "0", "--profile", getattr(request, "param", "small")]
     with start_small_cluster(
-        "--cache-size", "0", CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB"
+        *options, CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB"
     ) as cluster:
         yield cluster
 
@@ -55,22 +55,21 @@ def has_response(connection) -> bool:
     return bool(poller.poll(0))
 
 
+@pytest.mark.parametrize("cluster", ["4,3,3,3,1MiB"], indirect=True)
 def test_stalled_downloads_do_not_block_their_key_and_can_resume(cluster, bucket, object_url):
     client = cluster.create_client(config=NO_RETRIES)
     client.put_object(Bucket=bucket, Key="key", Body=LARGE_DATA)
-    request = SignedRequest(cluster, "GET", object_url)
-
-    def check_stalled_downloads() -> bool:
-        eviction_count = read_counter(cluster, "read_evictions")
-        stalled = [request.begin().getresponse() for _ in range(22)]
-        assert {response.status for response in stalled} == {200}
-        assert read_object(client, bucket, "key") == LARGE_DATA
-        has_evicted = read_counter(cluster, "read_evictions") > eviction_count
-        assert all(response.read() == LARGE_DATA for response in stalled)
-        return has_evicted
-
-    # The memory that a stalled download holds depends on the offset at which its socket fills.
-    wait_until(check_stalled_downloads, "stalled downloads exhaust the memory and are evicted")
+    eviction_count = read_counter(cluster, "read_evictions")
+    # A stalled download holds the unsent rest of its 1 MiB chunk. With starts spread over a chunk,
+    # these need about 11 MiB wherever their sockets fill, and their key may hold 6 MiB.
+    stalled = {}
+    for offset in (index * MIB // 22 for index in range(22)):
+        request = SignedRequest(cluster, "GET", object_url, {"Range": f"bytes={offset}-"})
+        stalled[offset] = request.begin().getresponse()
+    assert {response.status for response in stalled.values()} == {206}
+    assert read_object(client, bucket, "key") == LARGE_DATA
+    assert read_counter(cluster, "read_evictions") > eviction_count
+    assert all(response.read() == LARGE_DATA[offset:] for offset, response in stalled.items())
 
 
 def test_excess_uploads_get_slow_down_and_spare_other_keys(cluster, bucket, object_url, other_user):
