@@ -73,3 +73,14 @@ in a healthy cluster. An idle node makes no request, so it never refreshed its l
 the three seeds had outlived the voters that they knew. The short test cannot reach that state,
 because 9 of its 12 nodes vote. Each new `cluster` leader now announces itself once to every node,
 which costs nothing while the leader stays.
+
+With that fix both modes completed 1,000 replacements, and no round took long enough to suggest
+another stall. Two of the expected results did not hold; docs/repair.md has the figures.
+
+- **Disk use ended at 1.558 and 1.565.** A burst degrades every volume, so writes during it need new
+  ones: about 310 at the end, where 84 would hold the data. Each costs 48 file headers and partial
+  blocks, which is the likely excess. Rounds also slowed from 6 s to 14 s.
+- **The gateways' memory doubled.** It grew equally in both modes, which rules out cached decode
+  plans. Near the end, 251 of one gateway's 321 MiB were in 44 glibc arenas. A run with two arenas
+  grew from 272 to 326 MB between 100 and 600 replacements, against 312 to 564 MB. Another allocator
+  is the next thing to try. The nodes' growth was not examined.

@@ -70,3 +70,9 @@ limit ended, hence the 200 MB files.
 
 libmseed shortens a record that contains a leap second. Clast keeps the nominal end, so that a window in the record's last
 second still selects it when the recorder ignored the leap second.
+
+## The comparison on a quieter machine
+
+The first comparison, at a load average above 100, gave 294 windows/s against 88. On 8 cores of a
+larger VM it gave 2,827 against 115 for the other server's best setting. Most of that ratio comes
+from using all cores: CPU per window differs by a factor of 5.
