@@ -26,6 +26,7 @@ The library skips the real `fsync` and sleeps 2 ms, so many clusters can share o
 | Seed 129 | fjall 3.1.14 does not sync `keyspaces/` after it creates a keyspace. Power loss on all nodes removed three directories of every replica, and with them all metadata. Earlier seeds dropped only some entries and recovered, which hid it | The store syncs that directory |
 | Seed 114 | A leader that can send but not receive suppresses elections with its heartbeats. Metadata was unavailable for the whole 60 s, with 13 of 16 nodes healthy | It moves to the next term after 8 s without a quorum |
 | Seed 2 | 18 s of EIO on reads, followed by clean audits, put two honest nodes in quarantine | An error is damage, not a false read |
+| Seed 255 | The restart check accepted an old disk that lacked the file of a fully released volume. No data was lost, but the slot stayed active, and a holder without the file refuses to reopen the volume | The check requires that file |
 | Code reading; then seeds 111, 115, 122, 125 and 128 | A second process with a node's certificate replaces its address, so the original stays down after the second has gone | A node that is listed as down at another address registers again |
 | Code reading | Repair deliveries were written out of order, so a disk image could have the full length and a hole | They are written in offset order |
 | Code reading | A failure time or retry time from a fast clock postponed repair by that clock's error | Probers correct future failure times, and a backward jump clears the backoffs |
@@ -39,6 +40,43 @@ expire by wall clock, which costs only the help of a node whose clock is 15 minu
   schedules failed. It now uses the volume table's list, and zeros anywhere else are a violation.
 - It ended bit rot by restoring the bytes. A node that serves a bad record and then proves the good one is, by design, a
   liar. The scrub now repairs the rot.
+
+- It took healthy reports for a healthy cluster, but they lag behind by the probe timeouts. After `OldDisk`, a node on a
+  busy machine needed 10 to 25 s to reach its restart check, and counted as up. The next round began, and the short slot
+  files were reported as `LostSlot`. The first guess, the power-loss shim, was wrong: no power loss had occurred. The harness
+  now requires every node to be ready, and every slot that was logged as lost to be replaced.
+- That fix missed `SharedNodeCertificate`, where the killed second process counted as up. The harness now also compares
+  each node's registered address with its own, and checks health again after a write.
+
+## Long runs
+
+All used the small profile on a 32-core machine that also ran a churn test. The first three were stopped for a fix.
+
+| Seeds from | Jobs | Load average | Passed | Failed |
+|---|---|---|---|---|
+| 100 | 44 | 1,000 | 0 | 101, 103, 105, 114 and 149: early round after `OldDisk`. Six more clusters did not start, because ports collided |
+| 100 | 26 | 115 to 220 | 79 | 111, 151, 163 and 170: early round after `SharedNodeCertificate` |
+| 200 | 28 | 275 to 445 | 96 | 255: the fully released volume |
+| 100 | 28 | 215 to 310 | 200 | None. docs/guarantees.md has the counts |
+
+The last build also caught each of the four planted bugs within one fault.
+
+## Open
+
+- The restart check accepts a file that lacks only a released tail. Reopening the volume then marks the slot as lost, which
+  the harness would report as `LostSlot`. No run has shown it. Requiring the full length looked unsafe, because
+  `clast cluster recover` also accepts such files, possibly for many slots of one volume.
+- Eleven of the 200 schedules took about 6 minutes. In the five that were inspected, `clast dev start` waited for its
+  300 s timeout, because the round's other faults left no quorum.
+
+## Second review of tests that changed after a failure
+
+| Test | Verdict |
+|---|---|
+| Rolling restart, with attempts on alternate gateways | Weaker. It no longer covers a client with one address, and a retry hides an error of one gateway. It could pass although the last gateway never served again, so it now ends with a write and all reads through each gateway |
+| Newcomer and coordinator | Stricter: both are killed during a transfer. It no longer pauses a spare node or leaves a running gateway to take over; fault schedules reach those cases only by chance |
+| Released ranges | Stricter for zeros outside the volume table's list. It trusts that list, so only the final reads would show a wrong release |
+| Bit rot | Stricter: the product must repair every record. No health check followed the last round's scrub, so it now has one |
 
 ## Review of the repair tests
 
