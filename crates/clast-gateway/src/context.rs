@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use clast_codec::Profile;
-use clast_metadata::{ClusterWatcher, MetadataClient};
-use clast_planner::{GatewaySession, Node, SlotFileId};
+use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
+use clast_planner::{GatewaySession, Node, SlotFileId, rendezvous};
 use clast_rpc::{Client, Peer};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -84,4 +84,26 @@ impl Context {
 /// Returns the RPC address and certified name of `node`.
 pub fn get_peer(node: &Node) -> Peer {
     Peer::new(node.name.as_str(), node.address)
+}
+
+/// Returns whether rendezvous hashing assigns `key` to this gateway.
+pub(crate) fn is_assigned(context: &Context, view: &ClusterView, key: u64) -> bool {
+    rendezvous::select_gateways(key, view.live_gateways(), 1) == [context.session.gateway]
+}
+
+/// Completes when `find` returns a value for the current view or a later one.
+pub(crate) async fn wait_for_view<T>(
+    context: &Context,
+    find: impl Fn(&ClusterView) -> Option<T>,
+) -> T {
+    let mut views = context.cluster.subscribe();
+    loop {
+        let view = Arc::clone(&views.borrow_and_update());
+        if let Some(value) = find(&view) {
+            return value;
+        }
+        if views.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
 }

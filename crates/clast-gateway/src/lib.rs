@@ -16,6 +16,7 @@ mod health;
 pub mod integrity;
 pub mod keys;
 pub mod membership;
+mod metrics;
 pub mod object;
 pub mod read;
 pub mod recovery;

@@ -18,7 +18,7 @@ pub use ids::{
     ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
     VolumeEpoch, VolumeId, WriteEpoch,
 };
-pub use range_set::RangeSet;
+pub use range_set::{RangeSet, split_range};
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
 pub use volume::{Slot, SlotState, Transfer, Volume};

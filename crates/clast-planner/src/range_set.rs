@@ -1,8 +1,16 @@
-//! A set of offsets stored as ranges.
+//! Ranges of offsets, and sets of them.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+/// Splits `range` into consecutive ranges of at most `length` bytes.
+pub fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range
+        .step_by(length as usize)
+        .map(move |start| start..end.min(start + length))
+}
 
 /// A set of offsets, kept as ascending, non-empty ranges that neither overlap nor touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use super::scrub_schedule::ScrubSchedule;
 use super::{ObservedSlot, ScrubReport, describe_scrub};
 use crate::Gateway;
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
-use crate::context::Context;
-use crate::repair::{is_assigned, wait_for_view};
+use crate::context::{Context, is_assigned, wait_for_view};
+use crate::metrics::AddMetric;
 
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
 /// How often progress is committed, which bounds the work that a takeover repeats.
@@ -30,11 +30,9 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn run_scrubber(context: Arc<Context>) {
     let context = &*context;
-    let overdue_volumes: Gauge = Gauge::default();
-    context.metrics.lock().register(
+    let overdue_volumes: Gauge = context.metrics.lock().add_metric(
         "scrub_overdue_volumes",
         "Volumes without a complete scrub pass in the last two intervals",
-        overdue_volumes.clone(),
     );
     let (mut tasks, mut running_volumes) = (FuturesUnordered::new(), HashSet::new());
     loop {

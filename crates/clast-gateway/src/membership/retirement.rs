@@ -8,17 +8,15 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Liveness, Membership, Node, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 
-use crate::context::Context;
-use crate::repair::is_assigned;
+use crate::context::{Context, is_assigned};
+use crate::metrics::AddMetric;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn retire_nodes(context: Arc<Context>) {
-    let retirements = Counter::default();
-    context.metrics.lock().register(
+    let retirements = context.metrics.lock().add_metric(
         "retired_nodes",
         "Nodes that this gateway took out of the node table",
-        retirements.clone(),
     );
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;

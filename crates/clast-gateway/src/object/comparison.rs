@@ -7,9 +7,10 @@
 use bytes::Bytes;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_metadata::Manifest;
+use clast_planner::split_range;
 
 use super::{ObjectError, Objects};
-use crate::write::{run_job, split_into_chunks};
+use crate::write::run_job;
 
 /// What identifies the bytes of a write.
 pub(super) struct Fingerprint {
@@ -48,7 +49,8 @@ impl Objects {
         let mut unconsumed = Bytes::new();
         let mut chunk_hashes = Vec::new();
         for &part_size in part_sizes {
-            for length in split_into_chunks(part_size, profile.chunk_size()) {
+            for range in split_range(0..part_size, profile.chunk_size() as u64) {
+                let length = (range.end - range.start) as usize;
                 let _reservation = self.writer.reserve_memory(length).await?;
                 let mut chunk = Vec::with_capacity(length);
                 while chunk.len() < length {

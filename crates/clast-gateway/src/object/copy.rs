@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Manifest, ObjectAttributes};
+use clast_planner::split_range;
 use futures::TryStreamExt;
 
 use super::commit::{Draft, Origin};
@@ -11,9 +12,7 @@ use super::{Committed, ObjectError, Objects, validate_key};
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
 use crate::waveform::load_index_rows;
-use crate::write::{
-    Content, ContentObserver, ContentRequest, ReceiveError, run_job, split_into_chunks,
-};
+use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, run_job};
 
 impl Objects {
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
@@ -105,11 +104,11 @@ fn find_aligned_chunks(
     while skipped_length > 0 {
         skipped_length = skipped_length.checked_sub(chunks.next()?.address.length.into())?;
     }
-    split_into_chunks(range.end - range.start, chunk_size)
-        .map(|length| {
+    split_range(range, chunk_size as u64)
+        .map(|range| {
             chunks
                 .next()
-                .filter(|chunk| chunk.address.length as usize == length)
+                .filter(|chunk| u64::from(chunk.address.length) == range.end - range.start)
         })
         .collect()
 }

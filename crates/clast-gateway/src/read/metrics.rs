@@ -8,6 +8,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
 use super::{ReadError, ReadStream};
+use crate::metrics::AddMetric;
 
 const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
 
@@ -38,28 +39,31 @@ impl ReadMetrics {
         let help = "Time until the first bytes of a read were verified";
         registry.register("first_byte_seconds", help, latencies.clone());
         let recent_latencies = hdrhistogram::Histogram::new_with_max(MAX_LATENCY_MICROSECONDS, 2);
-        let mut add_counter = |name: &str, help: &str| {
-            let counter = Counter::default();
-            registry.register(name, help, counter.clone());
-            counter
-        };
         Self {
             latencies,
             recent_latencies: Mutex::new(recent_latencies.expect("the bounds are valid")),
-            requests: add_counter("requests", "Reads of a byte range"),
-            failures: add_counter("failures", "Reads that were refused or ended with an error"),
-            served_bytes: add_counter("served_bytes", "Verified bytes that reads returned"),
-            symbols: add_counter("symbols", "Symbols that reads needed"),
-            fetched_symbols: add_counter("fetched_symbols", "Symbols that missed the cache"),
-            decoded_symbols: add_counter("decoded_symbols", "Symbols computed from coded rows"),
-            requested_fragments: add_counter("requested_fragments", "Fragments requested"),
-            hedged_fragments: add_counter("hedged_fragments", "Fragments requested as hedges"),
-            corrupt_fragments: add_counter("corrupt_fragments", "Fragments reported as damaged"),
-            fetched_bytes: add_counter("fetched_bytes", "Record bytes received from nodes"),
-            cross_site_bytes: add_counter("cross_site_bytes", "Record bytes from other sites"),
-            unavailable_chunks: add_counter("unavailable_chunks", "Chunk fetches that failed"),
-            evictions: add_counter("evictions", "Stalled downloads whose buffers were freed"),
-            refusals: add_counter("refusals", "Reads refused with SlowDown"),
+            requests: registry.add_metric("requests", "Reads of a byte range"),
+            failures: registry
+                .add_metric("failures", "Reads that were refused or ended with an error"),
+            served_bytes: registry.add_metric("served_bytes", "Verified bytes that reads returned"),
+            symbols: registry.add_metric("symbols", "Symbols that reads needed"),
+            fetched_symbols: registry
+                .add_metric("fetched_symbols", "Symbols that missed the cache"),
+            decoded_symbols: registry
+                .add_metric("decoded_symbols", "Symbols computed from coded rows"),
+            requested_fragments: registry.add_metric("requested_fragments", "Fragments requested"),
+            hedged_fragments: registry
+                .add_metric("hedged_fragments", "Fragments requested as hedges"),
+            corrupt_fragments: registry
+                .add_metric("corrupt_fragments", "Fragments reported as damaged"),
+            fetched_bytes: registry.add_metric("fetched_bytes", "Record bytes received from nodes"),
+            cross_site_bytes: registry
+                .add_metric("cross_site_bytes", "Record bytes from other sites"),
+            unavailable_chunks: registry
+                .add_metric("unavailable_chunks", "Chunk fetches that failed"),
+            evictions: registry
+                .add_metric("evictions", "Stalled downloads whose buffers were freed"),
+            refusals: registry.add_metric("refusals", "Reads refused with SlowDown"),
         }
     }
 

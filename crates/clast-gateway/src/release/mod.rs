@@ -15,21 +15,20 @@ use clast_metadata::MetadataError;
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use self::pending::{AbandonedChunks, PendingChunk, queue_abandoned_chunks};
-use crate::context::Context;
-use crate::repair::is_assigned;
+use crate::context::{Context, is_assigned};
+use crate::metrics::AddMetric;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Starts the background tasks.
 pub(crate) fn spawn(context: &Arc<Context>) {
-    let register_counter = |name: &str, help: &str| {
-        let counter = Counter::default();
-        context.metrics.lock().register(name, help, counter.clone());
-        counter
-    };
-    let released_bytes = register_counter("released_bytes", "Chunk bytes released, before coding");
-    let expired_uploads = register_counter("expired_uploads", "Idle multipart uploads aborted");
+    let mut registry = context.metrics.lock();
+    let released_bytes: Counter =
+        registry.add_metric("released_bytes", "Chunk bytes released, before coding");
+    let expired_uploads: Counter =
+        registry.add_metric("expired_uploads", "Idle multipart uploads aborted");
+    drop(registry);
     let scan_interval =
         (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
 

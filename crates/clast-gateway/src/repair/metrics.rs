@@ -4,6 +4,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::metrics::AddMetric;
+
 #[derive(Default)]
 pub(super) struct RepairMetrics {
     pub queued_volumes: Gauge,
@@ -18,44 +20,24 @@ pub(super) struct RepairMetrics {
 
 impl RepairMetrics {
     pub fn new(registry: &mut Registry) -> Self {
-        let metrics = Self::default();
         let registry = registry.sub_registry_with_prefix("repair");
-        registry.register(
-            "queued_volumes",
-            "Volumes that wait for repair",
-            metrics.queued_volumes.clone(),
-        );
-        registry.register(
-            "running_volumes",
-            "Volumes under repair",
-            metrics.running_volumes.clone(),
-        );
-        registry.register(
-            "stuck_volumes",
-            "Volumes whose last repair or drain failed",
-            metrics.stuck_volumes.clone(),
-        );
-        registry.register(
-            "moved_slots",
-            "Slots moved from a live holder by a drain or for balance",
-            metrics.moved_slots.clone(),
-        );
-        registry.register(
-            "throttled_milliseconds",
-            "Time for which spans waited for a rate limit",
-            metrics.throttled_milliseconds.clone(),
-        );
-        registry.register("commits", "Committed repairs", metrics.commits.clone());
-        registry.register(
-            "chain_failures",
-            "Recode chains that failed",
-            metrics.chain_failures.clone(),
-        );
-        registry.register(
-            "audit_failures",
-            "Recoded spans that failed their audit",
-            metrics.audit_failures.clone(),
-        );
-        metrics
+        Self {
+            queued_volumes: registry.add_metric("queued_volumes", "Volumes that wait for repair"),
+            running_volumes: registry.add_metric("running_volumes", "Volumes under repair"),
+            stuck_volumes: registry
+                .add_metric("stuck_volumes", "Volumes whose last repair or drain failed"),
+            moved_slots: registry.add_metric(
+                "moved_slots",
+                "Slots moved from a live holder by a drain or for balance",
+            ),
+            throttled_milliseconds: registry.add_metric(
+                "throttled_milliseconds",
+                "Time for which spans waited for a rate limit",
+            ),
+            commits: registry.add_metric("commits", "Committed repairs"),
+            chain_failures: registry.add_metric("chain_failures", "Recode chains that failed"),
+            audit_failures: registry
+                .add_metric("audit_failures", "Recoded spans that failed their audit"),
+        }
     }
 }

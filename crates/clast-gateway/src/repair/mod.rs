@@ -32,10 +32,10 @@ mod transfer;
 use std::sync::Arc;
 
 use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
-use clast_planner::{NodeId, rendezvous};
 
-use crate::context::Context;
+use crate::context::{Context, is_assigned, wait_for_view};
 
 /// Why the repair of a volume did not commit.
 #[derive(Debug, thiserror::Error)]
@@ -60,32 +60,10 @@ pub(crate) fn spawn(context: &Arc<Context>) {
     context.spawn(collector::run_collector(Arc::clone(context)));
 }
 
-/// Returns whether rendezvous hashing assigns `key` to this gateway.
-pub(crate) fn is_assigned(context: &Context, view: &ClusterView, key: u64) -> bool {
-    rendezvous::select_gateways(key, view.live_gateways(), 1) == [context.session.gateway]
-}
-
 fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
     let delays = RepairDelays {
         repair_delay: context.config.repair_delay,
         site_outage_delay: context.config.site_outage_delay,
     };
     RepairSchedule::new(context.profile, delays, view.topology())
-}
-
-/// Completes when `find` returns a value for the current view or a later one.
-pub(crate) async fn wait_for_view<T>(
-    context: &Context,
-    find: impl Fn(&ClusterView) -> Option<T>,
-) -> T {
-    let mut views = context.cluster.subscribe();
-    loop {
-        let view = Arc::clone(&views.borrow_and_update());
-        if let Some(value) = find(&view) {
-            return value;
-        }
-        if views.changed().await.is_err() {
-            return std::future::pending().await;
-        }
-    }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use clast_metadata::ChunkRef;
 use clast_mseed::{IndexLimitError, Indexer};
 use clast_node::record::ChunkKind;
+use clast_planner::split_range;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;
@@ -123,7 +124,8 @@ impl Writer {
             let stream = pin!(stream);
             let mut body = Body::new(stream, size);
             let mut memory = self.memory.open_account(access_key);
-            for length in split_into_chunks(size, chunk_size) {
+            for range in split_range(0..size, chunk_size as u64) {
+                let length = (range.end - range.start) as usize;
                 let data = body.receive_chunk(length, &mut memory).await?;
                 // A receiver is dropped early only by an error that also cancels this future.
                 if must_store {
@@ -164,12 +166,6 @@ impl Writer {
         };
         Ok((content, observer))
     }
-}
-
-/// Returns the lengths of the chunks of a body of `size` bytes.
-pub(crate) fn split_into_chunks(size: u64, chunk_size: usize) -> impl Iterator<Item = usize> {
-    let offsets = (0..size).step_by(chunk_size);
-    offsets.map(move |offset| (size - offset).min(chunk_size as u64) as usize)
 }
 
 async fn collect_chunks(

@@ -28,13 +28,14 @@ use clast_node::record::ChunkKind;
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use self::compute::{run_job, start_task};
+pub(crate) use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
-pub(crate) use self::content::{ContentRequest, split_into_chunks};
 use self::memory::{ChunkData, MemoryBudget, Reservation};
 use self::pool::VolumePool;
 pub(crate) use self::probe::probe_nodes;
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::Context;
+use crate::metrics::AddMetric;
 use crate::release::PendingChunk;
 
 /// The time within which a chunk must be committed, over all attempts. It is below the 60 s read
@@ -65,29 +66,21 @@ impl Writer {
     /// Creates a writer and starts opening volumes in the background.
     pub fn new(context: Arc<Context>) -> Arc<Self> {
         let memory = MemoryBudget::new(context.profile, context.config.write_memory);
-        let writer = Self {
-            pool: VolumePool::start(&context, memory.buffers().clone()),
+        let pool = VolumePool::start(&context, memory.buffers().clone());
+        let mut registry = context.metrics.lock();
+        Arc::new(Self {
+            context: context.clone(),
             memory,
-            written_bytes: Counter::default(),
-            retry_count: Counter::default(),
-            context,
-        };
-        writer.register_metrics();
-        Arc::new(writer)
-    }
-
-    fn register_metrics(&self) {
-        let mut registry = self.context.metrics.lock();
-        registry.register(
-            "written_bytes",
-            "Chunk bytes committed to volumes, before coding",
-            self.written_bytes.clone(),
-        );
-        registry.register(
-            "write_retries",
-            "Chunks submitted again because their volume failed before the commit",
-            self.retry_count.clone(),
-        );
+            pool,
+            written_bytes: registry.add_metric(
+                "written_bytes",
+                "Chunk bytes committed to volumes, before coding",
+            ),
+            retry_count: registry.add_metric(
+                "write_retries",
+                "Chunks submitted again because their volume failed before the commit",
+            ),
+        })
     }
 
     /// Succeeds if a volume is open on nodes that are up.

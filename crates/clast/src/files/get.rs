@@ -9,13 +9,12 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_client::Client;
+use clast_planner::split_range;
 use futures::{TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
 use super::ObjectUrl;
-use super::transfer::{
-    FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext, split_range,
-};
+use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use super::verify::has_same_content;
 
 #[derive(Args)]

@@ -10,13 +10,12 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use clap::Args;
+use clast_planner::split_range;
 use futures::{StreamExt, TryStreamExt, stream};
 use walkdir::WalkDir;
 
 use super::ObjectUrl;
-use super::transfer::{
-    FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext, split_range,
-};
+use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use super::verify::has_same_content;
 
 const MAX_PART_COUNT: u64 = 10_000;

@@ -135,11 +135,3 @@ impl Report for TransferReport {
         )
     }
 }
-
-/// Splits `range` into consecutive ranges of at most `length` bytes.
-pub fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
-    let end = range.end;
-    range
-        .step_by(length as usize)
-        .map(move |start| start..end.min(start + length))
-}

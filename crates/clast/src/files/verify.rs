@@ -8,10 +8,10 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_gateway::status::StatReport;
+use clast_planner::split_range;
 use serde::Serialize;
 
 use super::ObjectUrl;
-use super::transfer::split_range;
 use crate::output::{Report, ReportArguments};
 
 #[derive(Args)]
