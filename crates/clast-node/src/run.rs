@@ -225,6 +225,7 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
         slot_file: slot.file,
         length,
         write_epoch,
+        committed_length: slot.committed_length,
     })
 }
 

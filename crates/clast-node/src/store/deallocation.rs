@@ -1,4 +1,4 @@
-//! Frees the disk space of released ranges. Offsets and the file's length do not change.
+//! Frees the disk space of released ranges. They become holes, so offsets do not change.
 
 use super::header::HEADER_LENGTH;
 use super::slot_file::SlotFile;
@@ -20,6 +20,17 @@ impl SlotFile {
                     message: error.to_string(),
                 })?;
         }
+        Ok(())
+    }
+
+    /// Extends a file that lacks only released records to `committed_length` with a hole, so that
+    /// its volume can be reopened. Not synced, for the same reason. Blocks.
+    pub(super) fn restore_released_tail(&self, committed_length: u64) -> Result<(), SlotError> {
+        let _writer = self.lock_writer()?;
+        self.open_file()?
+            .set_length(HEADER_LENGTH + committed_length)
+            .map_err(|error| self.handle_error(error))?;
+        self.publish_length(committed_length);
         Ok(())
     }
 }

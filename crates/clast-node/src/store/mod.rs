@@ -42,6 +42,8 @@ pub struct SlotRequirement {
     pub length: u64,
     /// The write epoch of that record.
     pub write_epoch: WriteEpoch,
+    /// The length at which the volume is reopened. Everything beyond `length` is released.
+    pub committed_length: u64,
 }
 
 /// Disk space, in bytes.
@@ -110,6 +112,10 @@ impl Store {
                     "found {length} bytes and write epoch {write_epoch}, expected {} and {}",
                     required.length, required.write_epoch
                 ));
+            } else if length < required.committed_length
+                && let Err(error) = slot.restore_released_tail(required.committed_length)
+            {
+                slot.mark_lost(&error);
             }
         }
     }

@@ -13,6 +13,7 @@ fn create_requirement(slot_file: SlotFileId, volume: &TestVolume) -> SlotRequire
         slot_file,
         length: volume.get_length(),
         write_epoch: volume.get_span().write_epochs.last().unwrap().0,
+        committed_length: volume.get_length(),
     }
 }
 
@@ -47,6 +48,29 @@ async fn reopening_after_a_crash_removes_the_torn_tail() {
         .await;
     let file_length = node.open_slot_file(slot).metadata().unwrap().len();
     assert_eq!(file_length, FILE_HEADER_LENGTH + volume.get_length());
+}
+
+#[tokio::test]
+async fn file_without_its_released_tail_can_be_reopened() {
+    let network = TestNetwork::new();
+    let node = network.start_node("node", &[]).await;
+    let (slot, mut volume) = (create_slot_id(0, 1), TestVolume::new(&[1000]));
+    node.fill_slot(slot, &volume).await;
+    node.shut_down().await;
+
+    let mut requirement = create_requirement(slot, &volume);
+    volume.add_chunk(WriteEpoch(1), 2000);
+    let committed_length = volume.get_length();
+    requirement.committed_length = committed_length;
+    let node = network.start_node("node", &[requirement]).await;
+    node.open_slot(slot, 2, committed_length).await.unwrap();
+    volume.add_chunk(WriteEpoch(2), 300);
+    node.append_record(slot, &volume, 2).await.unwrap();
+    let stored = node.read_range(slot, committed_length..volume.get_length());
+    assert_eq!(
+        stored.await.unwrap(),
+        volume.encode_record(volume.matrix.row(0), 2)
+    );
 }
 
 #[tokio::test]
