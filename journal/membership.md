@@ -29,9 +29,24 @@ differed from their mean by 13.7% in bytes. With mostly full volumes the figure 
 
 Those 73 volumes were not expected. Reopening keeps restarts from multiplying volumes, but a volume with a dead holder
 cannot be reopened, and each gateway at once replaced its four open volumes by new ones. While sealed volumes with room
-await repair, a gateway now creates one, and another only after 16 chunks. The same 15 replacements, with volumes of half
-the size, ended with 83 volumes for data that fills 80. A burst that touches every partly filled volume still costs one
-new volume per gateway.
+await repair, a gateway then created one, and another only after 16 chunks. The same 15 replacements, with volumes of half
+the size, ended with 83 volumes for data that fills 80.
+
+The long run still gained three volumes per burst, because 10 of 60 nodes touch every volume. A gateway without an open
+volume created one even when idle, and again when a move of borrowed slots sealed that one. It now creates one only for a
+chunk that is waiting, or after half a volume of data. A failed volume also kept its uncommitted records, up to 6 MB a
+chunk, until it was reopened; the gateway now deallocates them.
+
+What remains is a lower bound: a write needs 48 live holders, a volume has one set of holders, and manifests and tags name
+the volume. So a burst that touches every volume with room costs one volume per gateway that writes before the first repair
+ends. Later writes fill those volumes before any is created. Rejected by reasoning:
+
+- Reopening a degraded volume with an empty file on a new holder discards a slot whose node may return, and its repair
+  would seal the volume again.
+- Repairing a nearly empty volume on demand makes the writer wait for the failure detector and a recode chain.
+
+A volume costs 48 headers of 4 KiB and on average 48 half blocks: 295 kB, or 0.007 of the long run's ratio per 100 volumes.
+Record headers and manifest copies bring that run's 8 MiB files to 1.526 (computed).
 
 The short churn test first had the default profile's allowance of 3.3% over the code's ratio, 2.325x, and measured
 2.363x. Slot files of 200 to 450 KiB lose 3% to 5% to headers and block rounding, which no repair can recover, so the short

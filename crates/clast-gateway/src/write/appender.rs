@@ -1,16 +1,18 @@
 //! Encodes chunks into records and sends them to all holders of one open volume.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::{BufferPool, Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
 use clast_metadata::ChunkRef;
-use clast_node::protocol::{Append, OpenSlot, SlotError};
+use clast_node::protocol::{Append, Deallocate, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
-use clast_planner::{ChunkAddress, NodeId, SlotFileId, Topology, Volume};
+use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
 use clast_rpc::{Method, Payload, Peer};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
@@ -108,6 +110,25 @@ impl Appender {
         };
         self.call_holders(build_request, payloads).await?;
         Ok(chunks)
+    }
+
+    /// Asks each holder once to free `range`, which this write epoch must never commit. A holder
+    /// that knows a later write epoch refuses (I9).
+    pub(super) async fn deallocate_range(&self, range: Range<u64>) {
+        let ranges = RangeSet::from(vec![(range.start, range.end)]);
+        let calls = self.volume.iter_slots().map(|(slot, _)| {
+            let request = Deallocate {
+                slot_file: self.volume.get_slot_file(slot),
+                write_epoch: self.volume.current_write_epoch(),
+                ranges: ranges.clone(),
+            };
+            let (rpc, peer) = (&self.context.rpc, &self.peers[slot.as_usize()]);
+            async move {
+                rpc.call(peer, &request, Payload::empty(), CALL_TIMEOUT)
+                    .await
+            }
+        });
+        join_all(calls).await;
     }
 
     /// Adds the record of `chunk` for each slot to that slot's entry in `payloads`.

@@ -167,12 +167,6 @@ impl Opener {
                 existing,
                 mut holders,
             } = self.choose_candidate(&view)?;
-            let is_awaited = |volume: &Arc<Volume>| {
-                volume.owner.is_none() && has_room(&self.context, volume.committed_length)
-            };
-            if existing.is_none() && !is_urgent && view.volumes().any(is_awaited) {
-                return Err(OpenError::Deferred);
-            }
             let reports = probe_nodes(&self.context, view.topology(), &holders).await;
             if reports.len() < holders.len() {
                 holders.retain(|holder| !reports.contains_key(holder));
@@ -181,6 +175,9 @@ impl Opener {
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
+                if !is_urgent && (view.volumes()).any(|volume| self.is_reusable(&view, volume)) {
+                    return Err(OpenError::Deferred);
+                }
                 let volume = metadata.create_volume(session, matrix, holders).await?;
                 return Ok((view, volume));
             };
@@ -231,6 +228,13 @@ impl Opener {
         })
     }
 
+    /// Returns whether `volume` can be reopened once its slots and holders are healthy.
+    fn is_reusable(&self, view: &ClusterView, volume: &Volume) -> bool {
+        has_room(&self.context, volume.committed_length)
+            && volume.owner.is_none()
+            && view.security().has_current_tag_key(volume.id)
+    }
+
     /// Chooses at random, so that gateways seldom compete for one volume.
     fn choose_sealed_volume<'view>(
         &self,
@@ -238,9 +242,7 @@ impl Opener {
         is_usable: impl Fn(&Node) -> bool,
     ) -> Option<&'view Arc<Volume>> {
         let is_reopenable = |volume: &&Arc<Volume>| {
-            has_room(&self.context, volume.committed_length)
-                && volume.owner.is_none()
-                && view.security().has_current_tag_key(volume.id)
+            self.is_reusable(view, volume)
                 && volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
                 && volume.slots.iter().all(|slot| {

@@ -23,10 +23,6 @@ const ACTIVE_VOLUME_COUNT: usize = 2;
 /// Volumes that are kept open. The active ones fill at the same time, so each has a successor.
 const OPEN_VOLUME_COUNT: usize = 2 * ACTIVE_VOLUME_COUNT;
 
-/// One failed node can close every open volume. A gateway replaces more than one of them by new
-/// volumes only after this many chunks, so that failures do not multiply nearly empty volumes.
-const MIN_SUBMISSIONS_PER_NEW_VOLUME: usize = 16;
-
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -39,7 +35,8 @@ pub(super) struct VolumePool {
     opener: Opener,
     committer: Committer,
     state: Mutex<PoolState>,
-    volume_removed: Notify,
+    /// Notified when a volume is removed, or a chunk starts to wait for one.
+    volume_needed: Notify,
     open_attempted: Notify,
 }
 
@@ -47,8 +44,14 @@ pub(super) struct VolumePool {
 struct PoolState {
     /// Oldest first; the first `ACTIVE_VOLUME_COUNT` are active.
     volumes: Vec<VolumeHandle>,
-    /// The chunks submitted since a volume was last opened.
+    /// Selects the active volume of the next chunk.
     submission_count: usize,
+    /// The chunk bytes submitted since a volume was last opened.
+    submitted_bytes: u64,
+    /// Whether a chunk has found no volume since one was last opened.
+    has_waiting_chunk: bool,
+    /// Whether the latest attempt found holders for a new volume, but did not need it yet.
+    is_deferred: bool,
     /// Why the latest attempt to open a volume failed.
     open_error: Option<String>,
     /// The end of the first of the consecutive failed attempts.
@@ -63,19 +66,33 @@ impl PoolState {
         WriteError::Unavailable(cause.unwrap_or("no volume is open yet").to_owned())
     }
 
-    fn is_volume_urgent(&self) -> bool {
-        self.volumes.is_empty() || self.submission_count >= MIN_SUBMISSIONS_PER_NEW_VOLUME
+    /// Returns whether the data justifies a new volume although others with room await repair.
+    /// Volumes are never merged, so one that is created without need stays nearly empty.
+    fn is_volume_urgent(&self, volume_size: u64) -> bool {
+        self.has_waiting_chunk || self.submitted_bytes > volume_size / 2
     }
 
     fn add_volume(&mut self, volume: VolumeHandle) {
         self.volumes.push(volume);
-        self.submission_count = 0;
+        self.submitted_bytes = 0;
+        self.has_waiting_chunk = false;
+        self.is_deferred = false;
+        self.clear_failures();
+    }
+
+    fn record_deferral(&mut self) {
+        self.is_deferred = true;
+        self.clear_failures();
+    }
+
+    fn clear_failures(&mut self) {
         self.open_error = None;
         self.failing_since = None;
         self.is_unavailable = false;
     }
 
     fn record_failure(&mut self, error: &OpenError) {
+        self.is_deferred = false;
         self.open_error = Some(error.to_string());
         self.failing_since = match error {
             OpenError::Starting => None,
@@ -98,7 +115,7 @@ impl VolumePool {
             opener: Opener::new(Arc::clone(context), buffers),
             committer: Committer::start(context),
             state: Mutex::default(),
-            volume_removed: Notify::new(),
+            volume_needed: Notify::new(),
             open_attempted: Notify::new(),
         });
         context.spawn(Arc::clone(&pool).open_volumes());
@@ -107,7 +124,7 @@ impl VolumePool {
 
     pub(super) fn check_ready(&self) -> Result<(), WriteError> {
         let state = self.lock_state();
-        if state.volumes.is_empty() {
+        if state.volumes.is_empty() && !state.is_deferred {
             return Err(state.describe_outage());
         }
         Ok(())
@@ -136,9 +153,14 @@ impl VolumePool {
         let mut state = self.lock_state();
         match state.volumes.len().min(ACTIVE_VOLUME_COUNT) {
             0 if state.is_unavailable => Err(state.describe_outage()),
-            0 => Ok(None),
+            0 => {
+                state.has_waiting_chunk = true;
+                self.volume_needed.notify_one();
+                Ok(None)
+            }
             active_count => {
                 state.submission_count = state.submission_count.wrapping_add(1);
+                state.submitted_bytes += data.bytes.len() as u64;
                 let index = state.submission_count % active_count;
                 let receipt = state.volumes[index].submit_chunk(kind, data.clone());
                 self.remove_closed_volumes(&mut state);
@@ -158,23 +180,26 @@ impl VolumePool {
         let previous_count = state.volumes.len();
         state.volumes.retain(VolumeHandle::accepts_chunks);
         if state.volumes.len() < previous_count {
-            self.volume_removed.notify_one();
+            self.volume_needed.notify_one();
         }
     }
 
     async fn open_volumes(self: Arc<Self>) {
         loop {
             while self.lock_state().volumes.len() >= OPEN_VOLUME_COUNT {
-                self.volume_removed.notified().await;
+                self.volume_needed.notified().await;
             }
-            let is_urgent = self.lock_state().is_volume_urgent();
+            let is_urgent = self
+                .lock_state()
+                .is_volume_urgent(self.context.config.volume_size);
             let result = self.opener.open_volume(is_urgent).await;
             let has_failed = result.is_err();
             match result {
                 Ok(appender) => self.start_volume(appender),
                 Err(OpenError::Deferred) => {
-                    let removal = self.volume_removed.notified();
-                    let _ = tokio::time::timeout(DEFERRAL_INTERVAL, removal).await;
+                    self.state.lock().record_deferral();
+                    let demand = self.volume_needed.notified();
+                    let _ = tokio::time::timeout(DEFERRAL_INTERVAL, demand).await;
                     continue;
                 }
                 Err(error) => self.state.lock().record_failure(&error),
@@ -198,6 +223,7 @@ impl VolumePool {
                 pool.handle_volume_error(&error);
             }
             pool.opener.seal_volume(volume, write_epoch);
+            task.discard_uncommitted_records().await;
         });
     }
 
@@ -208,6 +234,6 @@ impl VolumePool {
             let mut state = self.state.lock();
             (state.volumes).retain(|volume| !volume.has_any_holder(&error.nodes));
         }
-        self.volume_removed.notify_one();
+        self.volume_needed.notify_one();
     }
 }

@@ -4,6 +4,7 @@
 //! is cancelled, so the volume never has a hole.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -30,6 +31,9 @@ const MAX_APPEND_COUNT: usize = 16;
 
 /// The time between length commits while further appends are in flight.
 const BULK_COMMIT_INTERVAL: Duration = Duration::from_millis(150);
+
+/// Lets the holders of a failed volume finish the appends that they have received.
+const DISCARD_DELAY: Duration = Duration::from_secs(1);
 
 type Reply = oneshot::Sender<Result<PendingChunk, WriteError>>;
 
@@ -96,6 +100,8 @@ pub(super) struct VolumeTask {
     replies: VecDeque<Reply>,
     /// The uncommitted chunks that all holders have acknowledged, aligned with `replies`.
     durable_chunks: VecDeque<ChunkRef>,
+    /// The offsets that may have reached a holder, but that no proposed length covers.
+    unproposed_range: Range<u64>,
 }
 
 impl VolumeTask {
@@ -109,6 +115,7 @@ impl VolumeTask {
         };
         let task = Self {
             context: Arc::clone(context),
+            unproposed_range: handle.next_offset..handle.next_offset,
             appender: Arc::new(appender),
             queue: receiver,
             replies: VecDeque::new(),
@@ -118,7 +125,6 @@ impl VolumeTask {
     }
 
     /// Runs until the handle is dropped and all chunks are committed, or until the first failure.
-    /// Dropping the task then returns the uncommitted chunks to their requests.
     pub(super) async fn run(&mut self, committer: &Committer) -> Result<(), VolumeError> {
         let mut views = self.context.cluster.subscribe();
         views.mark_changed();
@@ -152,11 +158,23 @@ impl VolumeTask {
                 && let Some(advance) = self.get_length_advance()
             {
                 last_commit_time = Instant::now();
+                self.unproposed_range.start = advance.length;
                 committing_count = self.durable_chunks.len();
                 commit.set(committer.commit_length(advance).fuse());
             }
         }
         Ok(())
+    }
+
+    /// Returns the uncommitted chunks to their requests, and then frees the space that they took
+    /// on the holders, which would otherwise be in use until the volume is reopened.
+    pub(super) async fn discard_uncommitted_records(self) {
+        let (appender, range) = (Arc::clone(&self.appender), self.unproposed_range.clone());
+        drop(self);
+        if !range.is_empty() {
+            tokio::time::sleep(DISCARD_DELAY).await;
+            appender.deallocate_range(range).await;
+        }
     }
 
     /// Takes `first` and the chunks queued behind it, until they amount to a full chunk.
@@ -165,7 +183,9 @@ impl VolumeTask {
         let mut batch_length = 0;
         let queued = std::iter::from_fn(|| self.queue.try_recv().ok());
         for (chunk, reply) in std::iter::once(first).chain(queued) {
-            batch_length += chunk.data.bytes.len();
+            let length = chunk.data.bytes.len();
+            batch_length += length;
+            self.unproposed_range.end += get_record_length(&self.context.profile, length) as u64;
             batch.push(chunk);
             self.replies.push_back(reply);
             if batch_length >= self.context.profile.chunk_size() {
