@@ -30,6 +30,8 @@ const MAX_REFUSAL_COUNT: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Holds one TLS record; rustls alone reads 4 KiB per system call.
 const TLS_READ_BUFFER_LENGTH: usize = 17 << 10;
+/// The default of 64 KiB plus record headers would send a short packet after each full one.
+const TLS_SEND_BUFFER_LENGTH: usize = 240 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,11 +141,13 @@ impl Connection {
             let Some(acceptor) = &self.server.tls else {
                 return self.serve_requests(stream, peer).await;
             };
-            let stream = timeout(
+            let mut stream = timeout(
                 TLS_HANDSHAKE_TIMEOUT,
                 acceptor.accept(BufReader::with_capacity(TLS_READ_BUFFER_LENGTH, stream)),
             )
             .await??;
+            let (_, session) = stream.get_mut();
+            session.set_buffer_limit(Some(TLS_SEND_BUFFER_LENGTH));
             self.serve_requests(stream, peer).await
         };
         match self.service_permit {

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
+use clast_rpc::create_crypto_provider;
 use rustls::ServerConfig;
-use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -50,11 +50,12 @@ impl TlsFiles {
                 }
             }
         });
-        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+        let mut config = ServerConfig::builder_with_provider(create_crypto_provider())
             .with_safe_default_protocol_versions()
             .expect("the default provider supports the default protocol versions")
             .with_no_client_auth()
             .with_cert_resolver(resolver);
+        config.ignore_client_order = true;
         config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
         Ok(TlsAcceptor::from(Arc::new(config)))
     }
@@ -71,7 +72,7 @@ impl TlsFiles {
         // A PEM error can quote a line of the key.
         let key = PrivateKeyDer::from_pem_file(&self.private_key)
             .map_err(|_| create_error(&self.private_key, "no readable PEM private key".into()))?;
-        CertifiedKey::from_der(chain, key, &default_provider())
+        CertifiedKey::from_der(chain, key, &create_crypto_provider())
             .map(Arc::new)
             .map_err(|error| create_error(&self.certificate, error.to_string()))
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_codec::{
-    AuditProver, AuditSeed, BufferPool, DecodePlan, Encoder, Kernel, Matrix, Profile, Tag, TagKey,
+    AuditProver, AuditSeed, Buffer, DecodePlan, Encoder, Kernel, Matrix, Profile, Tag, TagKey,
     certify, certify_update, draw_certified_matrix, draw_combination, hash_symbol, multiply,
     split_chunk,
 };
@@ -24,7 +24,6 @@ struct Runner {
     filter: String,
     /// The symbols of each chunk.
     chunks: Vec<Vec<Bytes>>,
-    pool: BufferPool,
 }
 
 impl Runner {
@@ -80,9 +79,7 @@ fn measure_kernels(runner: &Runner, rng: &mut impl Rng) {
         let coefficients: Vec<u8> = (0..input_count * output_count)
             .map(|_| rng.random())
             .collect();
-        let mut buffer = runner
-            .pool
-            .acquire(output_count * PROFILE.max_symbol_length());
+        let mut buffer = Buffer::acquire(output_count * PROFILE.max_symbol_length());
         let mut outputs: Vec<&mut [u8]> = buffer.chunks_mut(PROFILE.max_symbol_length()).collect();
         runner.report_throughput(
             &format!("multiply {input_count} to {output_count}"),
@@ -95,12 +92,7 @@ fn measure_kernels(runner: &Runner, rng: &mut impl Rng) {
 fn measure_coding(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     let symbol_count = PROFILE.symbol_count();
     let encoder = Encoder::new(PROFILE, matrix);
-    runner.report_throughput("encode", symbol_count, |symbols| {
-        encoder.encode(symbols, &runner.pool)
-    });
-    runner.report_throughput("encode without recycling", symbol_count, |symbols| {
-        encoder.encode(symbols, &BufferPool::new(0))
-    });
+    runner.report_throughput("encode", symbol_count, |symbols| encoder.encode(symbols));
 
     let dense = Matrix::from_rows(
         symbol_count,
@@ -113,7 +105,7 @@ fn measure_coding(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     };
     let plan = plan_decode();
     runner.report_throughput("dense decode", symbol_count, |fragments| {
-        plan.decode(&borrow_slices(fragments), &runner.pool)
+        plan.decode(&borrow_slices(fragments))
     });
     runner.report_latency("plan dense decode", plan_decode);
     runner.report_latency("plan encode", || Encoder::new(PROFILE, matrix));
@@ -165,10 +157,9 @@ fn measure_certifier(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
 
 fn main() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let pool = BufferPool::new(32 << 20);
     let chunks = (0..COLD_CHUNK_COUNT)
         .map(|_| {
-            let mut chunk = pool.acquire(PROFILE.chunk_size());
+            let mut chunk = Buffer::acquire(PROFILE.chunk_size());
             rng.fill(&mut *chunk);
             split_chunk(PROFILE, &chunk.into_bytes())
         })
@@ -177,11 +168,7 @@ fn main() {
         .skip(1)
         .find(|argument| !argument.starts_with('-'))
         .unwrap_or_default();
-    let runner = Runner {
-        filter,
-        chunks,
-        pool,
-    };
+    let runner = Runner { filter, chunks };
     let matrix = draw_certified_matrix(PROFILE, &mut rng);
 
     println!("kernel: {}", Kernel::selected().name());

@@ -1,35 +1,51 @@
-//! Recycled, page-aligned buffers.
+//! Recycled, page-aligned buffers from one pool per process.
 //!
-//! An allocator returns large blocks to the operating system, so a new 128 KiB buffer costs 32 page
-//! faults and as many page clears: more than computing its contents. A recycled buffer is already
-//! mapped and initialized, so it can be handed out as `&mut [u8]` at no cost.
+//! Safe code must zero a new buffer, and its pages may have to be mapped first, which costs more
+//! than computing its contents. A recycled buffer is already mapped and initialized, and the most
+//! recently freed one is likely to be in a CPU cache.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
+use std::{fmt, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 const ALIGNMENT: usize = 4096;
-/// Size classes per power of two, which limits unused capacity to a quarter of the length.
+/// Size classes per power of two, as in the allocator, which would round up finer ones.
 const CLASSES_PER_DOUBLING: usize = 4;
+const MAX_CLASS_STEP: usize = 128 << 10;
+const MAX_IDLE_BYTES: usize = 160 << 20;
 
-/// A thread-safe pool of [`Buffer`]s. Clones share one pool.
-#[derive(Clone)]
-pub struct BufferPool(Arc<Mutex<FreeLists>>);
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(MAX_IDLE_BYTES));
 
-struct FreeLists {
-    /// Idle allocations by their length.
-    allocations: BTreeMap<usize, Vec<Vec<u8>>>,
+struct Pool {
+    classes_by_size: BTreeMap<usize, SizeClass>,
     idle_bytes: usize,
     max_idle_bytes: usize,
 }
 
-impl FreeLists {
+#[derive(Default)]
+struct SizeClass {
+    /// A stack of idle allocations.
+    allocations: Vec<Vec<u8>>,
+    /// The lowest height of the stack since the last trim.
+    unused_count: usize,
+}
+
+impl Pool {
+    const fn new(max_idle_bytes: usize) -> Self {
+        Self {
+            classes_by_size: BTreeMap::new(),
+            idle_bytes: 0,
+            max_idle_bytes,
+        }
+    }
+
     fn pop_allocation(&mut self, size: usize) -> Option<Vec<u8>> {
-        let allocation = self.allocations.get_mut(&size)?.pop()?;
+        let class = self.classes_by_size.get_mut(&size)?;
+        let allocation = class.allocations.pop()?;
+        class.unused_count = class.unused_count.min(class.allocations.len());
         self.idle_bytes -= size;
         Some(allocation)
     }
@@ -42,98 +58,86 @@ impl FreeLists {
             return vec![allocation];
         }
         self.idle_bytes += size;
-        self.allocations.entry(size).or_default().push(allocation);
+        let class = self.classes_by_size.entry(size).or_default();
+        class.allocations.push(allocation);
         let mut evicted = Vec::new();
         while self.idle_bytes > self.max_idle_bytes {
             let other_class = self
-                .allocations
+                .classes_by_size
                 .iter()
-                .rfind(|(class, list)| **class != size && !list.is_empty());
-            let evicted_size = other_class.map_or(size, |(class, _)| *class);
+                .rfind(|(other_size, class)| **other_size != size && !class.allocations.is_empty());
+            let evicted_size = other_class.map_or(size, |(other_size, _)| *other_size);
             evicted.extend(self.pop_allocation(evicted_size));
         }
         evicted
     }
-}
 
-impl BufferPool {
-    /// Creates an empty pool that retains at most `max_idle_bytes` of unused buffers.
-    pub fn new(max_idle_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(FreeLists {
-            allocations: BTreeMap::new(),
-            idle_bytes: 0,
-            max_idle_bytes,
-        })))
-    }
-
-    /// Returns a buffer of `length` bytes, aligned to 4096.
-    ///
-    /// It may contain bytes from an earlier use of this pool, so overwrite all of it.
-    pub fn acquire(&self, length: usize) -> Buffer {
-        let class_step = (length.next_power_of_two() / (2 * CLASSES_PER_DOUBLING)).max(ALIGNMENT);
-        let size = length.next_multiple_of(class_step) + ALIGNMENT;
-        let recycled = self.0.lock().pop_allocation(size);
-        let allocation = recycled.unwrap_or_else(|| vec![0; size]);
-        let start = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-        Buffer {
-            allocation,
-            start,
-            length,
-            pool: self.clone(),
+    /// Removes the allocations that have been idle since the previous call.
+    fn take_unused_allocations(&mut self) -> Vec<Vec<u8>> {
+        let mut unused = Vec::new();
+        for (size, class) in &mut self.classes_by_size {
+            self.idle_bytes -= size * class.unused_count;
+            unused.extend(class.allocations.drain(..class.unused_count));
+            class.unused_count = class.allocations.len();
         }
-    }
-
-    /// Returns `count` buffers of `length` bytes, after `fill` has overwritten them.
-    pub(crate) fn fill_buffers(
-        &self,
-        count: usize,
-        length: usize,
-        fill: impl FnOnce(&mut [&mut [u8]]),
-    ) -> Vec<Bytes> {
-        let mut buffers: Vec<Buffer> = (0..count).map(|_| self.acquire(length)).collect();
-        fill(&mut Vec::from_iter(
-            buffers.iter_mut().map(Buffer::deref_mut),
-        ));
-        buffers.into_iter().map(Buffer::into_bytes).collect()
-    }
-
-    /// The total size of the unused buffers that the pool retains.
-    pub fn idle_bytes(&self) -> usize {
-        self.0.lock().idle_bytes
-    }
-
-    /// Frees all unused buffers.
-    pub fn clear(&self) {
-        let mut free_lists = self.0.lock();
-        free_lists.allocations.clear();
-        free_lists.idle_bytes = 0;
+        unused
     }
 }
 
-impl fmt::Debug for BufferPool {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("BufferPool")
-            .field("idle_bytes", &self.idle_bytes())
-            .finish()
-    }
+/// Frees the buffers that have been idle since the previous call. A server calls it periodically.
+pub fn trim_buffer_pool() {
+    let _freed_after_unlock = POOL.lock().take_unused_allocations();
 }
 
-/// A byte buffer that returns to its [`BufferPool`] when dropped.
+/// Returns `count` buffers of `length` bytes, after `fill` has overwritten them.
+pub(crate) fn fill_buffers(
+    count: usize,
+    length: usize,
+    fill: impl FnOnce(&mut [&mut [u8]]),
+) -> Vec<Bytes> {
+    let mut buffers: Vec<Buffer> = (0..count).map(|_| Buffer::acquire(length)).collect();
+    fill(&mut Vec::from_iter(
+        buffers.iter_mut().map(Buffer::deref_mut),
+    ));
+    buffers.into_iter().map(Buffer::into_bytes).collect()
+}
+
+/// A byte buffer that returns to the pool when dropped.
 pub struct Buffer {
     allocation: Vec<u8>,
     start: usize,
     length: usize,
-    pool: BufferPool,
 }
 
 impl Buffer {
+    /// Returns a buffer of `length` bytes, aligned to 4096.
+    ///
+    /// It may contain bytes from an earlier use, so overwrite all of it.
+    pub fn acquire(length: usize) -> Self {
+        let size = Self::get_allocation_size(length);
+        let recycled = POOL.lock().pop_allocation(size);
+        let allocation = recycled.unwrap_or_else(|| vec![0; size]);
+        let start = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        Self {
+            allocation,
+            start,
+            length,
+        }
+    }
+
+    /// Returns the memory that a buffer of `length` bytes occupies.
+    pub fn get_allocation_size(length: usize) -> usize {
+        let size = length + ALIGNMENT;
+        let class_step = size.next_power_of_two() / (2 * CLASSES_PER_DOUBLING);
+        size.next_multiple_of(class_step.min(MAX_CLASS_STEP))
+    }
+
     /// Shortens the buffer to at most `length` bytes.
     pub fn truncate(&mut self, length: usize) {
         self.length = self.length.min(length);
     }
 
-    /// Converts without copying. The buffer returns to its pool when the last clone is dropped.
+    /// Converts without copying. The buffer returns to the pool when the last clone is dropped.
     pub fn into_bytes(self) -> Bytes {
         Bytes::from_owner(self)
     }
@@ -170,8 +174,60 @@ impl fmt::Debug for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let allocation = std::mem::take(&mut self.allocation);
-        // The binding frees the evicted allocations after the lock is released.
-        let _evicted = self.pool.0.lock().push_allocation(allocation);
+        let _freed_after_unlock = POOL.lock().push_allocation(mem::take(&mut self.allocation));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 1 << 20;
+
+    #[test]
+    fn buffers_have_the_requested_length_and_page_alignment() {
+        for length in [0, 1, 4095, 4096, 4097, 131_072, 131_073, 3_000_000] {
+            let mut buffer = Buffer::acquire(length);
+            assert_eq!((buffer.len(), buffer.as_ptr().addr() % 4096), (length, 0));
+            buffer.truncate(100);
+            assert_eq!(buffer.into_bytes().len(), length.min(100));
+        }
+    }
+
+    /// No other test of this executable uses the size class.
+    #[test]
+    fn buffer_is_recycled_unzeroed_after_its_last_slice_is_dropped() {
+        let mut buffer = Buffer::acquire(7_100_000);
+        buffer.fill(7);
+        let slice = buffer.into_bytes().slice(10..20);
+        assert_eq!(Buffer::acquire(7_100_000)[0], 0);
+        drop(slice);
+        assert!(Buffer::acquire(7_000_000).iter().all(|&byte| byte == 7));
+    }
+
+    #[test]
+    fn full_pool_evicts_other_sizes_and_stays_within_its_limit() {
+        let mut pool = Pool::new(LIMIT);
+        for _ in 0..500 {
+            pool.push_allocation(vec![0; 8192]);
+        }
+        assert_eq!(pool.idle_bytes, LIMIT);
+        pool.push_allocation(vec![9; 200_000]);
+        pool.push_allocation(vec![0; 2 * LIMIT]);
+        assert!(pool.idle_bytes <= LIMIT);
+        assert_eq!(pool.pop_allocation(200_000).unwrap()[0], 9);
+    }
+
+    #[test]
+    fn trimming_removes_only_allocations_that_stayed_idle() {
+        let mut pool = Pool::new(LIMIT);
+        pool.push_allocation(vec![1]);
+        pool.push_allocation(vec![2]);
+        assert!(pool.take_unused_allocations().is_empty());
+        let reused = pool.pop_allocation(1).unwrap();
+        pool.push_allocation(reused);
+        assert_eq!(pool.take_unused_allocations(), [[1]]);
+        assert_eq!(pool.take_unused_allocations(), [[2]]);
+        assert_eq!(pool.idle_bytes, 0);
     }
 }

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::buffer::fill_buffers;
 use crate::span::Solver;
-use crate::{BufferPool, Matrix, multiply};
+use crate::{Matrix, multiply};
 
 /// The available fragments do not determine a requested symbol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,10 +83,10 @@ impl DecodePlan {
         multiply(&self.coefficients, inputs, outputs);
     }
 
-    /// Like [`decode_into`](Self::decode_into), with output buffers from `pool`.
-    pub fn decode(&self, inputs: &[&[u8]], pool: &BufferPool) -> Vec<Bytes> {
+    /// Like [`decode_into`](Self::decode_into), with pooled output buffers.
+    pub fn decode(&self, inputs: &[&[u8]]) -> Vec<Bytes> {
         let length = inputs.first().map_or(0, |input| input.len());
-        pool.fill_buffers(self.symbols.len(), length, |outputs| {
+        fill_buffers(self.symbols.len(), length, |outputs| {
             self.decode_into(inputs, outputs)
         })
     }

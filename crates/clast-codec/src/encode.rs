@@ -8,8 +8,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 
+use crate::buffer::fill_buffers;
 use crate::kernel::{Product, SparseRow};
-use crate::{BufferPool, Kernel, Matrix, Profile, solve_weights};
+use crate::{Kernel, Matrix, Profile, solve_weights};
 
 /// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
 pub fn split_chunk(profile: Profile, chunk: &Bytes) -> Vec<Bytes> {
@@ -93,11 +94,11 @@ impl Encoder {
     }
 
     /// Returns one payload per slot. Unit rows share the memory of `symbols`; the other payloads
-    /// come from `pool`.
+    /// come from the buffer pool.
     ///
     /// # Panics
     /// If there is not one symbol per matrix column, or if their lengths differ.
-    pub fn encode(&self, symbols: &[Bytes], pool: &BufferPool) -> Vec<Bytes> {
+    pub fn encode(&self, symbols: &[Bytes]) -> Vec<Bytes> {
         assert_eq!(
             symbols.len(),
             self.dense_rows.column_count(),
@@ -106,7 +107,7 @@ impl Encoder {
         let inputs: Vec<&[u8]> = symbols.iter().map(AsRef::as_ref).collect();
         let dense_count = self.dense_rows.row_count();
         let coded_count = dense_count + self.local_rows.len();
-        let coded = pool.fill_buffers(coded_count, symbols[0].len(), |outputs| {
+        let coded = fill_buffers(coded_count, symbols[0].len(), |outputs| {
             let (dense, local) = outputs.split_at_mut(dense_count);
             let product = Product::new(self.dense_rows.as_bytes(), &inputs, dense);
             Kernel::selected().execute(product.with_sparse_rows(&self.local_rows, local));

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Choose a code | [`Profile`], [`draw_certified_matrix`] |
 //! | Prove that it survives any `tolerance` losses | [`certify`], [`certify_update`] |
-//! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`], [`BufferPool`] |
+//! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`], [`Buffer`] |
 //! | Recode | [`draw_combination`], [`solve_weights`], [`RankTracker`], [`multiply`], [`multiply_add`] |
 //! | Detect forged fragments, even after recoding | [`TagKey`], [`combine_tags`], [`AuditProver`] |
 //! | Verify content | [`hash_symbol`], [`hash_chunk`], [`hash_file`] |
@@ -24,12 +24,11 @@
 //! let profile = Profile::SMALL;
 //! let mut rng = rand::rng();
 //! let matrix = draw_certified_matrix(profile, &mut rng);
-//! let pool = BufferPool::new(1 << 20);
 //!
 //! // Encode and tag a chunk.
 //! let chunk = Bytes::from("ground motion ".repeat(100));
 //! let symbols = split_chunk(profile, &chunk);
-//! let mut fragments = Encoder::new(profile, &matrix).encode(&symbols, &pool);
+//! let mut fragments = Encoder::new(profile, &matrix).encode(&symbols);
 //! let key = TagKey::new(profile, &rand::random());
 //! let context = hash_chunk_bytes(profile, &chunk).0;
 //! let tags = key.tag_fragments(&context, &matrix, &symbols);
@@ -53,7 +52,7 @@
 //! // Lose slots 1, 3 and 6, and decode from the others.
 //! let plan = DecodePlan::new(&repaired, &[0, 2, 4, 5, 7, 8], &[0, 1, 2, 3])?;
 //! let inputs = Vec::from_iter(plan.input_slots().iter().map(|&slot| &fragments[slot][..]));
-//! assert_eq!(plan.decode(&inputs, &pool).concat()[..chunk.len()], chunk);
+//! assert_eq!(plan.decode(&inputs).concat()[..chunk.len()], chunk);
 //! # Ok::<(), DecodeError>(())
 //! ```
 //!
@@ -84,7 +83,7 @@ mod span;
 mod tag;
 
 pub use audit::{AuditProver, AuditSeed};
-pub use buffer::{Buffer, BufferPool};
+pub use buffer::{Buffer, trim_buffer_pool};
 pub use certify::{CertifyError, certify, certify_update};
 pub use decode::{DecodeError, DecodePlan};
 pub use draw::{draw_certified_matrix, draw_combination, draw_matrix};

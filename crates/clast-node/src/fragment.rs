@@ -3,9 +3,7 @@
 //! A fragment file is a record with the profile in front. docs/formats.md has the byte layout.
 
 use bytes::Bytes;
-use clast_codec::{
-    BufferPool, DecodePlan, Hash, Matrix, Profile, ProfileError, RankTracker, hash_chunk_bytes,
-};
+use clast_codec::{DecodePlan, Hash, Matrix, Profile, ProfileError, RankTracker, hash_chunk_bytes};
 use rand::Rng;
 
 use crate::record::{Record, RecordError, compute_crc, recode_records};
@@ -154,9 +152,7 @@ impl FragmentBasis {
             .input_slots()
             .iter()
             .map(|&row| self.records[row].payload());
-        let mut chunk = plan
-            .decode(&Vec::from_iter(inputs), &BufferPool::new(0))
-            .concat();
+        let mut chunk = plan.decode(&Vec::from_iter(inputs)).concat();
         chunk.truncate(identity.address.length as usize);
         if hash_chunk_bytes(profile, &chunk) != identity.chunk_hash {
             return Err(CombineError::HashMismatch(identity.chunk_hash));

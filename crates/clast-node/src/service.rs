@@ -3,12 +3,12 @@
 //! They have no periodic task: they work only while a request is in progress.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use clast_codec::{BufferPool, Profile};
+use clast_codec::Profile;
 use clast_planner::SlotFileId;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
@@ -43,7 +43,6 @@ pub struct StorageNode {
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
-    buffer_pool: Mutex<Weak<BufferPool>>,
     /// `None` during a refresh, so that a hung disk occupies one thread at most.
     last_directory_refresh: Mutex<Option<Instant>>,
 }
@@ -67,7 +66,6 @@ impl StorageNode {
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
-            buffer_pool: Mutex::default(),
             last_directory_refresh: Mutex::new(Some(Instant::now())),
         }))
     }
@@ -190,18 +188,6 @@ impl StorageNode {
         self.get_store()?.get_slot(id)
     }
 
-    /// Returns the pool that concurrent chains and audits share. It is freed with the last of
-    /// them, so an idle node holds no buffers.
-    pub(crate) fn share_buffer_pool(&self) -> Arc<BufferPool> {
-        const MAX_IDLE_BYTES: usize = 32 << 20;
-        let mut shared = self.buffer_pool.lock();
-        shared.upgrade().unwrap_or_else(|| {
-            let pool = Arc::new(BufferPool::new(MAX_IDLE_BYTES));
-            *shared = Arc::downgrade(&pool);
-            pool
-        })
-    }
-
     pub(crate) fn get_store(&self) -> Result<&Store, SlotError> {
         let is_ready = self.has_checked_slots.load(Ordering::Acquire);
         is_ready.then_some(&self.store).ok_or(SlotError::NotReady)
@@ -296,10 +282,9 @@ impl StorageNode {
         let slot = self.get_slot(slot_file)?;
         let validator =
             RecordValidator::for_span(self.get_profile(), slot_file.volume, &row, &span);
-        let buffers = self.share_buffer_pool();
         run_blocking(move || {
             let file = slot.reopen_file()?;
-            let scanner = RecordScanner::new(slot, file, validator, buffers, span.range.clone());
+            let scanner = RecordScanner::new(slot, file, validator, span.range.clone());
             audit::build_proof(scanner, span.get_stop_offset(), &seed)
         })
         .await

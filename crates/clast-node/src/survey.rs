@@ -30,8 +30,7 @@ impl StorageNode {
                 .min(stop_offset.saturating_add(max_record_length));
         let validator = RecordValidator::for_survey(profile, request.slot_file.volume);
         let file = slot.reopen_file()?;
-        let mut scanner =
-            RecordScanner::new(slot, file, validator, self.share_buffer_pool(), range);
+        let mut scanner = RecordScanner::new(slot, file, validator, range);
         let mut survey = SlotSurvey {
             end: stop_offset,
             ..SlotSurvey::default()

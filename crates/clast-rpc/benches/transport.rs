@@ -6,7 +6,7 @@ use std::{fs::File, hint::black_box, io::Write, os::unix::fs::FileExt, sync::Arc
 
 use clast_codec::Profile;
 use clast_rpc::{
-    Authority, Client, Lane, Method, Payload, Peer, PooledBuffer, Role, Router, TransportConfig,
+    Authority, Client, Lane, Method, Payload, Peer, Role, Router, TransportConfig,
     encoding::{decode, encode},
     serve,
 };
@@ -43,7 +43,7 @@ fn start_server(authority: &Authority, file: Arc<File>) -> Peer {
         if request.use_file_range {
             payload.push_file_range(file.clone(), request.offset, RECORD_LENGTH);
         } else {
-            let mut buffer = PooledBuffer::zeroed(RECORD_LENGTH);
+            let mut buffer = clast_codec::Buffer::acquire(RECORD_LENGTH);
             file.read_exact_at(&mut buffer, request.offset).unwrap();
             payload.push_bytes(buffer.into_bytes());
         }

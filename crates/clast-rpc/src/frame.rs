@@ -13,9 +13,10 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use clast_codec::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::{Payload, PooledBuffer};
+use crate::Payload;
 
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
@@ -25,6 +26,8 @@ pub const MAX_PAYLOAD_LENGTH: usize = 64 << 20;
 const HEADER_LENGTH: usize = 19;
 /// Small frames arrive in one system call, and at most this much of a payload is copied.
 const READ_AHEAD_LENGTH: usize = 1024;
+/// A payload of at least this length is received into a pooled, page-aligned buffer.
+const MIN_POOLED_LENGTH: usize = READ_AHEAD_LENGTH;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
@@ -87,10 +90,11 @@ impl OutgoingFrame {
         HEADER_LENGTH + self.message.len() + self.payload.len()
     }
 
-    /// Does the work that can fail or block for this frame alone, before it joins a shared queue.
-    pub async fn prepare_for_sending(&mut self) -> io::Result<()> {
+    /// Does the work that can fail or block for this frame alone, before it takes its turn on the
+    /// connection.
+    pub async fn prepare_for_sending(&mut self, can_send_files: bool) -> io::Result<()> {
         check_lengths(self.message.len(), self.payload.len())?;
-        self.payload.load_uncached_ranges().await
+        self.payload.load_file_ranges(can_send_files).await
     }
 
     pub fn encode_header(&self) -> Bytes {
@@ -134,19 +138,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Reads the next frame. The end of the stream is an error. Not cancel-safe.
     pub async fn read_frame(&mut self) -> io::Result<IncomingFrame> {
-        while self.buffered.len() < HEADER_LENGTH {
-            self.buffered
-                .reserve(READ_AHEAD_LENGTH - self.buffered.len());
-            check_not_closed(self.source.read_buf(&mut self.buffered).await?)?;
-        }
+        self.fill_buffer(HEADER_LENGTH).await?;
         let kind = FrameKind::try_from(self.buffered.get_u8())?;
         let method_id = self.buffered.get_u16();
         let call_id = self.buffered.get_u64();
         let message_length = self.buffered.get_u32() as usize;
         let payload_length = self.buffered.get_u32() as usize;
         check_lengths(message_length, payload_length)?;
-        let mut payload = self.read_body(message_length + payload_length).await?;
-        let message = payload.split_to(message_length);
+        let message = self.read_bytes(message_length).await?;
+        let payload = self.read_bytes(payload_length).await?;
         Ok(Frame {
             kind,
             method_id,
@@ -156,25 +156,37 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         })
     }
 
-    async fn read_body(&mut self, length: usize) -> io::Result<Bytes> {
-        if length <= self.buffered.len() {
-            let body = Bytes::copy_from_slice(&self.buffered[..length]);
+    async fn fill_buffer(&mut self, min_length: usize) -> io::Result<()> {
+        while self.buffered.len() < min_length {
+            let limit = READ_AHEAD_LENGTH - self.buffered.len();
+            self.buffered.reserve(limit);
+            let mut free_space = (&mut self.buffered).limit(limit);
+            check_not_closed(self.source.read_buf(&mut free_space).await?)?;
+        }
+        Ok(())
+    }
+
+    async fn read_bytes(&mut self, length: usize) -> io::Result<Bytes> {
+        if length < MIN_POOLED_LENGTH {
+            self.fill_buffer(length).await?;
+            let bytes = Bytes::copy_from_slice(&self.buffered[..length]);
             self.buffered.advance(length);
-            return Ok(body);
+            return Ok(bytes);
         }
-        // Reading past the body either fetches the next header or ends in a short read, which
+        // Reading past the end either fetches the next header or ends in a short read, which
         // tells Tokio that the socket is drained. Both save a system call.
-        let capacity = length + READ_AHEAD_LENGTH;
-        let mut body = PooledBuffer::with_capacity(capacity);
-        body.extend_from_slice(&self.buffered);
-        self.buffered.clear();
-        while body.len() < length {
-            let limit = capacity - body.len();
-            check_not_closed(self.source.read_buf(&mut (&mut *body).limit(limit)).await?)?;
+        let mut buffer = Buffer::acquire(length + READ_AHEAD_LENGTH);
+        let mut filled_length = self.buffered.len();
+        self.buffered.copy_to_slice(&mut buffer[..filled_length]);
+        while filled_length < length {
+            let read_length = self.source.read(&mut buffer[filled_length..]).await?;
+            check_not_closed(read_length)?;
+            filled_length += read_length;
         }
-        self.buffered.extend_from_slice(&body[length..]);
-        body.truncate(length);
-        Ok(body.into_bytes())
+        self.buffered
+            .extend_from_slice(&buffer[length..filled_length]);
+        buffer.truncate(length);
+        Ok(buffer.into_bytes())
     }
 }
 
@@ -198,7 +210,7 @@ mod tests {
     proptest! {
         #[test]
         fn frames_round_trip_across_any_read_boundary(
-            bodies in vec((vec(any::<u8>(), 0..100), vec(any::<u8>(), 0..3000)), 1..5),
+            bodies in vec((vec(any::<u8>(), 0..1500), vec(any::<u8>(), 0..3000)), 1..5),
             boundary: prop::sample::Index,
         ) {
             let mut wire = Vec::new();
@@ -213,6 +225,9 @@ mod tests {
                 let frame = block_on(reader.read_frame()).unwrap();
                 prop_assert_eq!((frame.kind, frame.call_id), (FrameKind::Response, 7));
                 prop_assert_eq!(frame.message, message);
+                if payload.len() >= MIN_POOLED_LENGTH {
+                    prop_assert_eq!(frame.payload.as_ptr().addr() % 4096, 0);
+                }
                 prop_assert_eq!(frame.payload, payload);
             }
             let error = block_on(reader.read_frame()).unwrap_err();

@@ -10,8 +10,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
+    crypto::{CryptoProvider, aws_lc_rs::default_provider},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
     version::TLS13,
@@ -36,6 +37,14 @@ const ENCRYPTED_PROTOCOL: &[u8] = b"clast/1";
 const PLAIN_PROTOCOL: &[u8] = b"clast/1+plain";
 const ACCEPTED: u8 = 1;
 const REVOKED: u8 = 2;
+
+/// Returns the default provider, preferring AES-128 to AES-256, whose 14 rounds take longer than 10.
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
+    let mut provider = default_provider();
+    let suites = &mut provider.cipher_suites;
+    suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
 
 /// Transport settings of one process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,7 +83,7 @@ impl TlsEndpoint {
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, rustls::Error> {
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let provider = create_crypto_provider();
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);

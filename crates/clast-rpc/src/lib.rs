@@ -7,7 +7,6 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's [`Authority`].
 
-mod buffer_pool;
 mod client;
 mod credentials;
 pub mod encoding;
@@ -23,7 +22,6 @@ mod server;
 mod socket;
 mod tcp;
 
-pub use buffer_pool::PooledBuffer;
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
     Authority, Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys,
@@ -32,7 +30,7 @@ pub use credentials::{
 };
 pub use error::{CallError, TransportError};
 pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
-pub use handshake::TransportConfig;
+pub use handshake::{TransportConfig, create_crypto_provider};
 pub use method::{Lane, Method};
 pub use payload::Payload;
 pub use server::{Router, serve};

@@ -8,9 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use clast_codec::Buffer;
 use rustix::io::{ReadWriteFlags, preadv2};
 
-use crate::PooledBuffer;
+const PAGE_SIZE: u64 = 4096;
 
 /// A list of buffers and file ranges. The receiver gets their concatenation.
 #[derive(Clone, Debug, Default)]
@@ -33,27 +34,38 @@ pub(crate) struct FileRange {
 }
 
 impl FileRange {
-    pub fn read_bytes(&self) -> io::Result<Bytes> {
-        let mut buffer = PooledBuffer::zeroed(self.length);
-        self.file.read_exact_at(&mut buffer, self.offset)?;
-        Ok(buffer.into_bytes())
-    }
-
-    /// Samples the page cache. The last byte shows that the range exists; the middle byte is on a
-    /// page that a read of the adjacent range would not have loaded.
-    fn is_cached(&self) -> bool {
+    /// Reads the part of `buffer` that the page cache has, and starts a disk read for the rest.
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> usize {
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("cold_page_cache") {
-            return false;
+            return 0;
         }
-        [self.length / 2, self.length - 1]
-            .into_iter()
-            .all(|position| {
-                let offset = self.offset.saturating_add(position as u64);
-                let mut byte = [0];
-                let slices = &mut [IoSliceMut::new(&mut byte)];
-                preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(1)
-            })
+        let slices = &mut [IoSliceMut::new(buffer)];
+        preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT).unwrap_or(0)
+    }
+
+    /// Samples the page cache from the byte before the last page to the end. The end shows that the
+    /// range exists, and a read of the adjacent range would have loaded only the last page.
+    fn is_cached(&self) -> bool {
+        let end = self.offset.saturating_add(self.length as u64);
+        let last_page = (end - 1) / PAGE_SIZE * PAGE_SIZE;
+        let start = last_page.saturating_sub(1).max(self.offset);
+        let sample = &mut [0; PAGE_SIZE as usize + 1][..(end - start) as usize];
+        self.read_cached(sample, start) == sample.len()
+    }
+
+    async fn read_bytes(&self) -> io::Result<Bytes> {
+        let mut buffer = Buffer::acquire(self.length);
+        let cached_length = self.read_cached(&mut buffer, self.offset);
+        if cached_length == self.length {
+            return Ok(buffer.into_bytes());
+        }
+        let (file, offset) = (self.file.clone(), self.offset + cached_length as u64);
+        tokio::task::spawn_blocking(move || {
+            file.read_exact_at(&mut buffer[cached_length..], offset)?;
+            Ok(buffer.into_bytes())
+        })
+        .await?
     }
 }
 
@@ -73,8 +85,8 @@ impl Payload {
 
     /// Appends `length` bytes of `file` at `offset`, which must not change until they are received.
     ///
-    /// A range in the page cache is sent with `sendfile` on an unencrypted connection. Any other
-    /// range is first read on a blocking thread, so the caller need not touch the disk.
+    /// A cached range of a response is sent with `sendfile` on an unencrypted connection. An
+    /// uncached range is first read on a blocking thread, so the caller need not touch the disk.
     pub fn push_file_range(&mut self, file: Arc<File>, offset: u64, length: usize) {
         if length > 0 {
             self.length += length;
@@ -96,15 +108,14 @@ impl Payload {
         self.length == 0
     }
 
-    /// Reads uncached file ranges into memory, so that the connection never waits for a disk.
-    pub(crate) async fn load_uncached_ranges(&mut self) -> io::Result<()> {
+    /// Reads into memory the file ranges that the connection could not send, or not without waiting
+    /// for a disk.
+    pub(crate) async fn load_file_ranges(&mut self, can_send_files: bool) -> io::Result<()> {
         for segment in &mut self.segments {
             if let Segment::File(range) = segment
-                && !range.is_cached()
+                && !(can_send_files && range.is_cached())
             {
-                let range = range.clone();
-                let bytes = tokio::task::spawn_blocking(move || range.read_bytes()).await??;
-                *segment = Segment::Memory(bytes);
+                *segment = Segment::Memory(range.read_bytes().await?);
             }
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! The outgoing frames of one connection.
+//! The outgoing frames of one client connection.
 //!
 //! The queue is bounded in bytes, so a peer that stops reading blocks its senders and holds a
 //! bounded amount of memory. The writer takes everything that is queued at once, which coalesces
@@ -73,10 +73,6 @@ impl SendQueue {
     /// Enqueues `frame` outside the byte limit. The caller bounds the number of such frames.
     pub fn push_frame_immediately(&self, frame: OutgoingFrame) {
         let _ = self.sender.send((frame, None));
-    }
-
-    pub async fn wait_for_capacity(&self) {
-        drop(self.limit.reserve_bytes(1).await);
     }
 }
 

@@ -81,15 +81,30 @@ pub(crate) enum SocketWriter {
 }
 
 impl SocketWriter {
-    /// Writes `frames` in order, with one vectored write for each run of memory segments.
-    pub async fn write_frames(&mut self, frames: Vec<OutgoingFrame>) -> io::Result<()> {
-        let mut buffers = Vec::with_capacity(3 * frames.len());
+    pub fn can_send_files(&self) -> bool {
+        matches!(self, Self::Plain(_))
+    }
+
+    /// Ends the outgoing stream, which makes the peer close the connection.
+    pub async fn shut_down(&mut self) -> io::Result<()> {
+        match self {
+            Self::Plain(writer) => writer.shutdown().await,
+            Self::Encrypted(writer) => writer.shutdown().await,
+        }
+    }
+
+    /// Writes prepared `frames` in order, with one vectored write for each run of memory segments.
+    pub async fn write_frames(
+        &mut self,
+        frames: impl IntoIterator<Item = OutgoingFrame>,
+    ) -> io::Result<()> {
+        let mut buffers = Vec::new();
         for frame in frames {
             buffers.extend([frame.encode_header(), frame.message]);
             for segment in frame.payload.segments {
                 match (segment, &*self) {
                     (Segment::Memory(bytes), _) => buffers.push(bytes),
-                    (Segment::File(range), Self::Encrypted(_)) => buffers.push(range.read_bytes()?),
+                    (Segment::File(_), Self::Encrypted(_)) => unreachable!("the frame is prepared"),
                     (Segment::File(range), Self::Plain(writer)) => {
                         // MORE holds the header back for the file's bytes: the peer wakes once.
                         send_buffers(writer.as_ref(), &buffers, SendFlags::MORE).await?;

@@ -7,6 +7,7 @@ mod demo;
 mod dev;
 mod files;
 mod fragment;
+mod memory;
 mod operator;
 mod output;
 mod private_file;
@@ -84,8 +85,10 @@ enum Command {
 }
 
 fn run_command() -> anyhow::Result<()> {
+    memory::allow_huge_pages(false);
     let parser = server::apply_config_file(Command::command())?;
     let command = Command::from_arg_matches(&parser.get_matches())?;
+    memory::allow_huge_pages(!matches!(command, Command::Node(_) | Command::Nodes(_)));
     runtime::raise_descriptor_limit()?;
     clast_codec::Kernel::try_selected()?;
     match command {

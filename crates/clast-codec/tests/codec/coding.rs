@@ -1,6 +1,6 @@
 use clast_codec::{
-    BufferPool, DecodeError, DecodePlan, Encoder, Matrix, Profile, RankTracker, certify_update,
-    combine_rows, draw_certified_matrix, draw_combination, draw_matrix, solve_weights, split_chunk,
+    DecodeError, DecodePlan, Encoder, Matrix, Profile, RankTracker, certify_update, combine_rows,
+    draw_certified_matrix, draw_combination, draw_matrix, solve_weights, split_chunk,
 };
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -8,17 +8,11 @@ use rand::seq::SliceRandom;
 use crate::{create_rng, draw_chunk, select_payloads};
 
 /// Encodes a random chunk, drops `tolerance` random fragments and decodes it.
-fn check_round_trip(
-    profile: Profile,
-    matrix: &Matrix,
-    length: usize,
-    pool: &BufferPool,
-    rng: &mut impl Rng,
-) {
+fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut impl Rng) {
     let chunk = draw_chunk(length, rng);
     let symbols = split_chunk(profile, &chunk);
     let all_symbols = Vec::from_iter(0..profile.symbol_count());
-    let fragments = Encoder::new(profile, matrix).encode(&symbols, pool);
+    let fragments = Encoder::new(profile, matrix).encode(&symbols);
     let expected = Vec::from_iter(
         matrix
             .rows()
@@ -30,7 +24,7 @@ fn check_round_trip(
     slots.shuffle(rng);
     let plan = DecodePlan::new(matrix, &slots[profile.tolerance()..], &all_symbols).unwrap();
     let decoded = plan
-        .decode(&select_payloads(&fragments, plan.input_slots()), pool)
+        .decode(&select_payloads(&fragments, plan.input_slots()))
         .concat();
     let (content, padding) = decoded.split_at(length);
     assert!(
@@ -41,7 +35,7 @@ fn check_round_trip(
 
 #[test]
 fn chunks_of_any_length_survive_the_tolerated_losses() {
-    let (mut rng, pool) = (create_rng(1), BufferPool::new(16 << 20));
+    let mut rng = create_rng(1);
     for profile in [Profile::SMALL, Profile::DEFAULT] {
         let matrix = draw_certified_matrix(profile, &mut rng);
         let size = profile.chunk_size();
@@ -57,7 +51,7 @@ fn chunks_of_any_length_survive_the_tolerated_losses() {
             size - 1,
             size,
         ] {
-            check_round_trip(profile, &matrix, length, &pool, &mut rng);
+            check_round_trip(profile, &matrix, length, &mut rng);
         }
     }
 }
@@ -79,12 +73,12 @@ fn code_works_with_no_unit_row_left() {
         assert_eq!(matrix.unit_symbol(slot), None);
     }
     certify_update(profile, &original, &matrix).unwrap();
-    check_round_trip(profile, &matrix, 1_000_000, &BufferPool::new(0), &mut rng);
+    check_round_trip(profile, &matrix, 1_000_000, &mut rng);
 }
 
 #[test]
 fn every_accepted_small_profile_has_a_working_code() {
-    let (mut rng, pool) = (create_rng(3), BufferPool::new(1 << 20));
+    let mut rng = create_rng(3);
     for (group_count, group_size) in
         (1..=4).flat_map(|count| (2..=5).map(move |size| (count, size)))
     {
@@ -104,7 +98,6 @@ fn every_accepted_small_profile_has_a_working_code() {
                 profile,
                 &draw_certified_matrix(profile, &mut rng),
                 100,
-                &pool,
                 &mut rng,
             );
         }
@@ -116,8 +109,7 @@ fn unit_rows_share_the_memory_of_the_chunk() {
     let (profile, mut rng) = (Profile::DEFAULT, create_rng(4));
     let matrix = draw_matrix(profile, &mut rng);
     let chunk = draw_chunk(32 * 1024, &mut rng);
-    let fragments =
-        Encoder::new(profile, &matrix).encode(&split_chunk(profile, &chunk), &BufferPool::new(0));
+    let fragments = Encoder::new(profile, &matrix).encode(&split_chunk(profile, &chunk));
     for (symbol, slot) in [0..6, 8..14, 16..21, 24..29, 32..37, 40..45]
         .into_iter()
         .flatten()

@@ -1,6 +1,6 @@
 use clast_codec::{
-    AuditProver, AuditSeed, BufferPool, Encoder, Matrix, Profile, RankTracker, Tag, TagKey,
-    combine_rows, combine_tags, draw_matrix, split_chunk,
+    AuditProver, AuditSeed, Encoder, Matrix, Profile, RankTracker, Tag, TagKey, combine_rows,
+    combine_tags, draw_matrix, split_chunk,
 };
 use rand::Rng;
 
@@ -38,9 +38,7 @@ impl Fixture {
         );
         let context = format!("chunk {chunk_index}").into_bytes();
         Record {
-            payload: Encoder::new(PROFILE, &self.matrix).encode(&symbols, &BufferPool::new(0))
-                [slot]
-                .to_vec(),
+            payload: Encoder::new(PROFILE, &self.matrix).encode(&symbols)[slot].to_vec(),
             tag: self.key.tag_fragments(&context, &self.matrix, &symbols)[slot],
             context,
         }

@@ -1,6 +1,5 @@
 //! Tests of the public API.
 
-mod buffers;
 mod coding;
 mod formats;
 mod integrity;

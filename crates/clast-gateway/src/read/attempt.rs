@@ -145,10 +145,7 @@ impl<'a> Attempt<'a> {
                 .metrics
                 .decoded_symbols
                 .inc_by(decode_plan.symbols().len() as u64);
-            match self
-                .fragments
-                .decode_symbols(decode_plan, &fetcher.buffer_pool, &fetcher.context)
-            {
+            match self.fragments.decode_symbols(decode_plan, &fetcher.context) {
                 Ok(()) => break,
                 Err(DecodeMismatch { corrupt_slots }) if corrupt_slots.is_empty() => {
                     return Err(AttemptError::UnexplainedMismatch);

@@ -8,7 +8,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use clast_codec::{Hash, Profile};
+use clast_codec::{Buffer, Hash, Profile};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
@@ -18,8 +18,8 @@ use quick_cache::{Weighter, sync::Cache};
 
 use super::ReadError;
 
-/// Covers the record header that shares a symbol's buffer, and the cache's own entry.
-const ENTRY_OVERHEAD: u64 = 3 << 10;
+/// Covers the record header and padding that share a symbol's buffer.
+const RECORD_OVERHEAD: usize = 2 << 10;
 
 /// A chunk hash and a symbol index.
 type SymbolKey = (Hash, usize);
@@ -30,8 +30,7 @@ struct SymbolWeighter;
 
 impl Weighter<SymbolKey, Bytes> for SymbolWeighter {
     fn weight(&self, _: &SymbolKey, symbol: &Bytes) -> u64 {
-        // Pooled buffers are rounded up to a size class.
-        (symbol.len() + symbol.len() / 16) as u64 + ENTRY_OVERHEAD
+        Buffer::get_allocation_size(symbol.len() + RECORD_OVERHEAD) as u64
     }
 }
 

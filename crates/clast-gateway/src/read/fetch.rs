@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use clast_codec::{BufferPool, Matrix};
+use clast_codec::Matrix;
 use clast_metadata::ChunkRef;
 use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
 use quick_cache::sync::Cache;
@@ -28,7 +28,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Short, because when many holders are down the `cluster` group may have no quorum either.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const PLAN_CACHE_CAPACITY: usize = 8192;
-const MAX_IDLE_BUFFER_BYTES: usize = 64 << 20;
 
 /// A matrix, the status of each slot, and symbol indices. Volumes with equal matrices share plans.
 type PlanKey = (Arc<Matrix>, Vec<SlotStatus>, Arc<[usize]>);
@@ -38,7 +37,6 @@ pub(super) struct Fetcher {
     pub context: Arc<Context>,
     pub metrics: ReadMetrics,
     pub hedge_policy: HedgePolicy,
-    pub buffer_pool: BufferPool,
     /// Bytes for fragments beyond the one per symbol that admission accounts for.
     pub extra_memory: Semaphore,
     plans: Cache<PlanKey, Arc<ReadPlan>>,
@@ -52,7 +50,6 @@ impl Fetcher {
         Self {
             metrics,
             hedge_policy: HedgePolicy::new(context.fragment_latency.clone()),
-            buffer_pool: BufferPool::new(MAX_IDLE_BUFFER_BYTES),
             extra_memory: Semaphore::new(extra_memory_limit),
             plans: Cache::new(PLAN_CACHE_CAPACITY),
             cache: (cache_size > 0)
@@ -114,17 +111,11 @@ impl Fetcher {
                 // A cached slice would keep the other records of its response allocated.
                 symbols
                     .iter_mut()
-                    .for_each(|symbol| *symbol = fetcher.copy_symbol(symbol));
+                    .for_each(|symbol| *symbol = Bytes::copy_from_slice(symbol));
             }
             Ok(symbols)
         };
         cache.get_or_fetch(chunk.hash, &indices, fetch).await
-    }
-
-    fn copy_symbol(&self, symbol: &[u8]) -> Bytes {
-        let mut buffer = self.buffer_pool.acquire(symbol.len());
-        buffer.copy_from_slice(symbol);
-        buffer.into_bytes()
     }
 
     async fn fetch_symbols(

@@ -5,7 +5,7 @@
 //! while it is still in the CPU cache. Tags only attribute a mismatch after decoding to its inputs.
 
 use bytes::Bytes;
-use clast_codec::{BufferPool, DecodePlan, Hash, Matrix, Profile, hash_chunk, hash_symbol};
+use clast_codec::{DecodePlan, Hash, Matrix, Profile, hash_chunk, hash_symbol};
 use clast_metadata::ChunkRef;
 use clast_node::record::Record;
 
@@ -106,7 +106,6 @@ impl<'a> FragmentSet<'a> {
     pub fn decode_symbols(
         &mut self,
         plan: &DecodePlan,
-        pool: &BufferPool,
         context: &Context,
     ) -> Result<(), DecodeMismatch> {
         let inputs: Vec<_> = plan
@@ -114,7 +113,7 @@ impl<'a> FragmentSet<'a> {
             .iter()
             .map(|&slot| self.get_record(slot).payload())
             .collect();
-        let mut decoded = plan.symbols().iter().zip(plan.decode(&inputs, pool));
+        let mut decoded = plan.symbols().iter().zip(plan.decode(&inputs));
         if decoded.all(|(&index, symbol)| self.insert_symbol(index, symbol).is_ok()) {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_codec::{BufferPool, Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
+use clast_codec::{Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
 use clast_metadata::ChunkRef;
 use clast_node::protocol::{Append, Deallocate, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
@@ -50,7 +50,6 @@ pub(super) struct Appender {
     encoder: Encoder,
     key_id: u32,
     tag_key: Arc<TagKey>,
-    buffers: BufferPool,
 }
 
 impl Appender {
@@ -59,7 +58,6 @@ impl Appender {
         context: Arc<Context>,
         topology: &Topology,
         volume: Volume,
-        buffers: BufferPool,
         (key_id, tag_key): (u32, Arc<TagKey>),
     ) -> Result<Self, HolderError> {
         let peers = volume.slots.iter().map(|slot| {
@@ -75,7 +73,6 @@ impl Appender {
             encoder: Encoder::new(context.profile, &volume.matrix),
             context,
             volume,
-            buffers,
             key_id,
             tag_key,
         };
@@ -150,7 +147,7 @@ impl Appender {
         };
         let tag_context = identity.get_tag_context();
         let tags = self.tag_key.tag_fragments(&tag_context, matrix, &symbols);
-        let fragments = self.encoder.encode(&symbols, &self.buffers);
+        let fragments = self.encoder.encode(&symbols);
         let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
         for (slot, fragment) in fragments.into_iter().enumerate() {
             for bytes in builder.build_record(matrix.row(slot), &tags[slot], fragment) {

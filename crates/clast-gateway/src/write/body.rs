@@ -49,7 +49,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         // A client that sends nothing reserves nothing.
         self.fill_frame().await?;
         let reservation = memory.reserve(length).await?;
-        let mut buffer = memory.budget.buffers().acquire(length);
+        let mut buffer = Buffer::acquire(length);
         let mut filled_length = 0;
         loop {
             let filling = self.fill_buffer(&mut buffer, &mut filled_length);
@@ -100,7 +100,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             filled_length += bytes.len();
         }
         let reservation = memory.reserve(length).await?;
-        let bytes = read_spool_file(file, memory.budget.buffers().acquire(length)).await;
+        let bytes = read_spool_file(file, Buffer::acquire(length)).await;
         Ok(reservation.attach_bytes(bytes.map_err(convert_spool_error)?))
     }
 

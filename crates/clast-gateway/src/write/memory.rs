@@ -4,14 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_codec::{BufferPool, Profile};
+use clast_codec::Profile;
 use clast_node::record::get_record_length;
 
 use super::WriteError;
 use crate::admission::{Admission, AdmissionLimits, Permit};
-
-/// A commit frees many buffers at once; keeping them spares the next chunks their page faults.
-const MAX_IDLE_BUFFER_BYTES: usize = 96 << 20;
 
 const MAX_WAITERS_PER_KEY: usize = 256;
 /// Longer than the time for which a stalled holder blocks the budget.
@@ -23,7 +20,6 @@ pub(super) struct MemoryBudget {
     profile: Profile,
     budget_bytes: usize,
     admission: Arc<Admission>,
-    buffers: BufferPool,
 }
 
 /// One chunk's share of the budget, which returns to it on drop.
@@ -60,7 +56,6 @@ impl MemoryBudget {
                 waiters_per_key: MAX_WAITERS_PER_KEY,
                 queue_timeout: QUEUE_TIMEOUT,
             })),
-            buffers: BufferPool::new(MAX_IDLE_BUFFER_BYTES),
         }
     }
 
@@ -70,10 +65,6 @@ impl MemoryBudget {
             access_key: access_key.into(),
             is_admitted: false,
         }
-    }
-
-    pub(super) fn buffers(&self) -> &BufferPool {
-        &self.buffers
     }
 
     /// Returns whether a reservation for a full chunk would have to wait.

@@ -66,7 +66,7 @@ impl Writer {
     /// Creates a writer and starts opening volumes in the background.
     pub fn new(context: Arc<Context>) -> Arc<Self> {
         let memory = MemoryBudget::new(context.profile, context.config.write_memory);
-        let pool = VolumePool::start(&context, memory.buffers().clone());
+        let pool = VolumePool::start(&context);
         let mut registry = context.metrics.lock();
         Arc::new(Self {
             context: context.clone(),

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_codec::{BufferPool, Matrix, TagKey};
+use clast_codec::{Matrix, TagKey};
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
     PlacementError, accepts_data, has_one_site_per_group, place_volume,
@@ -62,7 +62,6 @@ struct Startup {
 /// Opens one volume at a time.
 pub(super) struct Opener {
     context: Arc<Context>,
-    buffers: BufferPool,
     /// The time of each node's latest failure.
     suspects: Mutex<HashMap<NodeId, Instant>>,
     /// Volumes between their opening and their confirmed seal.
@@ -71,10 +70,9 @@ pub(super) struct Opener {
 }
 
 impl Opener {
-    pub(super) fn new(context: Arc<Context>, buffers: BufferPool) -> Self {
+    pub(super) fn new(context: Arc<Context>) -> Self {
         Self {
             context,
-            buffers,
             suspects: Mutex::default(),
             owned_volumes: Arc::default(),
             startup: Mutex::new(Some(Startup {
@@ -106,14 +104,7 @@ impl Opener {
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
         let context = Arc::clone(&self.context);
-        let result = Appender::open(
-            context,
-            view.topology(),
-            volume,
-            self.buffers.clone(),
-            tag_key,
-        )
-        .await;
+        let result = Appender::open(context, view.topology(), volume, tag_key).await;
         Ok(result.inspect_err(|error| {
             self.suspect_nodes(&error.nodes);
             self.seal_volume(id, write_epoch);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_codec::BufferPool;
 use clast_node::record::ChunkKind;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -108,11 +107,11 @@ impl PoolState {
 }
 
 impl VolumePool {
-    /// Creates the pool and the task that fills it. Coded fragments are stored in `buffers`.
-    pub(super) fn start(context: &Arc<Context>, buffers: BufferPool) -> Arc<Self> {
+    /// Creates the pool and the task that fills it.
+    pub(super) fn start(context: &Arc<Context>) -> Arc<Self> {
         let pool = Arc::new(Self {
             context: Arc::clone(context),
-            opener: Opener::new(Arc::clone(context), buffers),
+            opener: Opener::new(Arc::clone(context)),
             committer: Committer::start(context),
             state: Mutex::default(),
             volume_needed: Notify::new(),

@@ -6,9 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
-use clast_codec::{
-    BufferPool, DecodePlan, Matrix, Profile, certify, combine_rows, hash_chunk_bytes,
-};
+use clast_codec::{DecodePlan, Matrix, Profile, certify, combine_rows, hash_chunk_bytes};
 use crc_fast::CrcAlgorithm;
 
 use super::reports::Volume;
@@ -184,10 +182,9 @@ fn decode_records(
         .iter()
         .map(|record| &record[payload_range.clone()])
         .collect();
-    let symbols = plan.decode(
-        &Vec::from_iter(plan.input_slots().iter().map(|&slot| payloads[slot])),
-        &BufferPool::new(0),
-    );
+    let symbols = plan.decode(&Vec::from_iter(
+        plan.input_slots().iter().map(|&slot| payloads[slot]),
+    ));
     let symbols: Vec<_> = symbols.iter().map(|symbol| &symbol[..]).collect();
     for (slot, payload) in payloads.iter().enumerate() {
         ensure!(

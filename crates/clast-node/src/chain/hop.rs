@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_codec::BufferPool;
+use clast_codec::Buffer;
 use clast_planner::{SiteId, Timestamp};
 use clast_rpc::{Payload, Peer, Ticket};
 use parking_lot::Mutex;
@@ -27,7 +27,6 @@ pub struct Hop {
     ticket: Ticket<ChainClaims>,
     /// The coefficient vectors that the previous hop must send.
     input_rows: Vec<Vec<u8>>,
-    buffers: Arc<BufferPool>,
     trace: Option<Arc<Mutex<Trace>>>,
 }
 
@@ -67,7 +66,6 @@ impl Hop {
         Ok(Arc::new(Self {
             trace: trace.transpose().map_err(refuse_request)?,
             input_rows: claims.plan.compute_rows(index)?,
-            buffers: node.share_buffer_pool(),
             node,
             claims,
             index,
@@ -99,13 +97,7 @@ impl Hop {
         let slot = self.node.get_slot(entry.slot_file).map_err(to_error)?;
         let file = slot.open_file().map_err(to_error)?;
         let validator = self.create_validator(&entry.row);
-        Ok(RecordScanner::new(
-            slot,
-            file,
-            validator,
-            Arc::clone(&self.buffers),
-            range,
-        ))
+        Ok(RecordScanner::new(slot, file, validator, range))
     }
 
     /// Reads the stored records that start before `stop_offset`. Blocks.
@@ -159,7 +151,7 @@ impl Hop {
             .inspect_err(|_| self.record_input_fault(InputFault::Invalid))?;
         let weight_rows = &self.get_entry().weights;
         let weights = weight_rows.concat();
-        let mut buffer = self.buffers.acquire(weight_rows.len() * batch_length);
+        let mut buffer = Buffer::acquire(weight_rows.len() * batch_length);
         let mut start = 0;
         for (index, record) in stored.iter().enumerate() {
             let inputs = input_records.iter().map(|row| &row[index]);

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use clast_codec::BufferPool;
+use clast_codec::Buffer;
 use rustix::io::Errno;
 
 use super::disk::DiskFile;
@@ -38,7 +38,6 @@ pub struct RecordScanner {
     slot: Arc<SlotFile>,
     file: DiskFile,
     validator: RecordValidator,
-    buffers: Arc<BufferPool>,
     remaining: Range<u64>,
     /// The bytes at `remaining.start` that have been read already.
     buffered: Bytes,
@@ -50,14 +49,12 @@ impl RecordScanner {
         slot: Arc<SlotFile>,
         file: DiskFile,
         validator: RecordValidator,
-        buffers: Arc<BufferPool>,
         range: Range<u64>,
     ) -> Self {
         Self {
             slot,
             file,
             validator,
-            buffers,
             remaining: range,
             buffered: Bytes::new(),
         }
@@ -114,7 +111,7 @@ impl RecordScanner {
     }
 
     fn fill_buffer(&mut self, length: usize) -> Result<(), SlotError> {
-        let mut buffer = self.buffers.acquire(length);
+        let mut buffer = Buffer::acquire(length);
         let stored_length = self.slot.length().saturating_sub(self.position());
         let (stored, missing) = buffer.split_at_mut(stored_length.min(length as u64) as usize);
         missing.fill(0);

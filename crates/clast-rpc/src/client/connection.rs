@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Endpoint, Peer,
@@ -90,10 +91,15 @@ impl Connection {
         };
         self.server
             .get_or_init(|| Arc::new(certificate.identity.clone()));
+        // In its own task, because each poll takes a lock that all connections share.
+        let bundle = endpoint.bundle.clone();
+        let invalidation = AbortOnDropHandle::new(tokio::spawn(async move {
+            bundle.revocations().wait_until_invalid(&certificate).await
+        }));
         let error = tokio::select! {
-            error = endpoint.bundle.revocations().wait_until_invalid(&certificate) => error,
-            Err(error) = self.read_responses(endpoint, socket.reader) => error,
+            Ok(error) = invalidation => error,
             Err(error) = self.write_requests(endpoint, socket.writer, queue) => error,
+            Err(error) = self.read_responses(endpoint, socket.reader) => error,
         };
         TransportError::ConnectionLost(format!("{peer}: {error}"))
     }
@@ -179,7 +185,7 @@ impl Call<'_> {
     }
 
     pub async fn exchange_frames(&mut self, mut request: OutgoingFrame) -> CallOutcome {
-        let prepared = request.prepare_for_sending().await;
+        let prepared = request.prepare_for_sending(false).await;
         prepared.map_err(|error| TransportError::Rejected(error.to_string()))?;
         let _permit = self.connection.in_flight_limit.acquire().await;
         self.connection.queue.push_frame(request).await;

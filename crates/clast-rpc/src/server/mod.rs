@@ -9,7 +9,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub(crate) use self::connection::MAX_RUNNING_REQUESTS;
 pub use self::router::Router;
@@ -42,7 +42,7 @@ pub async fn serve(
             Ok((stream, address)) => {
                 let (bundle, router) = (bundle.clone(), router.clone());
                 connections.spawn(async move {
-                    if let Err(error) = serve_stream(stream, &bundle, config, &router).await {
+                    if let Err(error) = serve_stream(stream, &bundle, config, router).await {
                         tracing::debug!(%address, %error, "incoming connection closed");
                     }
                 });
@@ -61,15 +61,17 @@ async fn serve_stream(
     stream: TcpStream,
     bundle: &Bundle,
     config: TransportConfig,
-    router: &Router,
+    router: Arc<Router>,
 ) -> io::Result<()> {
     let (certificate, socket) = bundle
         .tls_endpoint()
         .accept_handshake(stream, config)
         .await?;
     let caller = Arc::new(certificate.identity.clone());
+    // In its own task, so that a request does not poll the revocation list.
+    let connection = tokio::spawn(connection::serve_connection(socket, caller, router));
     tokio::select! {
         error = bundle.revocations().wait_until_invalid(&certificate) => Err(error),
-        result = connection::serve_connection(socket, caller, router) => result,
+        result = AbortOnDropHandle::new(connection) => result?,
     }
 }

@@ -97,7 +97,6 @@ where
             return OutgoingFrame::new(FrameKind::Rejected, frame.call_id, reason);
         }
     };
-    // The message shares the payload's buffer, which the handler may release early.
     drop(frame.message);
     match handler(caller, request, frame.payload).await {
         Ok((response, payload)) => OutgoingFrame {

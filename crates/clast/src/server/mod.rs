@@ -105,6 +105,7 @@ impl ServerArguments {
         let result = runtime.block_on(async {
             let shutdown = crate::runtime::create_shutdown_token()?;
             tokio::spawn(warn_before_expiry(bundle));
+            tokio::spawn(crate::memory::trim_periodically());
             serve(shutdown).await
         });
         runtime.shutdown_background();
