@@ -68,6 +68,13 @@ impl Content {
         let mut block = [0; BLOCK_LENGTH];
         let mut mismatch_count = 0;
         while !actual.is_empty() {
+            if offset.is_multiple_of(BLOCK_LENGTH as u64)
+                && let Some((head, rest)) = actual.split_first_chunk()
+                && self.matches_block(offset / BLOCK_LENGTH as u64, head)
+            {
+                (offset, actual) = (offset + BLOCK_LENGTH as u64, rest);
+                continue;
+            }
             self.fill_block(offset / BLOCK_LENGTH as u64, &mut block);
             let expected = &block[offset as usize % BLOCK_LENGTH..];
             let (head, rest) = actual.split_at(expected.len().min(actual.len()));
@@ -84,8 +91,22 @@ impl Content {
         mismatch_count
     }
 
+    /// Compares in one pass, without generating the block.
+    fn matches_block(self, block_index: u64, block: &[u8; BLOCK_LENGTH]) -> bool {
+        let mask = self.get_mask(block_index);
+        let words = block.as_chunks().0.iter().zip(&TABLE);
+        let difference = words.fold(0, |difference, (word, entry)| {
+            difference | (u64::from_le_bytes(*word) ^ entry ^ mask)
+        });
+        difference == 0
+    }
+
+    fn get_mask(self, block_index: u64) -> u64 {
+        mix_bits(self.state.wrapping_add(block_index))
+    }
+
     fn fill_block(self, block_index: u64, block: &mut [u8; BLOCK_LENGTH]) {
-        let mask = mix_bits(self.state.wrapping_add(block_index));
+        let mask = self.get_mask(block_index);
         for (word, entry) in block.as_chunks_mut().0.iter_mut().zip(&TABLE) {
             *word = (entry ^ mask).to_le_bytes();
         }
