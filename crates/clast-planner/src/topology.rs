@@ -146,7 +146,7 @@ impl Topology {
     }
 
     /// Iterates over all nodes that are not retired, in ID order.
-    pub fn nodes(&self) -> impl Iterator<Item = &Node> + Clone {
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Node> + Clone {
         self.nodes.values().map(Arc::as_ref)
     }
 

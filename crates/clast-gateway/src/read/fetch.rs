@@ -17,6 +17,7 @@ use super::{
     ReadError,
     attempt::{Attempt, AttemptError},
     cache::SymbolCache,
+    grouping::FetchGrouper,
     hedge::HedgePolicy,
     metrics::ReadMetrics,
     request::{RecordBatch, RecordSource},
@@ -39,6 +40,7 @@ pub(super) struct Fetcher {
     pub hedge_policy: HedgePolicy,
     /// Bytes for fragments beyond the one per symbol that admission accounts for.
     pub extra_memory: Semaphore,
+    grouper: FetchGrouper,
     plans: Cache<PlanKey, Arc<ReadPlan>>,
     cache: Option<Arc<SymbolCache>>,
 }
@@ -51,6 +53,7 @@ impl Fetcher {
             metrics,
             hedge_policy: HedgePolicy::new(context.fragment_latency.clone()),
             extra_memory: Semaphore::new(extra_memory_limit),
+            grouper: FetchGrouper::default(),
             plans: Cache::new(PLAN_CACHE_CAPACITY),
             cache: (cache_size > 0)
                 .then(|| Arc::new(SymbolCache::new(context.profile, cache_size))),
@@ -161,6 +164,14 @@ impl Fetcher {
         let volume = view
             .get_volume(chunk.address.volume)
             .ok_or(AttemptError::UnknownVolume)?;
+        // Small reads have too few requests to share, and a batch already shares its own.
+        let _running = if batch.is_none() && 2 * indices.len() > self.context.profile.symbol_count()
+        {
+            let node_count = view.topology().nodes().len();
+            Some(self.grouper.wait_for_group(indices.len(), node_count).await)
+        } else {
+            None
+        };
         let source = RecordSource {
             fetcher: self,
             topology: view.topology(),

@@ -7,6 +7,7 @@
 //! | `eviction` | Takes memory back from stalled downloads |
 //! | `cache` | Keeps verified symbols and merges concurrent fetches |
 //! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
+//! | `grouping` | Starts fetches together when the nodes are busy |
 //! | `request` | Reads records from one holder |
 //! | `fragments` | Verifies and decodes fragments (I6) |
 //! | `latency`, `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
@@ -17,6 +18,7 @@ mod cache;
 mod eviction;
 mod fetch;
 mod fragments;
+mod grouping;
 mod hedge;
 mod latency;
 mod metrics;
