@@ -9,7 +9,9 @@ import statistics
 from scenarios import SETUPS, Result, Run
 
 # Scenarios that are compared with the uniform 4 MiB reads of a healthy MinIO.
-READ_VARIANTS = {"main", "site-down", "dense", "dense-avx2", "tls", "cold"}
+READ_VARIANTS = {"main", "site-down", "dense", "dense-avx2", "tls", "cold", "tls-cold"}
+# Scenarios that need a larger machine, and run only if they are named.
+LARGE_SCENARIOS = {"main-600"}
 
 
 def print_summary(results: list[Result]) -> None:
@@ -38,13 +40,14 @@ def main() -> None:
         type=float,
         help="reads/s in `main` (default: MinIO's closed-loop rate x2 for Clast, x0.65 for MinIO)",
     )
+    parser.add_argument("--main-seconds", type=int, default=100, help="duration of `main`")
     parser.add_argument(
         "--fault-program",
         help="a clast built with --features fault-injection, which the wan scenarios need",
     )
     arguments = parser.parse_args()
     available_names = known_names if arguments.fault_program else known_names - wan_names
-    selected_names = set(arguments.scenarios) or available_names
+    selected_names = set(arguments.scenarios) or available_names - LARGE_SCENARIOS
     if not selected_names <= available_names:
         parser.error(f"with these options, the scenarios are {', '.join(sorted(available_names))}")
     run = Run(
@@ -52,6 +55,7 @@ def main() -> None:
         arguments.repeats,
         arguments.put_gibibytes,
         arguments.rate,
+        arguments.main_seconds,
         arguments.fault_program,
     )
     for system, run_setup, names in SETUPS:

@@ -4,6 +4,7 @@ import json
 import os
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,6 +20,9 @@ READ_SCENARIOS = {
     "get-2gb": "--object-count 1 --object-size 2GB --read-size 2GB --concurrency 1",
 }
 UNCACHED = "--cache-size 0 --repair-delay 1h --site-outage-delay 1h"
+OUTAGE = "--kill 10 --pause 10 --outage-at 20s"
+CACHE_LOAD_SECONDS = 6
+EVICTION_INTERVAL_SECONDS = 0.1
 ONE_WAY_DELAY_MS = 15
 SLOW_NODE_DELAY_MS = 300
 Result = dict[str, Any]
@@ -32,6 +36,7 @@ class Run:
     repeat_count: int
     put_gibibytes: int
     rate: float | None
+    main_seconds: int
     fault_program: str
     results: list[Result] = field(default_factory=list)
 
@@ -51,8 +56,8 @@ class Run:
             counters = {key: after[key] - before[key] for key in before}
             self.record_result(system, name, **figures, **summarize_counters(counters))
 
-    def get_main_rate(self, multiple: float) -> float:
-        """Return `multiple` times the closed-loop rate of a healthy MinIO."""
+    def get_main_options(self, multiple: float) -> str:
+        """Return the load at `multiple` times the closed-loop rate of a healthy MinIO."""
         rates = [
             result["rate"]
             for result in self.results
@@ -60,7 +65,11 @@ class Run:
         ]
         if not (self.rate or rates):
             raise SystemExit("`main` needs --rate, or MinIO's `read-4mib` in the same run")
-        return self.rate or multiple * float(max(rates))
+        rate = self.rate or multiple * max(rates)
+        return (
+            f"--distribution mixed --rate {rate} --duration {self.main_seconds}s "
+            f"--ingest-rate {rate * INGEST_MEGABYTES_PER_READ}"
+        )
 
 
 def summarize_report(report: Any) -> Result:
@@ -92,19 +101,25 @@ def summarize_counters(counters: dict[str, float]) -> Result:
     }
 
 
-def get_main_options(rate: float) -> str:
-    ingest_rate = rate * INGEST_MEGABYTES_PER_READ
-    return f"--distribution mixed --rate {rate} --ingest-rate {ingest_rate} --duration 100s"
-
-
 def store_dataset(system: System) -> None:
     system.run_bench("--duration 1s --warmup 0s")
 
 
+def cache_dataset(system: System, options: str = "") -> None:
+    """Store the dataset of `options`, and read it for long enough to load the page cache."""
+    system.run_bench(f"{options} --duration {CACHE_LOAD_SECONDS}s --warmup 0s")
+
+
+def measure_warm_reads(run: Run, system: System) -> None:
+    for name, options in READ_SCENARIOS.items():
+        if name in run.selected_names:
+            cache_dataset(system, options.replace(SMALL_READS, ""))
+            run.measure_load(system, name, options)
+
+
 def run_minio_reads(run: Run) -> None:
     with start_minio() as minio:
-        for name, options in READ_SCENARIOS.items():
-            run.measure_load(minio, name, options)
+        measure_warm_reads(run, minio)
         if "refill" in run.selected_names:
             store_dataset(minio)
             drive = minio.directory / "drive-0"
@@ -113,17 +128,15 @@ def run_minio_reads(run: Run) -> None:
                 path.rename(minio.directory / f"removed{path.name}")
             measure_refill(run, minio, size, lambda: measure_directory_size(drive / "clast-bench"))
         if "main" in run.selected_names:
-            run.measure_load(minio, "main", get_main_options(run.get_main_rate(0.65)), False)
+            run.measure_load(minio, "main", run.get_main_options(0.65), False)
 
 
 def run_clast_reads(run: Run) -> None:
     with start_clast(UNCACHED) as clast:
-        for name, options in READ_SCENARIOS.items():
-            run.measure_load(clast, name, options)
-        if "cold" in run.selected_names:
-            measure_cold_reads(run, clast)
+        measure_warm_reads(run, clast)
+        measure_cold_reads(run, clast, "cold")
         if "site-down" in run.selected_names:
-            store_dataset(clast)
+            cache_dataset(clast)
             nodes = clast.load_cluster_file()["nodes"]
             clast.run_dev("kill", *(node["name"] for node in nodes if node["site"] == "site-0"))
             run.measure_load(clast, "site-down", "--warmup 8s")
@@ -137,13 +150,33 @@ def run_clast_crowd(run: Run) -> None:
 
 def run_clast_tls(run: Run) -> None:
     with start_clast(f"{UNCACHED} --encrypt-loopback --https") as clast:
+        cache_dataset(clast)
         run.measure_load(clast, "tls", "")
+        measure_cold_reads(run, clast, "tls-cold")
+
+
+def run_clast_many_nodes(run: Run) -> None:
+    for node_count in [600, 1000]:
+        if (name := f"nodes-{node_count}") in run.selected_names:
+            with start_clast(f"{UNCACHED} --nodes {node_count}") as clast:
+                cache_dataset(clast)
+                run.measure_load(clast, name, "")
 
 
 def run_clast_main(run: Run) -> None:
-    options = f"{get_main_options(run.get_main_rate(2))} --kill 10 --pause 10 --outage-at 20s"
+    options = f"{run.get_main_options(2)} {OUTAGE}"
     with start_clast("--nodes 180 --site-outage-delay 5s") as clast:
+        cache_dataset(clast)
         run.measure_load(clast, "main", options, False)
+
+
+def run_clast_main_600(run: Run) -> None:
+    """Use a dataset of eight times the caches of the six gateways."""
+    dataset = "--object-count 192"
+    options = f"{dataset} {run.get_main_options(2)} --writers 32 {OUTAGE}"
+    with start_clast("--nodes 600 --gateways 6 --site-outage-delay 5s") as clast:
+        cache_dataset(clast, dataset)
+        run.measure_load(clast, "main-600", options, False)
 
 
 def run_put(run: Run, system: System) -> None:
@@ -189,6 +222,7 @@ def run_clast_dense(run: Run) -> None:
                 clast.run_dev("add", "--site", node["site"])
             wait_until_repaired(clast)
             wait_until("the dead voters are replaced", lambda: has_live_voters(clast))
+        cache_dataset(clast)
         run.measure_load(clast, "dense", "")
         gateways = [gateway["name"] for gateway in clast.load_cluster_file()["gateways"]]
         clast.environment["CLAST_KERNEL"] = "avx2"
@@ -250,23 +284,33 @@ def measure_directory_size(directory: Path) -> int:
     return size
 
 
-def measure_cold_reads(run: Run, clast: Clast) -> None:
-    """Evict the slot files, and read so briefly that few chunks are read twice."""
+def evict_slot_files(clast: Clast) -> None:
+    for path in clast.directory.glob("data/*/volumes/*"):
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure_cold_reads(run: Run, clast: Clast, name: str) -> None:
+    """Evict the slot files from the page cache so often that few chunks are found there."""
+    if name not in run.selected_names:
+        return
     store_dataset(clast)
     device = clast.directory.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     for _ in range(run.repeat_count):
-        for path in clast.directory.glob("data/*/volumes/*"):
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        evict_slot_files(clast)
         before = statistics.read_text().split()
-        report = clast.run_bench("--duration 500ms --warmup 0s")
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(clast.run_bench, "--duration 5s --warmup 0s")
+            while not load.done():
+                time.sleep(EVICTION_INTERVAL_SECONDS)
+                evict_slot_files(clast)
         after = statistics.read_text().split()
-        read_count = report["reads"]["success_count"]
+        read_count = load.result()["reads"]["success_count"]
         run.record_result(
             clast,
-            "cold",
-            **summarize_report(report),
+            name,
+            **summarize_report(load.result()),
             disk_reads_per_read=round((int(after[0]) - int(before[0])) / read_count, 1),
             disk_bytes_per_read=round((int(after[2]) - int(before[2])) * 512 / read_count),
         )
@@ -276,7 +320,7 @@ def run_clast_wan(run: Run) -> None:
     """Delay frames between sites, which takes a build with the `fault-injection` feature."""
     with start_clast(UNCACHED, run.fault_program) as clast:
         for options in ["", READ_SCENARIOS["get-2gb"]]:
-            clast.run_bench(f"{options} --duration 1s --warmup 0s")
+            cache_dataset(clast, options)
         set_delays(clast, slow_nodes=[])
         run.measure_load(clast, "wan-64kib", f"{SMALL_READS} --rate 1000")
         run.measure_load(clast, "wan-get-2gb", READ_SCENARIOS["get-2gb"])
@@ -303,7 +347,9 @@ SETUPS: list[tuple[str, Callable[[Run], None], set[str]]] = [
     ("clast", run_clast_crowd, {"crowd"}),
     ("clast", run_clast_main, {"main"}),
     ("clast", run_clast_refill, {"refill"}),
-    ("clast", run_clast_tls, {"tls"}),
+    ("clast", run_clast_tls, {"tls", "tls-cold"}),
+    ("clast", run_clast_many_nodes, {"nodes-600", "nodes-1000"}),
+    ("clast", run_clast_main_600, {"main-600"}),
     ("clast", run_clast_dense, {"dense", "dense-avx2"}),
     ("clast", run_clast_wan, {"wan-64kib", "wan-get-2gb", "wan-slow-nodes"}),
     ("minio", run_minio_put, {"put"}),
