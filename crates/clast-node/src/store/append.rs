@@ -192,14 +192,15 @@ impl SlotFile {
             return Ok(());
         }
         let file = self.open_file()?;
+        let mut records = Vec::new();
         for append in group {
             // A repeat never rewrites stored bytes.
             let stored_length = (position - append.offset) as usize;
             let new_bytes = append.records.get(stored_length..).unwrap_or_default();
-            file.write_all_at(new_bytes, HEADER_LENGTH + position)
-                .map_err(|error| self.handle_error(error))?;
+            records.push(new_bytes);
             position += new_bytes.len() as u64;
         }
+        self.write_records(&file, &records, self.length())?;
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_acknowledge_before_sync") {
             self.publish_length(end);

@@ -2,10 +2,12 @@
 //! All functions block.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+
+use rustix::fs::OFlags;
 
 /// Marks a file that [`create_file`] has not finished.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
@@ -29,6 +31,15 @@ impl DiskFile {
         self.0.write_all_at(bytes, offset)
     }
 
+    /// Writes the concatenated `buffers` at `offset`.
+    pub fn write_buffers_at(&self, buffers: &[&[u8]], mut offset: u64) -> io::Result<()> {
+        for bytes in buffers {
+            self.write_all_at(bytes, offset)?;
+            offset += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
     pub fn set_length(&self, length: u64) -> io::Result<()> {
         self.0.set_len(length)
     }
@@ -44,6 +55,27 @@ impl DiskFile {
     pub fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+}
+
+/// Writes the concatenated `buffers` at `offset`, bypassing the page cache. Does not sync.
+///
+/// Fails with [`io::ErrorKind::InvalidInput`] if the file system has no direct I/O, or needs a
+/// larger alignment than `offset` or one of `buffers` has.
+pub fn write_direct(path: &Path, buffers: &[&[u8]], offset: u64) -> io::Result<()> {
+    let mut file = File::options()
+        .write(true)
+        .custom_flags(OFlags::DIRECT.bits() as i32)
+        .open(path)?;
+    file.seek(SeekFrom::Start(offset))?;
+    let mut slices = Vec::from_iter(buffers.iter().map(|bytes| IoSlice::new(bytes)));
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        match file.write_vectored(remaining)? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            length => IoSlice::advance_slices(&mut remaining, length),
+        }
+    }
+    Ok(())
 }
 
 /// Durably creates or replaces a file. After a crash it is either complete or unchanged.

@@ -21,6 +21,9 @@ use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, ve
 use super::transfer::Transfer;
 use crate::protocol::SlotError;
 
+/// A shorter buffer saves less by bypassing the page cache than a disk request of its own costs.
+const MIN_DIRECT_WRITE_LENGTH: usize = 64 << 10;
+
 /// What all slot files of a node share.
 pub struct SlotContext {
     parameters: ClusterParameters,
@@ -204,6 +207,32 @@ impl SlotFile {
 
     pub(super) fn build_header(&self, write_epoch: WriteEpoch) -> [u8; SECTOR_LENGTH] {
         encode_header(&self.context.parameters, self.id, write_epoch)
+    }
+
+    /// Writes the concatenated `records` to `file` at `offset` in record space. Does not sync.
+    ///
+    /// Direct I/O saves the allocation of cache pages, a copy and the write-back, and keeps ingest
+    /// from evicting what is being read. It needs aligned buffers and 512-byte logical sectors.
+    pub(super) fn write_records(
+        &self,
+        file: &DiskFile,
+        records: &[&[u8]],
+        offset: u64,
+    ) -> Result<(), SlotError> {
+        let mut position = HEADER_LENGTH + offset;
+        let is_large = |bytes: &[u8]| bytes.len() >= MIN_DIRECT_WRITE_LENGTH;
+        for run in records.chunk_by(|left, right| is_large(left) == is_large(right)) {
+            let direct_result =
+                is_large(run[0]).then(|| disk::write_direct(&self.get_path(), run, position));
+            match direct_result {
+                Some(Ok(())) => Ok(()),
+                Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
+                _ => file.write_buffers_at(run, position),
+            }
+            .map_err(|error| self.handle_error(error))?;
+            position += run.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        Ok(())
     }
 
     /// Syncs `file`. Any failure loses the slot, because the kernel may have dropped dirty pages

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use clast_codec::Profile;
+use clast_codec::{Buffer, Profile};
 use clast_planner::{Generation, SlotIndex, VolumeId};
 use clast_rpc::{Authority, Role};
 use tempfile::TempDir;
@@ -42,6 +42,29 @@ async fn append_bytes(slot: &Arc<SlotFile>, write_epoch: u32) -> Result<(), Slot
 fn replace_descriptor(slot: &SlotFile, device: &str) {
     let file = DiskFile::open(Path::new(device)).unwrap();
     slot.context.descriptors.insert(slot.descriptor_key, file);
+}
+
+#[tokio::test]
+async fn direct_and_buffered_writes_can_share_pages() {
+    let directory = TempDir::new().unwrap();
+    let slot = create_slots(directory.path(), 1).await.remove(0);
+    let file = slot.open_file().unwrap();
+    let mut source = Buffer::acquire(MIN_DIRECT_WRITE_LENGTH + 1024);
+    rand::fill(&mut source[..]);
+    let (large, small) = (&source[512..], &source[..512]);
+    let unaligned = &source[1..][..large.len()];
+    let mut expected = Vec::new();
+    for records in [
+        [large, large, small],
+        [small, large, small],
+        [large, unaligned, large],
+        [large; 3],
+    ] {
+        slot.write_records(&file, &records, expected.len() as u64)
+            .unwrap();
+        expected.extend(records.concat());
+        assert!(fs::read(slot.get_path()).unwrap()[HEADER_LENGTH as usize..] == expected);
+    }
 }
 
 #[tokio::test]
