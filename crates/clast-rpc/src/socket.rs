@@ -31,6 +31,9 @@ pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Holds a whole fragment, so that it is sent with one system call.
 const TLS_SEND_BUFFER_LENGTH: usize = 144 << 10;
 
+/// `sendmsg` fails above `IOV_MAX`.
+const MAX_IO_SLICE_COUNT: usize = 1024;
+
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(stream, true)?;
@@ -147,7 +150,7 @@ async fn send_buffers(stream: &TcpStream, buffers: &[Bytes], flags: SendFlags) -
         let send = || {
             Ok(sendmsg(
                 stream,
-                remaining,
+                &remaining[..remaining.len().min(MAX_IO_SLICE_COUNT)],
                 &mut SendAncillaryBuffer::default(),
                 flags,
             )?)
