@@ -69,16 +69,16 @@ mod tests {
 
     use super::*;
 
-    const NODE_COUNT: usize = 10;
+    const CLUSTER_SIZE: usize = 10;
 
     #[tokio::test(start_paused = true)]
     async fn only_an_incomplete_group_waits_and_only_for_busy_nodes() {
         let (grouper, start_time) = (FetchGrouper::default(), Instant::now());
-        let start_fetch = |request_count| grouper.wait_for_group(request_count, NODE_COUNT);
-        let running = start_fetch(BUSY_REQUESTS_PER_NODE * NODE_COUNT).await;
+        let start_fetch = |request_count| grouper.wait_for_group(request_count, CLUSTER_SIZE);
+        let running = start_fetch(BUSY_REQUESTS_PER_NODE * CLUSTER_SIZE).await;
         tokio::join!(
             start_fetch(1),
-            start_fetch(GROUP_REQUESTS_PER_NODE * NODE_COUNT - 1)
+            start_fetch(GROUP_REQUESTS_PER_NODE * CLUSTER_SIZE - 1)
         );
         assert_eq!(start_time.elapsed(), Duration::ZERO);
         start_fetch(1).await;
