@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from disk import evict_files, measure_read_limit, measure_write_limit
 from systems import Clast, System, start_clast, start_minio, wait_until
 
 INGEST_MEGABYTES_PER_READ = 0.093
@@ -20,6 +21,7 @@ READ_SCENARIOS = {
     "get-2gb": "--object-count 1 --object-size 2GB --read-size 2GB --concurrency 1",
 }
 UNCACHED = "--cache-size 0 --repair-delay 1h --site-outage-delay 1h"
+SLOT_FILES = "data/*/volumes/*"
 OUTAGE = "--kill 10 --pause 10 --outage-at 20s"
 CACHE_LOAD_SECONDS = 6
 EVICTION_INTERVAL_SECONDS = 0.1
@@ -190,6 +192,8 @@ def run_minio_put(run: Run) -> None:
 
 
 def run_clast_put(run: Run) -> None:
+    disk_limit = measure_write_limit(run.put_gibibytes << 30)
+    print(json.dumps({"disk_write_limit_mb_per_second": round(disk_limit / 1e6)}), flush=True)
     with start_clast() as clast:
         run_put(run, clast)
 
@@ -284,12 +288,6 @@ def measure_directory_size(directory: Path) -> int:
     return size
 
 
-def evict_slot_files(clast: Clast) -> None:
-    for path in clast.directory.glob("data/*/volumes/*"):
-        with suppress(FileNotFoundError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def measure_cold_reads(run: Run, clast: Clast, name: str) -> None:
     """Evict the slot files from the page cache so often that few chunks are found there."""
     if name not in run.selected_names:
@@ -298,19 +296,21 @@ def measure_cold_reads(run: Run, clast: Clast, name: str) -> None:
     device = clast.directory.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     for _ in range(run.repeat_count):
-        evict_slot_files(clast)
+        evict_files(clast.directory.glob(SLOT_FILES))
+        disk_limit = measure_read_limit(list(clast.directory.glob(SLOT_FILES)))
         before = statistics.read_text().split()
         with ThreadPoolExecutor() as executor:
             load = executor.submit(clast.run_bench, "--duration 5s --warmup 0s")
             while not load.done():
                 time.sleep(EVICTION_INTERVAL_SECONDS)
-                evict_slot_files(clast)
+                evict_files(clast.directory.glob(SLOT_FILES))
         after = statistics.read_text().split()
         read_count = load.result()["reads"]["success_count"]
         run.record_result(
             clast,
             name,
             **summarize_report(load.result()),
+            disk_limit_mb_per_second=round(disk_limit / 1e6),
             disk_reads_per_read=round((int(after[0]) - int(before[0])) / read_count, 1),
             disk_bytes_per_read=round((int(after[2]) - int(before[2])) * 512 / read_count),
         )

@@ -39,16 +39,58 @@ and MinIO was not tried with Reno, so part of the ratio to MinIO may come from i
 | Nodes: kernel | 18% |
 | Client | 12% |
 
-A node's user time looks like cold caches, because each wake-up serves one fragment. Not tried:
-link-time optimization, another allocator, one page-cache probe in place of two, and fewer gateway
-threads.
-
 rustls reads 4 KiB per system call, according to its source. Encrypted connections now have a 48 KiB
 input buffer and send a whole fragment at once. Those two changes were not measured by themselves.
 
-## Writes
+## Second pass, on an 8-core Zen 5 machine
 
-On a fresh VM, 4 GiB of PUTs ran at 294 MB/s. A quarter of all CPU time went to clearing new
-page-cache pages, probably because the hypervisor had not mapped them yet. Nodes' user code took 15%,
-with Raft prominent, and MD5 took 8%. Full chunks now share a length commit for up to 150 ms, which
-was not measured by itself. Direct I/O, or dropping pages after the sync, is the next thing to try.
+Runs of 2 s on 2 GiB. The machine's speed drifted by 10% within minutes, so each row has its own
+reference, taken in the same half minute, and gains under 5% are uncertain.
+
+| Change, by itself | 4 MiB reads/s, before | After | 64 KiB | Kept |
+|---|---|---|---|---|
+| Huge pages for the gateways' glibc heap | 892 | 951 | +5% | As part of the next row |
+| mimalloc, preloaded, with huge pages | 920 | 993 | +5% | In gateways. An idle node grew from 2 to 11 MiB, so nodes turn huge pages off |
+| mimalloc without huge pages | 920 | 953 | +7% | In nodes |
+| The above built in, responses written without a queue, one page-cache probe, revocations polled in another task | 920 | 1,006 | +18% | Yes. The last three were not measured separately |
+| 4 threads per gateway instead of 8 | 1,006 | 1,017 | +10% | Yes: `dev up` divides the cores among its gateways |
+| The same on 32 cores, 16 instead of 32 | 4,090 | 4,636 | +8% | |
+| Fetches start on a fixed grid of 4, 8 or 12 ms | 972 | 1,038, 1,073, 1,058 | | No: it delays the reads of an idle gateway too |
+| Fetches wait while the nodes are busy, and start when they no longer are | 1,013 | 1,030 | | No: the groups fell apart |
+| Fetches wait for a full group or 10 ms, once the nodes are busy | 970 | 1,029 | | Yes (`read/grouping.rs`). p99 fell from 65 to 54 ms |
+| hyper's write buffer at 128 KiB or 2 MiB instead of 408 KiB | 972 | 831, 864 | | No |
+| A send buffer of 128 KiB towards the client, to keep socket pages in the cache | 972 | 766 | | No |
+| Thin link-time optimization, against an incremental build | 1,121 | 1,180 | +5% | Yes. A cold build takes 30 instead of 29 CPU-minutes |
+
+Wrong guesses:
+
+- **Hashing on the connection's task**, so that the symbol is certainly in L2. The profile showed the
+  same 28 µs per symbol for 4 MiB reads as for 64 KiB reads, where it is in L2 anyway. Not built.
+- **Fewer reads in flight**, so that their buffers fit in L3. Eight readers cost the same 7.4 ms per read
+  as 32. With 128 readers the cost fell to 6.1 ms, because a node then answers several requests per
+  wake-up. That led to the groups.
+- **Reno flatters the comparison.** In a network namespace, MinIO served 340 and 345 reads/s with BBR,
+  and 321 and 363 with Reno.
+
+What remains of about 7.5 ms per read: the three copies and page clearing take 1.7 ms, BLAKE3 0.8 ms,
+and the client's comparison 0.15 ms. The rest is per fragment: TCP and socket page handling (2.7 ms), user
+code with cold caches (1.6 ms), and scheduling. Groups cannot help a cluster of 600 nodes, where two
+concurrent reads rarely share a node.
+
+## TLS
+
+513 reads/s at 12.7 ms of server CPU became 607 at 10.7 ms, with the allocator and three changes that were
+measured together: a pooled buffer that is not zeroed, AES-128 in place of AES-256, and 240 KiB instead of
+64 KiB per HTTPS write. The remaining 40% loss is four passes of AES-GCM (1.8 ms), two copies on the node
+where `sendfile` needs none, and the copies inside rustls. The test machines' kernels have no kTLS.
+A record layer of our own over the extracted secrets might save 1 ms of 13, which does not justify replacing
+rustls.
+
+## Cold reads
+
+The first method evicted the files once and read for 0.5 s, which mixed hits and misses. With continuous
+eviction, reads ran at 290 to 300/s with or without TLS, at 32 to 33 disk reads each and 1.4 GB/s from the
+disk, and half of the CPU time was idle without TLS: the disk is the limit. An encrypted connection now
+asks for the whole range in one `RWF_NOWAIT` call, which also starts the disk read as one request.
+Direct I/O would save the page-cache work, about 4 of 18 ms, but a node could then not tell hits from misses:
+the `RWF_NOWAIT` probe itself starts a buffered read.
