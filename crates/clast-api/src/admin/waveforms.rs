@@ -31,7 +31,8 @@ pub(super) async fn set_exclusion(request: &AdminRequest<'_>) -> S3Result<HttpRe
     request
         .authorize_bucket(bucket, Permission::ReadWrite)
         .await?;
-    require_manifest(gateway, bucket, &command.key).await?;
-    gateway.set_exclusion(&command).await.map_s3_error()?;
+    let manifest = require_manifest(gateway, bucket, &command.key).await?;
+    let change = gateway.set_exclusion(&manifest, command.excluded);
+    change.await.map_s3_error()?;
     encode_report(&command)
 }

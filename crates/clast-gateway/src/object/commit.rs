@@ -145,7 +145,7 @@ impl Objects {
         if !self.has_same_content(&winner, proposed).await? {
             return Err(ObjectError::Conflict);
         }
-        self.store_manifest_copy(&winner).await?;
+        self.store_manifest_copy(&winner, None).await?;
         Ok(winner)
     }
 

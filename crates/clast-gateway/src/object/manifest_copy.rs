@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use clast_metadata::Manifest;
+use clast_metadata::{Exclusion, Manifest};
 use clast_node::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
@@ -21,18 +21,33 @@ const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 #[derive(Serialize, Deserialize)]
 struct ManifestSegment {
     version: u32,
-    /// The BLAKE3 hash of the encoded manifest, which identifies the segments that belong together.
+    /// Identifies the segments that belong together: a hash of the manifest and `exclusion`.
     manifest_hash: Bytes,
     index: usize,
     count: usize,
     bytes: Bytes,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    exclusion: Option<Exclusion>,
+}
+
+/// What a volume records about a key.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ManifestCopy {
+    /// The key's manifest.
+    pub manifest: Manifest,
+    /// Present if the copy was stored for a change of the object's exclusion from time queries.
+    pub exclusion: Option<Exclusion>,
 }
 
 impl Objects {
-    /// Returns once a copy of `manifest` is committed.
-    pub(super) async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<(), ObjectError> {
+    /// Returns once a copy of `manifest` and `exclusion` is committed.
+    pub(crate) async fn store_manifest_copy(
+        &self,
+        manifest: &Manifest,
+        exclusion: Option<Exclusion>,
+    ) -> Result<(), ObjectError> {
         let chunk_size = self.context.profile.chunk_size();
-        for segment in encode_segments(&encode(manifest).into(), chunk_size) {
+        for segment in encode_segments(&encode(manifest).into(), exclusion, chunk_size) {
             let reservation = self.writer.reserve_memory(segment.len()).await?;
             let data = reservation.attach_bytes(segment);
             self.writer
@@ -64,8 +79,11 @@ impl ManifestAssembler {
         }
     }
 
-    /// Returns the manifest that the content of a manifest copy chunk completes, if any.
-    pub fn add_segment(&mut self, chunk: &[u8]) -> Result<Option<Manifest>, InvalidManifestCopy> {
+    /// Returns the copy that the segment in `chunk` completes, if any.
+    pub fn add_segment(
+        &mut self,
+        chunk: &[u8],
+    ) -> Result<Option<ManifestCopy>, InvalidManifestCopy> {
         let segment: ManifestSegment = decode(chunk).map_err(|_| InvalidManifestCopy)?;
         if segment.version != FORMAT_VERSION || segment.index >= segment.count {
             return Err(InvalidManifestCopy);
@@ -83,12 +101,21 @@ impl ManifestAssembler {
         let manifest: Manifest = decode(&encoded).map_err(|_| InvalidManifestCopy)?;
         mac::verify_manifest(&self.mac_key, &manifest.bucket, &manifest.key, &manifest)
             .map_err(|_| InvalidManifestCopy)?;
-        Ok(Some(manifest))
+        Ok(Some(ManifestCopy {
+            manifest,
+            exclusion: segment.exclusion,
+        }))
     }
 }
 
-fn encode_segments(encoded_manifest: &Bytes, chunk_size: usize) -> Vec<Bytes> {
-    let manifest_hash = Bytes::copy_from_slice(blake3::hash(encoded_manifest).as_bytes());
+fn encode_segments(
+    encoded_manifest: &Bytes,
+    exclusion: Option<Exclusion>,
+    chunk_size: usize,
+) -> Vec<Bytes> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(encoded_manifest).update(&encode(&exclusion));
+    let manifest_hash = Bytes::copy_from_slice(hasher.finalize().as_bytes());
     let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD);
     let count = slices.len();
     let encode_segment = |(index, slice)| {
@@ -98,6 +125,7 @@ fn encode_segments(encoded_manifest: &Bytes, chunk_size: usize) -> Vec<Bytes> {
             index,
             count,
             bytes: encoded_manifest.slice_ref(slice),
+            exclusion,
         }))
     };
     slices.enumerate().map(encode_segment).collect()
@@ -118,8 +146,15 @@ mod tests {
     fn large_manifest_is_split_into_segments_that_fit_in_chunks() {
         let chunk_size = 100_000;
         let manifest: Bytes = (0..250_000).map(|index| (index % 251) as u8).collect();
+        let exclusion = Some(Exclusion {
+            is_excluded: true,
+            revision: u64::MAX,
+        });
         let mut reassembled = Vec::new();
-        for (index, encoded) in encode_segments(&manifest, chunk_size).iter().enumerate() {
+        for (index, encoded) in encode_segments(&manifest, exclusion, chunk_size)
+            .iter()
+            .enumerate()
+        {
             assert!(encoded.len() <= chunk_size);
             let segment: DecodedSegment = decode(encoded).unwrap();
             assert_eq!((segment.index, segment.count), (index, 3));

@@ -19,7 +19,7 @@ use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use crate::context::{Context, get_peer};
-use crate::object::ManifestAssembler;
+use crate::object::{ManifestAssembler, ManifestCopy};
 use crate::read::Reader;
 use crate::waveform::load_index_rows;
 
@@ -140,7 +140,7 @@ impl Rebuild<'_> {
         let (address, hash) = (record.address, record.chunk_hash);
         let segment = self.reader.read_chunk(&ChunkRef { address, hash }).await;
         match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
-            Ok(Ok(Some(manifest))) => return self.restore_manifest(manifest).await,
+            Ok(Ok(Some(copy))) => return self.restore_manifest(copy).await,
             Ok(Ok(None)) => {}
             Ok(Err(_)) | Err(_) => {
                 let range = get_record_range(self.context.profile, address);
@@ -150,12 +150,16 @@ impl Rebuild<'_> {
         Ok(())
     }
 
-    async fn restore_manifest(&self, manifest: Manifest) -> Result<(), MetadataError> {
+    async fn restore_manifest(&self, copy: ManifestCopy) -> Result<(), MetadataError> {
+        let manifest = copy.manifest;
         let metadata = &self.context.metadata;
         let shard = metadata.compute_shard(&manifest.bucket, &manifest.key);
         let Some(&epoch) = self.epochs.get(&GroupId::Catalog(shard)) else {
             return Ok(());
         };
+        if let Some(exclusion) = copy.exclusion {
+            retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
+        }
         let (insert, mut replaced) = (self.build_insert(manifest).await, None);
         loop {
             match retry_request(|| {

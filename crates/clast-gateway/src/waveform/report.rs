@@ -92,16 +92,18 @@ impl Gateway {
         })
     }
 
-    /// Applies `command`, whose key must exist.
-    pub async fn set_exclusion(&self, command: &ExclusionCommand) -> Result<(), ObjectError> {
-        let ExclusionCommand {
-            bucket,
-            key,
-            excluded,
-        } = command;
-        self.context
-            .metadata
-            .set_exclusion(bucket, key, *excluded)
+    /// Hides the file of `manifest` from time queries or shows it, and returns once a copy in a
+    /// volume records that for a recovery.
+    pub async fn set_exclusion(
+        &self,
+        manifest: &Manifest,
+        excluded: bool,
+    ) -> Result<(), ObjectError> {
+        let Manifest { bucket, key, .. } = manifest;
+        let metadata = &self.context.metadata;
+        let exclusion = metadata.set_exclusion(bucket, key, excluded).await?;
+        self.objects()
+            .store_manifest_copy(manifest, Some(exclusion))
             .await?;
         tracing::info!(
             bucket,

@@ -15,7 +15,9 @@ pub(crate) mod volume_files;
 
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
-use recovery::{BeginCatalogRecovery, ListAbortedUploads, RestoreManifest, ScanManifests};
+use recovery::{
+    BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
+};
 use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use types::ManifestInsert;
@@ -29,6 +31,7 @@ crate::request::define_machine! {
     CatalogCommand {
         BeginCatalogRecovery,
         RestoreManifest,
+        RestoreExclusion,
         FinishRecovery,
         ManifestInsert,
         CreateUpload,

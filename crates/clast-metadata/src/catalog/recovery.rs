@@ -9,8 +9,10 @@ use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::manifests::insert_if_absent;
-use super::schema::{ClosedUpload, MANIFESTS, OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS};
-use super::secondary::delete_rows;
+use super::schema::{
+    ClosedUpload, EXCLUSIONS, MANIFESTS, OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS,
+};
+use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::uploads::close_upload;
 use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
@@ -100,6 +102,31 @@ impl Command for RestoreManifest {
         insert_if_absent(transaction, &self.insert, profile)?;
         CONFIRMED_MANIFESTS.put(transaction, name, &self.recovery_epoch)?;
         Ok(outcome)
+    }
+}
+
+/// Stores the exclusion of a copy, unless the shard has a later one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreExclusion {
+    pub recovery_epoch: u32,
+    pub change: SetExclusion,
+}
+
+impl Command for RestoreExclusion {
+    type Response = ();
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        check_recovery_epoch(transaction, self.recovery_epoch)?;
+        let SetExclusion {
+            bucket,
+            key,
+            exclusion,
+        } = self.change;
+        if get_exclusion(transaction, &bucket, &key)?.revision > exclusion.revision {
+            return Ok(());
+        }
+        EXCLUSIONS.put(transaction, (bucket, key), &exclusion)
     }
 }
 

@@ -305,7 +305,7 @@ impl Query for FindSecondaryRows {
     }
 }
 
-fn get_exclusion(view: &ReadView, bucket: &str, key: &str) -> Outcome<Exclusion> {
+pub(super) fn get_exclusion(view: &ReadView, bucket: &str, key: &str) -> Outcome<Exclusion> {
     Ok(EXCLUSIONS.get(view, (bucket, key))?.unwrap_or_default())
 }
 

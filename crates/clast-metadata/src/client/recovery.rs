@@ -7,12 +7,13 @@ use clast_raft::{GroupId, SurveyedNode};
 use super::{MetadataClient, Result, Transport, encode_request};
 use crate::catalog::CatalogCommand;
 use crate::catalog::recovery::{
-    BeginCatalogRecovery, ListAbortedUploads, RestoreManifest, ScanManifests,
+    BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
 };
+use crate::catalog::secondary::SetExclusion;
 use crate::cluster::ClusterCommand;
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
-use crate::{Manifest, ManifestInsert, RestoreOutcome, UniqueId, UploadRef};
+use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, UniqueId, UploadRef};
 
 /// Returns the command that closes a restored `group` to ordinary requests.
 pub fn encode_recovery_start(group: GroupId, recovery_epoch: u32) -> Bytes {
@@ -100,6 +101,27 @@ impl<T: Transport> MetadataClient<T> {
             recovery_epoch,
             insert,
             replaced,
+        };
+        self.propose_to_shard(shard, command).await
+    }
+
+    /// Stores the `exclusion` in a copy of `manifest`, unless the shard has a later one.
+    pub async fn restore_exclusion(
+        &self,
+        recovery_epoch: u32,
+        manifest: &Manifest,
+        exclusion: Exclusion,
+    ) -> Result<()> {
+        let (bucket, key) = (manifest.bucket.clone(), manifest.key.clone());
+        let shard = self.compute_shard(&bucket, &key);
+        let change = SetExclusion {
+            bucket,
+            key,
+            exclusion,
+        };
+        let command = RestoreExclusion {
+            recovery_epoch,
+            change,
         };
         self.propose_to_shard(shard, command).await
     }

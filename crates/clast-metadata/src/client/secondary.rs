@@ -69,8 +69,13 @@ impl<T: Transport> MetadataClient<T> {
             .await
     }
 
-    /// Hides or shows the secondary rows of an object.
-    pub async fn set_exclusion(&self, bucket: &str, key: &str, is_excluded: bool) -> Result<()> {
+    /// Hides or shows the secondary rows of an object, and returns the stored value.
+    pub async fn set_exclusion(
+        &self,
+        bucket: &str,
+        key: &str,
+        is_excluded: bool,
+    ) -> Result<Exclusion> {
         let current = self.get_exclusion(bucket, key).await?;
         let exclusion = Exclusion {
             is_excluded,
@@ -82,6 +87,7 @@ impl<T: Transport> MetadataClient<T> {
             exclusion,
         };
         self.propose_to_shard(self.compute_shard(bucket, key), command)
-            .await
+            .await?;
+        Ok(exclusion)
     }
 }

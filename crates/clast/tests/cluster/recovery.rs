@@ -30,8 +30,8 @@ fn generate_content(index: u64) -> Bytes {
 }
 
 /// Returns a miniSEED 2 record of 100 samples at 1 Hz from 2024-01-01T12:00:00.
-fn build_miniseed_record() -> Bytes {
-    let mut record = b"000001D STA01  HHZXX".to_vec();
+fn build_miniseed_record(channel: &str) -> Bytes {
+    let mut record = format!("000001D STA01  {channel}XX").into_bytes();
     let start_time = [2024, 1, 12 << 8, 0, 0];
     let sample_layout = [100, 1, 1, 0, 1, 0, 0, 64, 48];
     let blockette = [1000, 0, 0x0301, 9 << 8];
@@ -243,10 +243,15 @@ async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
     let cluster = start_cluster(&["--nodes=10", "--catalog-shards=1"]).await;
     let client = cluster.create_client(0);
     client.create_bucket("waveforms").await.unwrap();
-    client
-        .put_object("waveforms", "record", build_miniseed_record())
-        .await
-        .unwrap();
+    for channel in ["HHE", "HHN", "HHZ"] {
+        client
+            .put_object("waveforms", channel, build_miniseed_record(channel))
+            .await
+            .unwrap();
+    }
+    for (action, key) in [("exclude", "HHE"), ("exclude", "HHN"), ("include", "HHN")] {
+        cluster.run_command(&["waveform", action, &format!("s3://waveforms/{key}")]);
+    }
     for (prefix, object_count) in [("catalog", 4), ("cluster", 5)] {
         let mut nodes = list_running_nodes(&cluster);
         let holders = cluster.get_holders(BUCKET, "0").await;
@@ -273,7 +278,7 @@ async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
         }
 
         let report = run_recovery(&cluster, &["--apply"]);
-        assert_eq!(report["object_count"], object_count + 1, "{report}");
+        assert_eq!(report["object_count"], object_count + 3, "{report}");
         put_objects(&cluster, BUCKET, object_count..object_count + 1).await;
         verify_objects(&cluster, BUCKET, 0..object_count + 1).await;
         cluster.wait_until_repaired().await;
@@ -286,7 +291,7 @@ async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
     let client = cluster.create_client(0);
     assert_eq!(
         client.send_request(&query).await.unwrap().into_body(),
-        build_miniseed_record()
+        ["HHN", "HHZ"].map(build_miniseed_record).concat()
     );
     assert_eq!(client.list_objects(BUCKET, "").await.unwrap().len(), 6);
     let overwrite = client.put_object(BUCKET, "0", "other".into()).await;
