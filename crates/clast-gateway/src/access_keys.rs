@@ -47,6 +47,11 @@ pub enum AccessKeyError {
     /// A linearizable read found no such key.
     #[error("access key {0:?} does not exist or was revoked")]
     NotFound(String),
+    /// A recovery suspended the key.
+    #[error(
+        "access key {0:?} is suspended after a recovery, until an administrator runs `clast key resume`"
+    )]
+    Suspended(String),
     /// The key's expiry time has passed.
     #[error("access key {0:?} has expired")]
     Expired(String),
@@ -71,10 +76,7 @@ impl Gateway {
     /// can observe a long metadata outage and recover from it.
     pub async fn get_operator_key(&self, access_key: &str) -> Result<AccessKey, AccessKeyError> {
         let (key, _) = self.decrypt_access_key(access_key).await?;
-        let initial_key = self.context.config.initial_access_key.as_ref();
-        if key.scope == KeyScope::Monitor
-            || initial_key.is_some_and(|pair| pair.access_key == key.id)
-        {
+        if key.scope == KeyScope::Monitor || self.is_initial_key(access_key) {
             return Ok(key);
         }
         self.get_access_key(access_key).await
@@ -92,7 +94,7 @@ impl Gateway {
         let key = self
             .find_in_view(|view| view.get_access_key(access_key).cloned())
             .await?
-            .ok_or_else(|| AccessKeyError::NotFound(access_key.to_owned()))?;
+            .ok_or_else(|| self.describe_missing_key(access_key))?;
         if key.expires_at.is_some_and(|time| time <= Timestamp::now()) {
             return Err(AccessKeyError::Expired(key.id));
         }
@@ -100,6 +102,24 @@ impl Gateway {
             Some(secret_key) => Ok((key, secret_key)),
             None => Err(AccessKeyError::Undecryptable(key.id)),
         }
+    }
+
+    fn describe_missing_key(&self, access_key: &str) -> AccessKeyError {
+        let view = self.context.cluster.get_view();
+        let mut keys = view.access_keys();
+        if !keys.any(|key| key.suspended && key.id == access_key) {
+            AccessKeyError::NotFound(access_key.to_owned())
+        } else if self.is_initial_key(access_key) {
+            // The recovery also ended this gateway's session, and its restart resumes the key.
+            MetadataError::Unavailable("the gateway is restarting".to_owned()).into()
+        } else {
+            AccessKeyError::Suspended(access_key.to_owned())
+        }
+    }
+
+    fn is_initial_key(&self, access_key: &str) -> bool {
+        let initial_key = self.context.config.initial_access_key.as_ref();
+        initial_key.is_some_and(|pair| pair.access_key == access_key)
     }
 }
 
@@ -117,6 +137,7 @@ pub(crate) async fn store_access_key(
         description: settings.description,
         expires_at: settings.expires_at,
         revoked: false,
+        suspended: false,
     };
     let cipher = &context.keys.secret_cipher;
     key.encrypted_secret = cipher.encrypt_secret(&key, &pair.secret_key);
@@ -124,7 +145,7 @@ pub(crate) async fn store_access_key(
 }
 
 /// Installs `initial_access_key`. The insert has no effect if the ID exists, even as a revoked key,
-/// so a restart with an old configuration does not undo a revocation.
+/// so a restart with an old configuration does not undo a revocation. It does end a suspension.
 pub(crate) async fn install_initial_key(context: &Context) -> Result<(), MetadataError> {
     let Some(pair) = &context.config.initial_access_key else {
         return Ok(());
@@ -134,9 +155,13 @@ pub(crate) async fn install_initial_key(context: &Context) -> Result<(), Metadat
         description: "from admin_key_file".to_owned(),
         expires_at: None,
     };
-    let stored = store_access_key(context, pair, settings).await?;
+    let mut stored = store_access_key(context, pair, settings).await?;
     let stored_secret = context.keys.secret_cipher.decrypt_secret(&stored);
-    if stored.revoked || stored_secret.as_ref() != Some(&pair.secret_key) {
+    let has_same_secret = stored_secret.as_ref() == Some(&pair.secret_key);
+    if stored.suspended && has_same_secret {
+        stored = context.metadata.resume_access_key(&stored.id).await?;
+    }
+    if stored.revoked || !has_same_secret {
         tracing::warn!(
             access_key = pair.access_key,
             "initial_access_key is ignored: its ID was revoked or has another secret"

@@ -138,6 +138,7 @@ mod tests {
             description: String::new(),
             expires_at: Some(Timestamp(2)),
             revoked: false,
+            suspended: false,
         };
         key.encrypted_secret = cipher.encrypt_secret(&key, "secret");
         key

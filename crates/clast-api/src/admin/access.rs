@@ -30,14 +30,8 @@ pub(super) async fn set_anonymous_read(request: &AdminRequest<'_>) -> S3Result<H
 }
 
 pub(super) async fn create_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let command = request.parse_command()?;
-    encode_report(
-        &request
-            .gateway
-            .create_access_key(command)
-            .await
-            .map_s3_error()?,
-    )
+    let report = request.gateway.create_access_key(request.parse_command()?);
+    encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn list_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
@@ -45,25 +39,20 @@ pub(super) async fn list_keys(request: &AdminRequest<'_>) -> S3Result<HttpRespon
 }
 
 pub(super) async fn revoke_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let command = request.parse_command()?;
-    encode_report(
-        &request
-            .gateway
-            .revoke_access_key(command)
-            .await
-            .map_s3_error()?,
-    )
+    let report = request.gateway.revoke_access_key(request.parse_command()?);
+    encode_report(&report.await.map_s3_error()?)
+}
+
+pub(super) async fn resume_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let reports = request.gateway.resume_access_keys(request.parse_command()?);
+    encode_report(&reports.await.map_s3_error()?)
 }
 
 pub(super) async fn revoke_certificates(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let command = request.parse_command()?;
-    encode_report(
-        &request
-            .gateway
-            .revoke_certificates(command)
-            .await
-            .map_s3_error()?,
-    )
+    let report = request
+        .gateway
+        .revoke_certificates(request.parse_command()?);
+    encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn rotate_tag_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

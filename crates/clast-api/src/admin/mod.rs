@@ -56,6 +56,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["certificates", "revoke"]) => access::revoke_certificates(request).await,
         ("GET", ["keys"]) => access::list_keys(request).await,
         ("POST", ["keys"]) => access::create_key(request).await,
+        ("POST", ["keys", "resume"]) => access::resume_keys(request).await,
         ("POST", ["keys", "revoke"]) => access::revoke_key(request).await,
         ("POST", ["tag-key", "rotate"]) => access::rotate_tag_key(request).await,
         ("GET", ["metrics"]) => Ok(status::encode_metrics(request.gateway)),

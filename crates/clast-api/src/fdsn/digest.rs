@@ -49,6 +49,9 @@ impl DigestAuthenticator {
                 .map(|name| fields.get(name).copied().unwrap_or_default());
         let convert_error = |error| match error {
             AccessKeyError::NotFound(_) => self.create_challenge(WRONG_CREDENTIALS, false),
+            AccessKeyError::Suspended(_) | AccessKeyError::Expired(_) => {
+                self.create_challenge(&error.to_string(), false)
+            }
             error => FdsnError::from_unavailable(error),
         };
         let secret = self

@@ -61,7 +61,9 @@ impl ToErrorCode for MetadataError {
 impl ToErrorCode for AccessKeyError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
-            Self::NotFound(_) | Self::Expired(_) => S3ErrorCode::InvalidAccessKeyId,
+            Self::NotFound(_) | Self::Suspended(_) | Self::Expired(_) => {
+                S3ErrorCode::InvalidAccessKeyId
+            }
             Self::Undecryptable(_) => S3ErrorCode::InternalError,
             Self::Metadata(error) => error.to_error_code(),
         }

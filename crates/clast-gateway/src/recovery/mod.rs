@@ -147,6 +147,7 @@ impl Recovery {
         if let Some(epoch) = cluster_epoch {
             report_step("reconciling the volume table with the slot files");
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
+            report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
         }
         if epochs.keys().any(|&group| group != GroupId::Cluster) {

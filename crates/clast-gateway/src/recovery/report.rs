@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use clast_metadata::{Manifest, UploadRef};
+use clast_metadata::{Manifest, SuspendedAccess, UploadRef};
 use clast_planner::VolumeId;
 use clast_raft::{GroupAssessment, QuorumState};
 use serde::Serialize;
@@ -58,6 +58,8 @@ pub struct RecoveryReport {
     pub object_count: u64,
     /// Multipart uploads that were open in a restored shard.
     pub aborted_uploads: Vec<ObjectName>,
+    /// The keys and public buckets of the survivor, which the operator must confirm.
+    pub suspended: SuspendedAccess,
     /// What the reachable nodes do not hold.
     pub losses: Losses,
 }

@@ -1,6 +1,6 @@
-//! Creation, listing and revocation of access keys.
+//! Creation, listing, revocation and resumption of access keys.
 
-use clast_metadata::{AccessKey, KeyScope, MetadataError};
+use clast_metadata::{AccessKey, ClusterView, KeyScope, MetadataError};
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,14 @@ pub struct RevokeKey {
     pub access_key: String,
 }
 
+/// The command that ends the suspension of access keys.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeKeys {
+    /// The access key IDs.
+    pub access_keys: Vec<String>,
+}
+
 /// An access key without its secret.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeyReport {
@@ -46,8 +54,11 @@ pub struct KeyReport {
     pub created_at: Timestamp,
     /// The time from which the key is refused.
     pub expires_at: Option<Timestamp>,
-    /// Whether the key was revoked.
+    /// Whether the key was revoked or is suspended.
     pub revoked: bool,
+    /// Whether a recovery suspended the key.
+    #[serde(default)]
+    pub suspended: bool,
 }
 
 impl From<&AccessKey> for KeyReport {
@@ -59,6 +70,7 @@ impl From<&AccessKey> for KeyReport {
             created_at: key.created_at,
             expires_at: key.expires_at,
             revoked: key.revoked,
+            suspended: key.suspended,
         }
     }
 }
@@ -101,14 +113,8 @@ impl Gateway {
 
     /// Revokes a key permanently, unless that would leave no permanent administrator key.
     pub async fn revoke_access_key(&self, command: RevokeKey) -> Result<KeyReport, SecurityError> {
-        let access_key = command.access_key;
         let view = self.context.cluster.refresh().await?;
-        // The argument is not quoted, because it may be a secret that was pasted by mistake.
-        let key = view
-            .access_keys()
-            .find(|key| key.id.eq_ignore_ascii_case(&access_key));
-        let key =
-            key.ok_or_else(|| SecurityError::Refused("no access key has this ID".to_owned()))?;
+        let key = find_key(&view, &command.access_key)?;
         let administrators = view
             .access_keys()
             .filter(|key| key.scope == KeyScope::Admin && !key.revoked && key.expires_at.is_none());
@@ -123,7 +129,36 @@ impl Gateway {
         self.context.cluster.refresh().await?;
         Ok(KeyReport {
             revoked: true,
+            suspended: false,
             ..key.into()
         })
     }
+
+    /// Ends the suspension of keys. Changes nothing if one of them is unknown or permanently revoked.
+    pub async fn resume_access_keys(
+        &self,
+        command: ResumeKeys,
+    ) -> Result<Vec<KeyReport>, SecurityError> {
+        let view = self.context.cluster.refresh().await?;
+        let keys = command.access_keys.iter().map(|id| find_key(&view, id));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        if let Some(key) = keys.iter().find(|key| key.revoked && !key.suspended) {
+            let reason = format!("{} was revoked permanently", key.id);
+            return Err(SecurityError::Refused(reason));
+        }
+        let mut reports = Vec::new();
+        for key in keys {
+            let key = self.context.metadata.resume_access_key(&key.id).await?;
+            tracing::info!(access_key = key.id, "resumed an access key");
+            reports.push(KeyReport::from(&key));
+        }
+        Ok(reports)
+    }
+}
+
+fn find_key<'a>(view: &'a ClusterView, id: &str) -> Result<&'a AccessKey, SecurityError> {
+    // `id` is not quoted, because it may be a secret that was pasted by mistake.
+    view.access_keys()
+        .find(|key| key.id.eq_ignore_ascii_case(id.trim()))
+        .ok_or_else(|| SecurityError::Refused("no access key has this ID".to_owned()))
 }

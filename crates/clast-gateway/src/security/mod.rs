@@ -10,7 +10,7 @@ use std::sync::Arc;
 use clast_metadata::MetadataError;
 
 pub use self::certificates::{RevocationReport, RevokeCertificates};
-pub use self::key_commands::{CreateKey, KeyReport, RevokeKey};
+pub use self::key_commands::{CreateKey, KeyReport, ResumeKeys, RevokeKey};
 pub(crate) use self::staleness::AccessClock;
 pub use self::tag_keys::RotationReport;
 pub(crate) use self::tag_keys::{check_secret_generation, report_secret_generation};

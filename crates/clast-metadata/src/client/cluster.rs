@@ -9,7 +9,7 @@ use clast_raft::GroupId;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::cluster::access::{
-    CreateAccessKey, CreateBucket, GetBucket, RevokeAccessKey, SetAnonymousRead,
+    CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
 };
 use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
@@ -232,6 +232,12 @@ impl<T: Transport> MetadataClient<T> {
     /// Applies `update` to the revocations and tag keys.
     pub async fn update_security(&self, update: UpdateSecurity) -> Result<()> {
         self.propose_to_cluster(update).await
+    }
+
+    /// Ends the suspension of an access key, if it has one, and returns the key.
+    pub async fn resume_access_key(&self, id: &str) -> Result<AccessKey> {
+        self.propose_to_cluster(ResumeAccessKey { id: id.to_owned() })
+            .await
     }
 
     /// Revokes an access key permanently.

@@ -11,6 +11,7 @@ use crate::catalog::recovery::{
 };
 use crate::catalog::secondary::SetExclusion;
 use crate::cluster::ClusterCommand;
+use crate::cluster::access::{SuspendAccess, SuspendedAccess};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, UniqueId, UploadRef};
@@ -56,6 +57,12 @@ impl<T: Transport> MetadataClient<T> {
     /// Seals all open volumes, and makes every gateway restart.
     pub async fn end_sessions(&self) -> Result<()> {
         self.propose_to_cluster(EndSessions {}).await
+    }
+
+    /// Suspends all access keys and anonymous reads. A repeat returns the same lists.
+    pub async fn suspend_access(&self, recovery_epoch: u32) -> Result<SuspendedAccess> {
+        self.propose_to_cluster(SuspendAccess { recovery_epoch })
+            .await
     }
 
     /// Marks exactly `nodes` as up, and registers those that the node table lacks.

@@ -9,8 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::changes::{Entity, record_change};
 use super::schema::{ACCESS_KEYS, BUCKETS};
 use crate::error::{Outcome, ensure_argument};
+use crate::recovery::check_recovery_epoch;
 use crate::request::{Command, Query};
+use crate::table::Table;
 use crate::{AccessKey, Bucket, Rejection};
+
+/// By recovery epoch.
+const SUSPENDED_ACCESS: Table<SuspendedAccess> = Table::new(202);
 
 fn load_bucket(view: &ReadView, name: &str) -> Outcome<Bucket> {
     Ok(BUCKETS.get(view, name)?.ok_or(Rejection::NoSuchBucket)?)
@@ -19,6 +24,12 @@ fn load_bucket(view: &ReadView, name: &str) -> Outcome<Bucket> {
 fn store_bucket(transaction: &mut Transaction, bucket: &Bucket) -> Outcome<()> {
     BUCKETS.put(transaction, &bucket.name, bucket)?;
     record_change(transaction, Entity::Bucket(bucket.name.clone()))
+}
+
+fn load_access_key(view: &ReadView, id: &str) -> Outcome<AccessKey> {
+    Ok(ACCESS_KEYS
+        .get(view, id)?
+        .ok_or(Rejection::NoSuchAccessKey)?)
 }
 
 fn store_access_key(transaction: &mut Transaction, key: &AccessKey) -> Outcome<()> {
@@ -118,18 +129,74 @@ impl Command for RevokeAccessKey {
     type Response = ();
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
-        let key = ACCESS_KEYS
-            .get(transaction, &self.id)?
-            .ok_or(Rejection::NoSuchAccessKey)?;
-        if !key.revoked {
-            store_access_key(
-                transaction,
-                &AccessKey {
-                    revoked: true,
-                    ..key
-                },
-            )?;
+        let mut key = load_access_key(transaction, &self.id)?;
+        if !key.revoked || key.suspended {
+            (key.revoked, key.suspended) = (true, false);
+            store_access_key(transaction, &key)?;
         }
         Ok(())
+    }
+}
+
+/// Ends the suspension of a key, if it has one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ResumeAccessKey {
+    pub id: String,
+}
+
+impl Command for ResumeAccessKey {
+    type Response = AccessKey;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<AccessKey> {
+        let mut key = load_access_key(transaction, &self.id)?;
+        if key.suspended {
+            (key.revoked, key.suspended) = (false, false);
+            store_access_key(transaction, &key)?;
+        }
+        Ok(key)
+    }
+}
+
+/// The access that a recovery withdrew, because the lost history may have withdrawn it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuspendedAccess {
+    /// The IDs of the suspended keys.
+    pub access_keys: Vec<String>,
+    /// The buckets that allowed anonymous reads.
+    pub public_buckets: Vec<String>,
+}
+
+/// Suspends every key and withdraws every anonymous grant of a restored group.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SuspendAccess {
+    pub recovery_epoch: u32,
+}
+
+impl Command for SuspendAccess {
+    type Response = SuspendedAccess;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<SuspendedAccess> {
+        check_recovery_epoch(transaction, self.recovery_epoch)?;
+        if let Some(access) = SUSPENDED_ACCESS.get(transaction, self.recovery_epoch)? {
+            return Ok(access);
+        }
+        let mut access = SuspendedAccess::default();
+        for mut key in ACCESS_KEYS.scan_all(transaction, ())? {
+            if !key.revoked || key.suspended {
+                (key.revoked, key.suspended) = (true, true);
+                store_access_key(transaction, &key)?;
+                access.access_keys.push(key.id);
+            }
+        }
+        for mut bucket in BUCKETS.scan_all(transaction, ())? {
+            if bucket.anonymous_grant.take().is_some() {
+                bucket.revision += 1;
+                store_bucket(transaction, &bucket)?;
+                access.public_buckets.push(bucket.name);
+            }
+        }
+        SUSPENDED_ACCESS.put(transaction, self.recovery_epoch, &access)?;
+        Ok(access)
     }
 }

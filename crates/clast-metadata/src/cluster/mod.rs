@@ -20,7 +20,10 @@ pub(crate) mod types;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
 
-use access::{CreateAccessKey, CreateBucket, GetBucket, RevokeAccessKey, SetAnonymousRead};
+use access::{
+    CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
+    SuspendAccess,
+};
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
 use findings::{LiftQuarantine, RecordFinding};
@@ -81,6 +84,8 @@ crate::request::define_machine! {
         SetAnonymousRead,
         CreateAccessKey,
         RevokeAccessKey,
+        ResumeAccessKey,
+        SuspendAccess,
         UpdateSecurity,
     },
     ClusterQuery {

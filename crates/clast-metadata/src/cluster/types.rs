@@ -232,8 +232,11 @@ pub struct AccessKey {
     pub description: String,
     /// The time from which the key is refused.
     pub expires_at: Option<Timestamp>,
-    /// Revocation is permanent. The entry stays, so that its ID cannot be created again.
+    /// Whether the key is refused. The entry stays, so that its ID cannot be created again.
     pub revoked: bool,
+    /// Whether `revoked` was set by a recovery. Any other revocation is permanent.
+    #[serde(default)]
+    pub suspended: bool,
 }
 
 impl AccessKey {

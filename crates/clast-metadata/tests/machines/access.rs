@@ -23,6 +23,7 @@ fn build_access_key() -> AccessKey {
         description: String::new(),
         expires_at: None,
         revoked: false,
+        suspended: false,
     }
 }
 

@@ -14,6 +14,12 @@ use crate::dev::DevCluster;
 use crate::output::{OutputArguments, Report, escape_controls};
 use crate::server::resolve_address;
 
+const CLUSTER_RECOVERY_STEPS: &str = "
+The lost history may have withdrawn access, so only the keys in the gateways' admin_key_file work now.
+  1. Run `clast key list`, revoke every key that must not work, and run `clast key resume --all`.
+  2. Run `clast bucket anonymous-read BUCKET on` for each bucket that should be public.
+  3. Repeat recent certificate revocations, drains, quarantines and `clast cluster set`.";
+
 #[derive(Args)]
 pub struct RecoverArguments {
     /// Carry out the recovery. Without this option, the command only shows what it would do
@@ -158,15 +164,14 @@ impl Report for RecoveryReport {
         if losses.is_empty() {
             writeln!(output, "Losses found\tnone")?;
         }
-        if self.recovered_groups.iter().any(|group| group == "cluster") {
-            writeln!(
-                output,
-                "\nSlot files do not record access keys, revocations, bucket settings or drains."
-            )?;
-            writeln!(
-                output,
-                "Check these, and repeat any change that is missing."
-            )?;
+        for key in &self.suspended.access_keys {
+            writeln!(output, "Suspended key\t{}", escape_controls(key))?;
+        }
+        for bucket in &self.suspended.public_buckets {
+            writeln!(output, "No longer public\ts3://{bucket}")?;
+        }
+        if self.is_complete && self.recovered_groups.iter().any(|group| group == "cluster") {
+            writeln!(output, "{CLUSTER_RECOVERY_STEPS}")?;
         }
         Ok(())
     }

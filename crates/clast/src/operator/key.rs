@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::ensure;
 use clap::{ArgGroup, Args, Subcommand};
 use clast_gateway::AccessKeyPair;
-use clast_gateway::security::{CreateKey, KeyReport, RevokeKey};
+use clast_gateway::security::{CreateKey, KeyReport, ResumeKeys, RevokeKey};
 use clast_metadata::{KeyScope, Permission};
 use clast_planner::Timestamp;
 use humantime::format_rfc3339_seconds;
@@ -31,6 +31,8 @@ pub enum KeyCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Allow access keys that `clast cluster recover` suspended
+    Resume(ResumeArguments),
 }
 
 #[derive(Args)]
@@ -61,6 +63,19 @@ pub struct CreateArguments {
     report: ReportArguments,
 }
 
+#[derive(Args)]
+#[command(group = ArgGroup::new("keys").required(true))]
+pub struct ResumeArguments {
+    /// The access key IDs
+    #[arg(group = "keys", value_name = "ACCESS_KEY")]
+    access_keys: Vec<String>,
+    /// Every suspended key. First revoke those that must not work again
+    #[arg(long, group = "keys")]
+    all: bool,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
 #[derive(Serialize)]
 struct SavedKey {
     access_key: String,
@@ -71,16 +86,30 @@ impl KeyCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Create(arguments) => arguments.run().await,
+            Self::Resume(arguments) => arguments.run().await,
             Self::List(report) => report.show_report::<Vec<KeyReport>>("keys").await,
             Self::Revoke { access_key, report } => {
                 let client = report.connection.create_client()?;
-                let command = RevokeKey {
-                    access_key: access_key.trim().to_owned(),
-                };
+                let command = RevokeKey { access_key };
                 let key: KeyReport = client.post_command("keys/revoke", &command).await?;
                 report.output.print_report(&key)
             }
         }
+    }
+}
+
+impl ResumeArguments {
+    async fn run(self) -> anyhow::Result<()> {
+        let client = self.report.connection.create_client()?;
+        let mut access_keys = self.access_keys;
+        if self.all {
+            let keys: Vec<KeyReport> = client.get_report("keys", &[]).await?;
+            let suspended_keys = keys.into_iter().filter(|key| key.suspended);
+            access_keys.extend(suspended_keys.map(|key| key.access_key));
+        }
+        let command = ResumeKeys { access_keys };
+        let keys: Vec<KeyReport> = client.post_command("keys/resume", &command).await?;
+        self.report.output.print_report(&keys)
     }
 }
 
@@ -148,6 +177,7 @@ impl Report for Vec<KeyReport> {
 impl Report for KeyReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         let state = match self.expires_at {
+            _ if self.suspended => "suspended".to_owned(),
             _ if self.revoked => "revoked".to_owned(),
             Some(time) if time <= Timestamp::now() => "expired".to_owned(),
             Some(time) => format!("expires {}", format_rfc3339_seconds(time.into())),

@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use bytes::Bytes;
-use clast_client::Request;
+use clast_client::{Client, ClientConfig, Request};
+use clast_gateway::AccessKeyPair;
 use clast_harness::{Content, TestCluster, wait_until};
 use http::Method;
 use serde_json::{Value, json};
@@ -93,6 +94,14 @@ async fn assert_catalog_closed(cluster: &TestCluster) {
     }
 }
 
+fn create_reader(cluster: &TestCluster) -> Client {
+    let output = cluster.run_command(&["key", "create", "--read", BUCKET, "--json"]);
+    let pair: AccessKeyPair = serde_json::from_str(&output).unwrap();
+    let endpoint = &cluster.load_cluster_file().gateways[0].endpoint;
+    let config = ClientConfig::new(endpoint, &pair.access_key, &pair.secret_key);
+    Client::new(config).unwrap()
+}
+
 fn list_running_nodes(cluster: &TestCluster) -> Vec<String> {
     let nodes = cluster.load_cluster_file().nodes.into_iter();
     nodes
@@ -164,6 +173,10 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     let cluster = start_cluster(&["--nodes=9", "--repair-mode=fresh", "--repair-delay=1s"]).await;
     let client = cluster.create_client(0);
     client.create_upload(BUCKET, "open").await.unwrap();
+    let [valid_reader, revoked_reader] = [(); 2].map(|()| create_reader(&cluster));
+    cluster.run_command(&["bucket", "anonymous-read", BUCKET, "on"]);
+    // A write needs all 9 nodes, which gives the survivor time to store the grants.
+    put_objects(&cluster, BUCKET, 0..4).await;
     let survivor_directory = cluster.get_data_directory("node-4").join("raft");
     let backup_directory = cluster.directory().join("old-raft");
     cluster.run_dev("kill", &["node-4"]);
@@ -174,7 +187,10 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     assert!(copy.unwrap().success());
     cluster.run_dev("start", &["node-4"]);
 
-    // The backup misses appends, volumes, a key rotation, a bucket, a node and repairs.
+    // The backup misses revocations, appends, volumes, a key rotation, a bucket, a node and repairs.
+    let revoked_key = &revoked_reader.config().access_key;
+    cluster.run_command(&["key", "revoke", revoked_key]);
+    cluster.run_command(&["bucket", "anonymous-read", BUCKET, "off"]);
     put_objects(&cluster, BUCKET, 4..12).await;
     cluster.run_command(&["cluster", "rotate-tag-key"]);
     client.create_bucket("late").await.unwrap();
@@ -231,6 +247,24 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     cluster.run_command(&["scrub", "--wait"]);
     let status: Value = cluster.get_report("status", &[]).await;
     assert_eq!(status["nodes_quarantined"], 0);
+
+    assert_eq!(report["suspended"]["public_buckets"], json!([BUCKET]));
+    let setting: Value = cluster
+        .get_report("buckets/anonymous-read", &[("bucket", BUCKET)])
+        .await;
+    assert_eq!(setting["anonymous_read"], false);
+    let assert_refused = async |reader: &Client, expected| {
+        let error = reader.get_object(BUCKET, "0").await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    };
+    assert_refused(&valid_reader, "suspended").await;
+    assert_refused(&revoked_reader, "suspended").await;
+    cluster.run_command(&["key", "revoke", revoked_key]);
+    let output = cluster.try_command(&["key", "resume", revoked_key]);
+    crate::cli::assert_failure(&output, &["revoked permanently"]);
+    cluster.run_command(&["key", "resume", "--all"]);
+    assert_refused(&revoked_reader, "revoked").await;
+    assert!(valid_reader.get_object(BUCKET, "0").await.unwrap() == generate_content(0));
 
     // The reconciled matrices tolerate the full number of losses.
     cluster.run_dev("kill", &["node-0", "node-1", "node-2"]);
