@@ -49,8 +49,7 @@ impl Gateway {
         command: RevokeCertificates,
     ) -> Result<RevocationReport, SecurityError> {
         let context = &self.context;
-        check_command(context, &*context.cluster.refresh().await?, &command)
-            .map_err(SecurityError::Refused)?;
+        check_command(context, &command).await?;
         let revoked: Vec<_> = command
             .revocations
             .iter()
@@ -75,26 +74,31 @@ impl Gateway {
     }
 }
 
-fn check_command(
+async fn check_command(
     context: &Context,
-    view: &ClusterView,
     command: &RevokeCertificates,
-) -> Result<(), String> {
+) -> Result<(), SecurityError> {
+    let refuse = |reason| Err(SecurityError::Refused(reason));
+    let view = context.cluster.get_view();
     let bundle = &context.config.bundle;
     for revocation in &command.revocations {
         let name = &revocation.name;
         let verification = bundle.revocations().verify_revocation(revocation);
-        verification.map_err(|error| error.to_string())?;
+        verification.map_err(|error| SecurityError::Refused(error.to_string()))?;
         if *name == bundle.identity().name {
-            return Err(format!(
+            return refuse(format!(
                 "{name} is serving this request; send it to another gateway"
             ));
         }
-        let is_registered = view.topology().nodes().any(|node| node.name == *name)
+        // The view is asked first, because a leader of version 0.1.0 lacks the query.
+        let is_current = view.topology().nodes().any(|node| node.name == *name)
             || view.gateways().any(|gateway| gateway.name == *name);
-        if !is_registered && !command.allow_unregistered {
-            return Err(format!(
-                "no current node or gateway is named {name:?}; pass --allow-unregistered to revoke it anyway"
+        if !is_current
+            && !command.allow_unregistered
+            && !context.metadata.has_registered(name).await?
+        {
+            return refuse(format!(
+                "no node or gateway named {name:?} has ever joined; pass --allow-unregistered to revoke it anyway"
             ));
         }
     }

@@ -15,7 +15,7 @@ use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
 use crate::cluster::nodes::{GetNode, RegisterNode, UpdateNodes};
 use crate::cluster::recovery::ListUnreconciledChanges;
-use crate::cluster::registration::{DescribeCaller, RegistrationClaim};
+use crate::cluster::registration::{DescribeCaller, HasRegistered, RegistrationClaim};
 use crate::cluster::security::UpdateSecurity;
 use crate::cluster::slots::{ListOwnSlots, SlotPage};
 use crate::cluster::{ClusterCommand, ClusterQuery};
@@ -232,6 +232,12 @@ impl<T: Transport> MetadataClient<T> {
     /// Applies `update` to the revocations and tag keys.
     pub async fn update_security(&self, update: UpdateSecurity) -> Result<()> {
         self.propose_to_cluster(update).await
+    }
+
+    /// Returns whether a node or gateway has ever registered under `name`.
+    pub async fn has_registered(&self, name: &str) -> Result<bool> {
+        let name = name.to_owned();
+        self.query_cluster(HasRegistered { name }).await
     }
 
     /// Ends the suspension of an access key, if it has one, and returns the key.

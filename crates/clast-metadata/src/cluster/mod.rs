@@ -32,7 +32,7 @@ use nodes::{GetNode, RegisterNode, UpdateNodes};
 use recovery::{
     BeginClusterRecovery, EndSessions, ListUnreconciledChanges, RestoreNodes, RestoreVolume,
 };
-use registration::DescribeCaller;
+use registration::{DescribeCaller, HasRegistered};
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
@@ -92,6 +92,7 @@ crate::request::define_machine! {
         GetRecoveryEpoch,
         ListUnreconciledChanges,
         DescribeCaller,
+        HasRegistered,
         GetNode,
         GetVolume,
         GetBucket,

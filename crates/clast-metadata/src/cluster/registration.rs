@@ -50,6 +50,21 @@ impl Query for DescribeCaller {
     }
 }
 
+/// Whether a node or gateway has ever registered under `name`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasRegistered {
+    pub name: String,
+}
+
+impl Query for HasRegistered {
+    type Response = bool;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<bool> {
+        Ok(NODE_REGISTRATIONS.contains(view, &self.name)?
+            || GATEWAY_REGISTRATIONS.contains(view, &self.name)?)
+    }
+}
+
 /// A request to become the latest registration of a name.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RegistrationClaim {

@@ -172,6 +172,10 @@ async fn a_joining_node_is_filled_and_a_leaving_node_is_emptied() {
             .contains("was removed from the cluster")
     })
     .await;
+    let directory = fixture.cluster.directory().display();
+    fixture.run_command(&format!(
+        "cluster revoke --dir={directory}/credentials node-3"
+    ));
 
     let status = fixture.get_status().await;
     assert_eq!(
