@@ -112,8 +112,8 @@ def start_portable_service(directory: Path, files: list[Path]) -> Iterator[Servi
         port = listener.getsockname()[1]
     configuration = directory / "server.ini"
     configuration.write_text(
-        f"[index_db]\npath={database}\nsummary_table=tsindex_summary\nmaxsectiondays=100\n"
-        f"[server]\ninterface=127.0.0.1\nport={port}\n"
+        f"[index_db]\npath={database}\nsummary_table=tsindex_summary\n"
+        f"[server]\ninterface=127.0.0.1\nport={port}\nmaxsectiondays=366\n"
     )
     command = ["portable-fdsnws-dataselect", str(configuration)]
     with (
