@@ -9,8 +9,9 @@
 //! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
-//! | `throttle` | Bound the traffic per node and per pair of sites |
-//! | `coordinator` | One volume: plan, certify, begin, commit |
+//! | `throttle`, `pacer` | Bound the traffic per node and per pair of sites, and yield to reads |
+//! | `coordinator` | One volume: begin, transfer, commit, and retry |
+//! | `planning` | Choose its newcomers and certified rows |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
 //! | `collector` | Delete slot files that can never be current again |
@@ -21,6 +22,7 @@ mod diagnosis;
 mod failures;
 mod metrics;
 mod pacer;
+mod planning;
 mod queue;
 mod scheduler;
 mod span;

@@ -51,7 +51,7 @@ impl Sweep {
                 .extend(view.volumes().map(|volume| volume.id));
             self.remaining_volumes.shuffle(rng);
         }
-        let planner = coordinator.build_move_planner(view);
+        let planner = coordinator.planner.build_move_planner(view);
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
             .take(BATCH_LENGTH)
             .filter(|id| is_assigned(&coordinator.context, view, id.0))

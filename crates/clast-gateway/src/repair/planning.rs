@@ -1,0 +1,199 @@
+//! Chooses the newcomers and rows of a repair or move, and decides when that plan is obsolete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clast_metadata::ClusterView;
+use clast_planner::placement::can_store;
+use clast_planner::repair::{
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Target, apply_targets, choose_newcomers,
+    draw_targets, list_draining_slots,
+};
+use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
+use parking_lot::Mutex;
+
+use super::RepairError;
+use crate::context::Context;
+
+/// The number of rejected draws after which the rows are restored exactly.
+const MAX_DRAW_COUNT: u64 = 16;
+/// How long a node that failed as a newcomer is not the destination of a move.
+const NEWCOMER_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+
+pub(super) struct TargetPlanner {
+    context: Arc<Context>,
+    /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
+    /// so a broken one would otherwise fail them all in turn.
+    newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl TargetPlanner {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            newcomer_failure_times: Mutex::default(),
+        }
+    }
+
+    pub fn record_newcomer_failure(&self, node: NodeId) {
+        self.newcomer_failure_times
+            .lock()
+            .insert(node, Instant::now());
+    }
+
+    /// Returns a planner that avoids the nodes that recently failed as newcomers.
+    pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
+        let mut failure_times = self.newcomer_failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
+        MovePlanner::new(
+            self.context.profile,
+            view.topology(),
+            view.count_planned_slots(),
+            |node| !failure_times.contains_key(&node.id),
+            view.settings().rebalance,
+        )
+    }
+
+    pub fn select_moves(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+    ) -> Result<Vec<Newcomer>, RepairError> {
+        let (planner, topology) = (self.build_move_planner(view), view.topology());
+        if !volume.transfers.is_empty() || !volume.is_healthy(topology) {
+            // The transfers are known to satisfy I1 and I3 only together.
+            let resumed = volume.transfers.iter().map(|transfer| {
+                let newcomer = Newcomer {
+                    slot: transfer.slot,
+                    node: transfer.node,
+                };
+                planner.is_move_useful(volume, newcomer).then_some(newcomer)
+            });
+            return Ok(resumed.collect::<Option<_>>().unwrap_or_default());
+        }
+        let moves = planner.plan_moves(volume, &mut rand::rng());
+        match list_draining_slots(topology, volume).first() {
+            Some(&slot) if moves.is_empty() => {
+                Err(describe_missing_newcomer(topology, volume, slot))
+            }
+            _ => Ok(moves),
+        }
+    }
+
+    /// Assigns nodes to those of `slots` that can be repaired, and fails only if none can.
+    pub fn select_newcomers(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        mut slots: Vec<SlotIndex>,
+        failed_newcomers: &BTreeSet<NodeId>,
+    ) -> Result<Vec<Newcomer>, RepairError> {
+        let (profile, topology) = (self.context.profile, view.topology());
+        let planner = ChainPlanner {
+            profile,
+            topology,
+            volume,
+            exclusions: &Exclusions::default(),
+        };
+        let mut last_error = None;
+        slots.retain(|&slot| {
+            planner
+                .check_slot(slot)
+                .map_err(|error| last_error = Some(error))
+                .is_ok()
+        });
+        let newcomers = choose_newcomers(
+            profile,
+            topology,
+            volume,
+            &slots,
+            |node| {
+                !failed_newcomers.contains(&node.id) && can_store(node, volume.get_stored_length())
+            },
+            |node| view.count_node_volumes(node),
+            &mut rand::rng(),
+        );
+        match last_error {
+            Some(error) if slots.is_empty() => Err(error.into()),
+            _ if newcomers.is_empty() => Err(describe_missing_newcomer(topology, volume, slots[0])),
+            _ => Ok(newcomers),
+        }
+    }
+
+    pub async fn draw_certified_targets(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        newcomers: &[Newcomer],
+        is_critical: bool,
+    ) -> Vec<Target> {
+        let Context {
+            profile,
+            certifier,
+            config,
+            ..
+        } = &*self.context;
+        let draw = |mode, draw_index| {
+            draw_targets(
+                *profile,
+                view.topology(),
+                volume,
+                newcomers,
+                mode,
+                draw_index,
+            )
+        };
+        for draw_index in 0..MAX_DRAW_COUNT {
+            if is_critical && certifier.has_backlog() {
+                break;
+            }
+            let targets = draw(Some(config.repair_mode), draw_index);
+            let updated = apply_targets(&volume.matrix, &targets);
+            if certifier
+                .certify_update(Arc::clone(&volume.matrix), updated)
+                .await
+            {
+                return targets;
+            }
+        }
+        draw(None, 0)
+    }
+}
+
+fn describe_missing_newcomer(topology: &Topology, volume: &Volume, slot: SlotIndex) -> RepairError {
+    let holder = topology.get_node(volume.slots[slot.as_usize()].node);
+    let site = holder.and_then(|node| topology.get_site_name(node.site));
+    RepairError::NoNewcomer {
+        holder: holder.map(|node| node.name.clone()).unwrap_or_default(),
+        site: site.unwrap_or_default().to_owned(),
+    }
+}
+
+/// Returns whether the transfers of `planned` cannot or should not commit: the volume has a newer
+/// epoch, a newcomer is unusable, or a holder has returned with its data or has stopped draining.
+pub(super) fn is_plan_obsolete(
+    view: &ClusterView,
+    planned: &Volume,
+    planned_topology: &Topology,
+) -> bool {
+    let Some(current) = view
+        .get_volume(planned.id)
+        .filter(|current| current.epoch >= planned.epoch)
+    else {
+        return false;
+    };
+    let topology = view.topology();
+    let is_writable =
+        |topology: &Topology, node| topology.get_node(node).is_some_and(Node::is_writable);
+    let can_stay = |topology, volume: &Volume, slot: SlotIndex| {
+        let slot = &volume.slots[slot.as_usize()];
+        slot.is_intact() && is_writable(topology, slot.node)
+    };
+    current.epoch > planned.epoch
+        || planned.transfers.iter().any(|transfer| {
+            !is_writable(topology, transfer.node)
+                || (can_stay(topology, current, transfer.slot)
+                    && !can_stay(planned_topology, planned, transfer.slot))
+        })
+}
