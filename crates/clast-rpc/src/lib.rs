@@ -26,7 +26,7 @@ pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
     Authority, Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys,
     Identity, IssueOptions, KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET,
-    Ticket, TicketError, get_secret_generation, read_secret_file,
+    Ticket, TicketError, create_private_file, get_secret_generation, read_secret_file,
 };
 pub use error::{CallError, TransportError};
 pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};

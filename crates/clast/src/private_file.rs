@@ -1,26 +1,19 @@
 //! Atomic writes of files that only their owner may read.
 
 use std::fs::DirBuilder;
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::Context;
-use tempfile::NamedTempFile;
+use clast_rpc::create_private_file;
 
 /// Replaces the file at `path` with `contents` and mode 0600. Readers see the old or the new contents, never a part.
 pub fn write_private_file(
     path: &Path,
     contents: &(impl AsRef<[u8]> + ?Sized),
 ) -> anyhow::Result<()> {
-    let write_file = || {
-        let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        file.write_all(contents.as_ref())?;
-        file.as_file().sync_data()?;
-        file.persist(path)?;
-        std::io::Result::Ok(())
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+    create_private_file(path, contents.as_ref(), true)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Creates the directory `path` and its parents with mode 0700, unless they exist.

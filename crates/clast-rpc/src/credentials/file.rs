@@ -43,7 +43,7 @@ fn write_file(
     let body = toml::to_string(content).map_err(|error| CredentialError::for_file(path, error))?;
     create_private_file(
         path,
-        &format!("format = \"{format}\"\n{body}"),
+        format!("format = \"{format}\"\n{body}").as_bytes(),
         may_overwrite,
     )
     .map_err(|cause| CredentialError::Io {
@@ -53,11 +53,12 @@ fn write_file(
     })
 }
 
-fn create_private_file(path: &Path, text: &str, may_overwrite: bool) -> io::Result<()> {
+/// Durably creates a file with mode 0600. Readers never see a part of `contents`.
+pub fn create_private_file(path: &Path, contents: &[u8], may_overwrite: bool) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(contents)?;
     file.as_file().sync_all()?;
     if may_overwrite {
         file.persist(&path)?;

@@ -17,7 +17,7 @@ pub use self::{
     authority::{Authority, IssueOptions},
     bundle::Bundle,
     certificate::Certificate,
-    file::read_secret_file,
+    file::{create_private_file, read_secret_file},
     identity::{ClusterId, Identity, Role},
     keys::{
         GatewayKeys, KeyPurpose, TAG_KEYS_PER_SECRET, Ticket, TicketError, get_secret_generation,
