@@ -16,7 +16,7 @@ mod repair_summary;
 mod runtime;
 mod server;
 mod simulate;
-mod validity;
+mod units;
 mod waveform;
 
 use std::io::{ErrorKind, Write};

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::init::AUTHORITY_FILE;
 use crate::output::{OutputArguments, Report};
 use crate::private_file::create_private_directory;
-use crate::validity::parse_expiry;
+use crate::units::parse_expiry;
 
 #[derive(Args)]
 pub struct IssueArguments {

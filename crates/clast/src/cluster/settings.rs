@@ -9,6 +9,7 @@ use clast_gateway::membership::{SettingsReport, SettingsUpdate};
 use humantime::Duration;
 
 use crate::output::{Report, ReportArguments};
+use crate::units::parse_duration;
 
 #[derive(Args)]
 pub struct SetArguments {
@@ -22,10 +23,10 @@ pub struct SetArguments {
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     rebalance: Option<bool>,
     /// Duration of one audit pass over all stored fragments; overrides the gateways' option
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     scrub_interval: Option<Duration>,
     /// Time after which a node that is down and holds nothing leaves the node table
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retirement_delay: Option<Duration>,
     #[command(flatten)]
     report: ReportArguments,

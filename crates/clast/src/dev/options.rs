@@ -10,6 +10,7 @@ use humantime::Duration;
 use toml::Table;
 
 use crate::profile::parse_profile;
+use crate::units::{parse_capacity, parse_duration};
 
 /// An option that is absent keeps the value that an existing cluster has.
 #[derive(Args, Default)]
@@ -39,22 +40,22 @@ pub struct UpOptions {
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
     /// File bytes per volume [default: 256MiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     pub volume_size: Option<ByteSize>,
     /// Time for which a node may be down before its slots are repaired [default: 5s]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub repair_delay: Option<Duration>,
     /// Time for which much of a site may be down before it is repaired from other sites [default: 30s]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub site_outage_delay: Option<Duration>,
     /// Duration of one audit pass over all stored fragments [default: 10m]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub scrub_interval: Option<Duration>,
     /// Time for which a metadata voter may be unreachable before it is replaced [default: 10s]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub voter_replacement_delay: Option<Duration>,
     /// Time for which a gateway that cannot reach the metadata keeps honouring access keys [default: 15m]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub access_cache_ttl: Option<Duration>,
     /// systematic or fresh [default: systematic]
     #[arg(long, value_name = "MODE")]

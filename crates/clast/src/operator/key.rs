@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::bucket::parse_bucket;
 use crate::output::{Report, ReportArguments, escape_controls};
 use crate::private_file::write_private_file;
-use crate::validity::parse_expiry;
+use crate::units::parse_expiry;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {

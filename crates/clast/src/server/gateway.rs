@@ -14,6 +14,7 @@ use clast_rpc::{Bundle, read_secret_file};
 use humantime::Duration;
 
 use super::{ServerArguments, resolve_address};
+use crate::units::{parse_capacity, parse_duration, parse_timeout};
 
 const MIN_SECRET_LENGTH: usize = 16;
 
@@ -50,12 +51,7 @@ pub struct GatewayArguments {
     )]
     domains: Vec<String>,
     /// Time for which a client may stay idle, or stall a request or response
-    #[arg(
-        long,
-        env = "CLAST_CLIENT_TIMEOUT",
-        value_name = "DURATION",
-        default_value = "2m"
-    )]
+    #[arg(long, env = "CLAST_CLIENT_TIMEOUT", value_name = "DURATION", default_value = "2m", value_parser = parse_timeout)]
     client_timeout: Duration,
     /// Connections per endpoint; further ones get 503 SlowDown
     #[arg(
@@ -69,12 +65,7 @@ pub struct GatewayArguments {
     #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
     admin_key_file: Option<PathBuf>,
     /// Time for which a gateway that cannot reach the metadata keeps honouring access keys and anonymous reads
-    #[arg(
-        long,
-        env = "CLAST_ACCESS_CACHE_TTL",
-        value_name = "DURATION",
-        default_value = "15m"
-    )]
+    #[arg(long, env = "CLAST_ACCESS_CACHE_TTL", value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]
     access_cache_ttl: Duration,
     /// File in which to keep known node addresses, so that a restart works without the seeds. Certificate revocations go to FILE.revocations
     #[arg(long, env = "CLAST_PEER_CACHE", value_name = "FILE")]
@@ -88,55 +79,25 @@ pub struct GatewayArguments {
     )]
     cache_size: ByteSize,
     /// Memory for reads in progress [default: 48MiB per core, at least 256MiB]
-    #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE")]
+    #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE", value_parser = parse_capacity)]
     read_memory: Option<ByteSize>,
     /// Memory for uploads in progress
-    #[arg(
-        long,
-        env = "CLAST_WRITE_MEMORY",
-        value_name = "SIZE",
-        default_value = "288MiB"
-    )]
+    #[arg(long, env = "CLAST_WRITE_MEMORY", value_name = "SIZE", default_value = "288MiB", value_parser = parse_capacity)]
     write_memory: ByteSize,
     /// Time without a new part after which a multipart upload is aborted
-    #[arg(
-        long,
-        env = "CLAST_UPLOAD_EXPIRY",
-        value_name = "DURATION",
-        default_value = "7d"
-    )]
+    #[arg(long, env = "CLAST_UPLOAD_EXPIRY", value_name = "DURATION", default_value = "7d", value_parser = parse_timeout)]
     upload_expiry: Duration,
     /// File bytes per volume
-    #[arg(
-        long,
-        env = "CLAST_VOLUME_SIZE",
-        value_name = "SIZE",
-        default_value = "1TiB"
-    )]
+    #[arg(long, env = "CLAST_VOLUME_SIZE", value_name = "SIZE", default_value = "1TiB", value_parser = parse_capacity)]
     volume_size: ByteSize,
     /// Time for which a node may be down before its slots are repaired
-    #[arg(
-        long,
-        env = "CLAST_REPAIR_DELAY",
-        value_name = "DURATION",
-        default_value = "15m"
-    )]
+    #[arg(long, env = "CLAST_REPAIR_DELAY", value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]
     repair_delay: Duration,
     /// Time for which much of a site may be down before it is repaired from other sites
-    #[arg(
-        long,
-        env = "CLAST_SITE_OUTAGE_DELAY",
-        value_name = "DURATION",
-        default_value = "6h"
-    )]
+    #[arg(long, env = "CLAST_SITE_OUTAGE_DELAY", value_name = "DURATION", default_value = "6h", value_parser = parse_duration)]
     site_outage_delay: Duration,
     /// Duration of one audit pass over all stored fragments
-    #[arg(
-        long,
-        env = "CLAST_SCRUB_INTERVAL",
-        value_name = "DURATION",
-        default_value = "30d"
-    )]
+    #[arg(long, env = "CLAST_SCRUB_INTERVAL", value_name = "DURATION", default_value = "30d", value_parser = parse_duration)]
     scrub_interval: Duration,
     /// `systematic` restores lost source symbols exactly; `fresh` always mints random combinations
     #[arg(

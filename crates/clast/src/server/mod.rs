@@ -16,7 +16,7 @@ use clap::Args;
 use clast_rpc::{Bundle, TransportConfig};
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 pub use config_file::apply_config_file;
 pub use gateway::GatewayArguments;
@@ -46,7 +46,7 @@ struct ServerArguments {
     #[arg(long, env = "CLAST_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Log level, or a list of MODULE=LEVEL
-    #[arg(long, env = "CLAST_LOG", value_name = "FILTER", default_value = "info")]
+    #[arg(long, env = "CLAST_LOG", value_name = "FILTER", default_value = "info", value_parser = parse_log_filter)]
     log: String,
     /// Format of the log on standard error
     #[arg(
@@ -82,8 +82,7 @@ impl ServerArguments {
         if let Some(path) = &self.config {
             clast_faults::enable_faults(path);
         }
-        let filter = EnvFilter::try_new(format!("{LIBRARY_LOG_FILTER},{}", self.log))
-            .with_context(|| format!("invalid log filter {:?}", self.log))?;
+        let filter = EnvFilter::new(format!("{LIBRARY_LOG_FILTER},{}", self.log));
         let logger = tracing_subscriber::fmt()
             .with_env_filter(filter)
             .with_writer(std::io::stderr);
@@ -122,6 +121,15 @@ async fn warn_before_expiry(bundle: Bundle) {
         }
         tokio::time::sleep(EXPIRY_WARNING_INTERVAL).await;
     }
+}
+
+fn parse_log_filter(text: &str) -> anyhow::Result<String> {
+    EnvFilter::try_new(text)?;
+    // `EnvFilter` takes a misspelled level for a module name, and then logs nothing.
+    for level in text.split(',').filter(|item| !item.contains('=')) {
+        level.trim().parse::<LevelFilter>()?;
+    }
+    Ok(text.to_owned())
 }
 
 /// Parses `HOST:PORT`.

@@ -9,6 +9,7 @@ use clast_rpc::Bundle;
 use humantime::Duration;
 
 use super::{ServerArguments, resolve_address};
+use crate::units::parse_duration;
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -34,12 +35,7 @@ pub struct NodeArguments {
     #[arg(long, env = "CLAST_MAY_BOOTSTRAP", default_value_t = true, action = ArgAction::Set)]
     may_bootstrap: bool,
     /// Time for which a voter may be unreachable before it is replaced
-    #[arg(
-        long,
-        env = "CLAST_VOTER_REPLACEMENT_DELAY",
-        value_name = "DURATION",
-        default_value = "60s"
-    )]
+    #[arg(long, env = "CLAST_VOTER_REPLACEMENT_DELAY", value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     voter_replacement_delay: Duration,
 }
 

@@ -130,6 +130,10 @@ fn configuration_errors_name_the_file_key_and_value() {
         "cache_size = \"large\"",
         "cache_sise = 5",
         "encrypt_loopback = 3",
+        "repair_delay = \"15M\"",
+        "upload_expiry = \"0s\"",
+        "write_memory = 288",
+        "log = \"warning\"",
     ] {
         fs::write(&path, line).unwrap();
         let output = Command::new(PROGRAM)
