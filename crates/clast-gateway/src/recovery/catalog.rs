@@ -1,13 +1,15 @@
 //! Rebuilds catalog shards from the manifest copies in volumes (I8).
 //!
 //! An audit of one slot lists a volume's records. Tags cover their kinds and addresses, so the node
-//! cannot hide a copy. Only the copies themselves are then read.
+//! cannot hide a copy. Only the copies themselves are then read. The same scan finds the ranges that
+//! the lost history of `cluster` released in files that otherwise match the volume table.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use clast_metadata::{ChunkRef, Manifest, ManifestInsert, MetadataError, RestoreOutcome};
+use clast_node::protocol::SURVEY_WINDOW_LENGTH;
 use clast_node::record::{ChunkIdentity, ChunkKind};
 use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_raft::GroupId;
@@ -26,11 +28,11 @@ use crate::waveform::load_index_rows;
 const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
 const MAX_CONCURRENT_COPY_COUNT: usize = 8;
 
-/// Inserts every manifest copy of the shards in `epochs`.
-pub(super) async fn rebuild_shards(
+/// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
+pub(super) async fn scan_volumes(
     context: &Arc<Context>,
     epochs: &BTreeMap<GroupId, u32>,
-    holes: &Holes,
+    holes: &mut Holes,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     for (&group, &epoch) in epochs {
@@ -45,7 +47,7 @@ pub(super) async fn rebuild_shards(
     let rebuild = Rebuild {
         context,
         epochs,
-        holes,
+        holes: Mutex::new(holes),
         reader: Reader::new(context.clone()),
         assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
         report: Mutex::new(report),
@@ -61,17 +63,22 @@ pub(super) async fn rebuild_shards(
 struct Rebuild<'a> {
     context: &'a Context,
     epochs: &'a BTreeMap<GroupId, u32>,
-    holes: &'a Holes,
+    holes: Mutex<&'a mut Holes>,
     reader: Reader,
     assembler: Mutex<ManifestAssembler>,
     report: Mutex<&'a mut RecoveryReport>,
 }
 
 impl Rebuild<'_> {
+    fn has_shards(&self) -> bool {
+        self.epochs.keys().any(|&group| group != GroupId::Cluster)
+    }
+
     /// Scans one slot, and further slots for the ranges that it could not prove.
     async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = RangeSet::default();
+        let mut absences = Vec::new();
         let slot_count = volume.slots.len();
         for index in (0..slot_count).map(|index| (id.0 as usize + index) % slot_count) {
             // Repairs and releases continue while only shards are rebuilt.
@@ -92,16 +99,29 @@ impl Rebuild<'_> {
                 row: volume.matrix.row(index),
                 volume,
             };
+            let mut absent = RangeSet::default();
             for range in scanned.find_gaps(committed.clone()) {
-                self.scan_range(&subject, range, &mut scanned).await?;
+                self.scan_range(&subject, range, &mut scanned, &mut absent)
+                    .await?;
             }
+            absences.push(absent);
         }
         // A hole in which no holder has a record was released, and copies are never released.
-        for hole in self.holes.get(&id).into_iter().flat_map(RangeSet::iter) {
+        let mut holes = self.holes.lock();
+        for hole in holes.get(&id).into_iter().flat_map(RangeSet::iter) {
             scanned.insert(hole);
         }
         for range in scanned.find_gaps(committed) {
-            self.report.lock().losses.add_range(id, range);
+            let lacking_slots = absences
+                .iter()
+                .filter(|absent| absent.find_gaps(range.clone()).is_empty());
+            if self.epochs.contains_key(&GroupId::Cluster)
+                && lacking_slots.count() > self.context.profile.tolerance()
+            {
+                holes.entry(id).or_default().insert(range);
+            } else if self.has_shards() {
+                self.report.lock().losses.add_range(id, range);
+            }
         }
         Ok(())
     }
@@ -111,6 +131,7 @@ impl Rebuild<'_> {
         subject: &AuditSubject<'_>,
         mut range: Range<u64>,
         scanned: &mut RangeSet,
+        absent: &mut RangeSet,
     ) -> Result<(), MetadataError> {
         let batch_length = get_batch_length(self.context.profile);
         while !range.is_empty()
@@ -127,8 +148,14 @@ impl Rebuild<'_> {
             for record in &outcome.records {
                 scanned.insert(get_record_range(self.context.profile, record.address));
             }
-            let copies =
-                (outcome.records.iter()).filter(|record| record.kind == ChunkKind::ManifestCopy);
+            for damaged in outcome.damaged {
+                // A node stops reading in a long run of damage, so its end may hold records.
+                if damaged.end - damaged.start <= SURVEY_WINDOW_LENGTH {
+                    absent.insert(damaged);
+                }
+            }
+            let copies = (outcome.records.iter())
+                .filter(|record| self.has_shards() && record.kind == ChunkKind::ManifestCopy);
             stream::iter(copies.map(Ok))
                 .try_for_each_concurrent(MAX_CONCURRENT_COPY_COUNT, |copy| self.restore_copy(copy))
                 .await?;

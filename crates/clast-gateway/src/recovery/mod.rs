@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `volumes` | Lists and audits the slot files, and commits the volume entries |
 //! | `reconcile`, `matrix` | Derive one volume's entry from its files. No I/O |
-//! | `catalog` | Finds the manifest copies and inserts them |
+//! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
 //! | `objects` | Checks every manifest against the volume table |
 
 mod catalog;
@@ -59,6 +59,16 @@ pub enum RecoveryError {
     /// A restored group failed.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
+}
+
+/// The operator's choices.
+pub struct RecoveryOptions {
+    /// Opens the groups even if data is missing.
+    pub accept_data_loss: bool,
+    /// Saves reading one slot of every volume if only `cluster` is restored. Off by default, because
+    /// a missed release blocks the repair of its volume; use it if the survivor is known to be
+    /// current. See journal/disaster-recovery.md.
+    pub skip_release_scan: bool,
 }
 
 /// A surveyed cluster.
@@ -125,11 +135,10 @@ impl Recovery {
         })
     }
 
-    /// Restores and reconciles the groups. If data is missing they stay closed, unless
-    /// `accept_data_loss` is set. `report_step` receives a description of each step as it starts.
+    /// Restores and reconciles the groups. `report_step` receives each step as it starts.
     pub async fn run(
         mut self,
-        accept_data_loss: bool,
+        options: RecoveryOptions,
         report_step: impl Fn(&str),
     ) -> Result<RecoveryReport, RecoveryError> {
         report_step("restoring the Raft groups");
@@ -150,13 +159,13 @@ impl Recovery {
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
         }
-        if epochs.keys().any(|&group| group != GroupId::Cluster) {
-            report_step("rebuilding the catalog from the manifest copies");
-            catalog::rebuild_shards(&context, &epochs, &holes, &mut report).await?;
+        if !options.skip_release_scan || epochs.keys().any(|&group| group != GroupId::Cluster) {
+            report_step("scanning the volumes for manifest copies and released ranges");
+            catalog::scan_volumes(&context, &epochs, &mut holes, &mut report).await?;
         }
         report_step("checking every object against the volume table");
-        objects::check_objects(&context, &mut report).await?;
-        if !report.losses.is_empty() && !accept_data_loss {
+        objects::check_objects(&context, &holes, &mut report).await?;
+        if !report.losses.is_empty() && !options.accept_data_loss {
             return Ok(report);
         }
 

@@ -9,6 +9,7 @@ use clast_node::record::get_record_length;
 use clast_planner::{ChunkAddress, VolumeId};
 
 use super::reconcile::has_full_rank;
+use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::context::Context;
 
@@ -19,6 +20,7 @@ pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range
 /// Reports the objects that cannot be decoded, and creates the buckets that are missing.
 pub(super) async fn check_objects(
     context: &Context,
+    holes: &Holes,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let metadata = &context.metadata;
@@ -29,7 +31,7 @@ pub(super) async fn check_objects(
             if page.is_empty() {
                 break;
             }
-            check_page(context, &page, report).await?;
+            check_page(context, &page, holes, report).await?;
         }
     }
     Ok(())
@@ -38,12 +40,14 @@ pub(super) async fn check_objects(
 async fn check_page(
     context: &Context,
     page: &[Manifest],
+    holes: &Holes,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let view = retry_request(|| context.cluster.refresh()).await?;
     let mut checker = ChunkChecker {
         profile: context.profile,
         view: &view,
+        holes,
         verdicts: HashMap::new(),
     };
     for manifest in page {
@@ -73,6 +77,7 @@ async fn check_page(
 struct ChunkChecker<'a> {
     profile: Profile,
     view: &'a ClusterView,
+    holes: &'a Holes,
     /// Whether a set of slots of a volume has full rank.
     verdicts: HashMap<(VolumeId, Vec<usize>), bool>,
 }
@@ -89,6 +94,7 @@ impl ChunkChecker<'_> {
         if range.start < committed.start
             || range.end > committed.end
             || volume.released.overlaps(&range)
+            || (self.holes.get(&volume.id)).is_some_and(|holes| holes.overlaps(&range))
         {
             return false;
         }

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_gateway::GatewayConfig;
-use clast_gateway::recovery::{ObjectName, QuorumState, Recovery, RecoveryPlan, RecoveryReport};
+use clast_gateway::recovery::{
+    ObjectName, QuorumState, Recovery, RecoveryOptions, RecoveryPlan, RecoveryReport,
+};
 use clast_rpc::Bundle;
 
 use crate::dev::DevCluster;
@@ -28,6 +30,9 @@ pub struct RecoverArguments {
     /// Resume service even if some data cannot be recovered from the reachable nodes
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
+    /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state
+    #[arg(long, requires = "apply")]
+    skip_release_scan: bool,
     /// Credential bundle of any gateway, running or not; overrides --cluster
     #[arg(long, env = "CLAST_BUNDLE", value_name = "FILE", requires = "seeds")]
     bundle: Option<PathBuf>,
@@ -51,8 +56,12 @@ impl RecoverArguments {
         if !self.apply {
             return self.output.print_report(&plan);
         }
+        let options = RecoveryOptions {
+            accept_data_loss: self.accept_data_loss,
+            skip_release_scan: self.skip_release_scan,
+        };
         let report = recovery
-            .run(self.accept_data_loss, |step| eprintln!("{step}"))
+            .run(options, |step| eprintln!("{step}"))
             .await
             .context("the recovery is unfinished; run the command again to continue it")?;
         self.output.print_report(&report)?;

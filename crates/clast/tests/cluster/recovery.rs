@@ -175,7 +175,7 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     client.create_upload(BUCKET, "open").await.unwrap();
     let [valid_reader, revoked_reader] = [(); 2].map(|()| create_reader(&cluster));
     cluster.run_command(&["bucket", "anonymous-read", BUCKET, "on"]);
-    // A write needs all 9 nodes, which gives the survivor time to store the grants.
+    // The chunks of these repeated writes are released after the backup is taken.
     put_objects(&cluster, BUCKET, 0..4).await;
     let survivor_directory = cluster.get_data_directory("node-4").join("raft");
     let backup_directory = cluster.directory().join("old-raft");
