@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use foldhash::HashMap;
+
 use crate::index::check_limits;
 use crate::{
     Block, FileIndex, IndexLimitError, MAX_RECORD_LENGTH, SeriesId, SeriesIndex, SkippedRange,
@@ -17,7 +19,7 @@ use crate::{
 pub struct Assembler {
     /// The byte range and summary of each part.
     parts: Vec<(Range<u64>, Summary)>,
-    series: BTreeMap<SeriesId, SeriesIndex>,
+    series: HashMap<SeriesId, SeriesIndex>,
     entry_count: usize,
 }
 
@@ -94,7 +96,7 @@ impl Assembler {
         for series in self.series.values_mut() {
             series.blocks.sort_by_key(|block| block.offset);
         }
-        Ok(FileIndex::new(summary, self.series))
+        Ok(FileIndex::new(summary, self.series.into_iter().collect()))
     }
 }
 

@@ -114,7 +114,7 @@ struct RecordWriter<'a> {
 impl<'a> RecordWriter<'a> {
     fn new(header: Header<'a>, flags: u8, encoding: u8) -> Result<Self, ConversionError> {
         let codes = header.get_channel();
-        let [network, station, location, channel] = &codes.0;
+        let [network, station, location, channel] = codes.get_codes();
         let quality = header.quality.to_code();
         let text_fields = format!("000000{quality} {station:5}{location:2}{channel:3}{network:2}");
         if text_fields.len() != 20 {

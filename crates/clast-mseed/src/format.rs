@@ -91,15 +91,16 @@ impl FileIndex {
     pub fn encode(&self) -> Vec<u8> {
         let (mut entries, mut sections) = (Vec::new(), Vec::new());
         for (id, series) in &self.series {
-            let section = series.encode();
+            let section_start = sections.len();
+            series.encode(&mut sections);
             entries.push(DirectoryEntry {
                 id: id.clone(),
                 extents: compute_extents(&series.spans, MAX_EXTRA_EXTENT_COUNT / self.series.len()),
-                section_length: section.len() as u32,
+                section_length: (sections.len() - section_start) as u32,
             });
-            sections.extend(section);
         }
-        let directory = encode_value(&(&self.summary, entries));
+        let mut directory = Vec::new();
+        encode_value(&mut directory, &(&self.summary, entries));
         let length = (directory.len() as u32).to_le_bytes();
         [&[FORMAT_VERSION][..], &length, &directory, &sections].concat()
     }
@@ -128,7 +129,7 @@ struct StoredBlock {
 }
 
 impl SeriesIndex {
-    fn encode(&self) -> Vec<u8> {
+    fn encode(&self, output: &mut Vec<u8>) {
         let predecessors = std::iter::once(Block::default()).chain(self.blocks.iter().copied());
         let blocks = self
             .blocks
@@ -141,7 +142,7 @@ impl SeriesIndex {
                 time_gap: block.first_second.wrapping_sub(previous.last_second),
                 duration: block.last_second.wrapping_sub(block.first_second),
             });
-        encode_value(&(Vec::from_iter(blocks), &self.spans))
+        encode_value(output, &(Vec::from_iter(blocks), &self.spans));
     }
 
     /// Decodes one section of a stored index.
@@ -206,8 +207,8 @@ fn get_slice(bytes: &[u8], range: Range<u64>) -> Result<&[u8], FormatError> {
     slice.ok_or_else(|| FormatError(format!("range {range:?} exceeds its {} bytes", bytes.len())))
 }
 
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    rmp_serde::to_vec(value).expect("index types are serializable")
+fn encode_value(output: &mut Vec<u8>, value: &impl Serialize) {
+    rmp_serde::encode::write(output, value).expect("index types are serializable");
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {

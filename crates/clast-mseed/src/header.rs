@@ -3,7 +3,7 @@
 use std::fmt;
 
 use chrono::NaiveDate;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Interval, Span, Time};
 
@@ -20,13 +20,49 @@ const MAX_BLOCKETTE_COUNT: usize = 255;
 const TIME_CORRECTION_APPLIED: u8 = 0x02;
 const NANOSECONDS_PER_TICK: i64 = 100_000;
 
+/// Sorts before every character of a code, so that channels sort code by code.
+const CODE_SEPARATOR: char = '\0';
+
 /// The network, station, location and channel codes, in upper case and without padding.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Channel(pub [String; 4]);
+///
+/// They share one string, because a part can have thousands of channels to create and compare.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Channel(String);
+
+impl Channel {
+    /// Normalizes `codes`, and drops any byte that is not a graphic ASCII character.
+    pub fn from_codes(codes: [impl AsRef<[u8]>; 4]) -> Self {
+        let mut text =
+            String::with_capacity(codes.iter().map(|code| code.as_ref().len() + 1).sum());
+        for code in &codes {
+            text.extend(decode_code(code.as_ref()));
+            text.push(CODE_SEPARATOR);
+        }
+        Self(text)
+    }
+
+    /// Returns the four codes.
+    pub fn get_codes(&self) -> [&str; 4] {
+        let mut codes = self.0.split([CODE_SEPARATOR]);
+        [(); 4].map(|()| codes.next().unwrap_or_default())
+    }
+}
 
 impl fmt::Display for Channel {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0.join("."))
+        formatter.write_str(&self.get_codes().join("."))
+    }
+}
+
+impl Serialize for Channel {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.get_codes().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Channel {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <[&str; 4]>::deserialize(deserializer).map(Self::from_codes)
     }
 }
 
@@ -91,22 +127,21 @@ impl Header<'_> {
     pub fn get_channel(&self) -> Channel {
         let source = self.source;
         if self.version == 2 {
-            return Channel([10..12, 0..5, 5..7, 7..10].map(|range| decode_code(&source[range])));
+            return Channel::from_codes([10..12, 0..5, 5..7, 7..10].map(|range| &source[range]));
         }
         let mut fields = source[b"FDSN:".len()..].splitn(4, |&byte| byte == b'_');
-        let mut codes = [(); 4].map(|()| decode_code(fields.next().unwrap_or_default()));
+        let mut codes =
+            [(); 4].map(|()| String::from_iter(decode_code(fields.next().unwrap_or_default())));
         if let [_, b'_', _, b'_', _] = codes[3].as_bytes() {
             codes[3].retain(|character| character != '_');
         }
-        Channel(codes)
+        Channel::from_codes(codes)
     }
 }
 
-fn decode_code(bytes: &[u8]) -> String {
+fn decode_code(bytes: &[u8]) -> impl Iterator<Item = char> {
     let characters = bytes.iter().filter(|byte| byte.is_ascii_graphic());
-    characters
-        .map(|byte| char::from(byte.to_ascii_uppercase()))
-        .collect()
+    characters.map(|byte| char::from(byte.to_ascii_uppercase()))
 }
 
 /// Why bytes do not start with a usable header.

@@ -159,7 +159,8 @@ impl FileIndex {
 
     /// Creates an index from series whose spans are in any order.
     pub(crate) fn new(summary: Summary, mut series: BTreeMap<SeriesId, SeriesIndex>) -> Self {
-        for SeriesIndex { spans, .. } in series.values_mut() {
+        for SeriesIndex { spans, .. } in series.values_mut().filter(|series| series.spans.len() > 1)
+        {
             let joined = join_spans(spans.drain(..).map(|span| (span, ())).collect());
             spans.extend(joined.into_iter().map(|(span, ())| span));
         }

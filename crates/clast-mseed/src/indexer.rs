@@ -1,7 +1,5 @@
 //! Builds the index of a byte stream that arrives in slices of any length.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashMap;
 
 use crate::index::check_limits;
@@ -77,7 +75,7 @@ struct Builder {
     summary: Summary,
     entry_count: usize,
     series: Vec<SeriesIndex>,
-    series_by_id: BTreeMap<SeriesId, usize>,
+    series_by_id: HashMap<SeriesId, usize>,
     /// By version, quality and undecoded codes, so that a record costs no allocation.
     series_by_key: HashMap<Vec<u8>, usize>,
     current_key: Vec<u8>,

@@ -80,16 +80,16 @@ impl Layout {
         };
         let has_details = self.format != Format::Request;
         add_column("Network", "network", "string", |row| {
-            json!(row.channel.0[0])
+            json!(row.channel.get_codes()[0])
         });
         add_column("Station", "station", "string", |row| {
-            json!(row.channel.0[1])
+            json!(row.channel.get_codes()[1])
         });
         add_column("Location", "location", "string", |row| {
-            json!(row.channel.0[2])
+            json!(row.channel.get_codes()[2])
         });
         add_column("Channel", "channel", "string", |row| {
-            json!(row.channel.0[3])
+            json!(row.channel.get_codes()[3])
         });
         if has_details && self.has_quality {
             add_column("Quality", "quality", "string", |row| json!(row.quality));

@@ -13,6 +13,7 @@ use clast_planner::Timestamp;
 use super::comparison::Fingerprint;
 use super::{ObjectError, Objects, mac, validate_key};
 use crate::release::PendingChunk;
+use crate::waveform::derive_rows;
 use crate::waveform::ingest::StoredIndex;
 use crate::write::Content;
 
@@ -98,7 +99,7 @@ impl Objects {
         owned_chunks.extend(relocation.await?);
 
         let (bucket, key) = (draft.bucket, draft.key);
-        let secondary_rows = std::mem::take(&mut draft.index.rows);
+        let secondary_rows = derive_rows(draft.index.directory.take()).await?;
         let manifest = self.build_manifest(draft);
         let proposed = manifest.clone();
         let insert = ManifestInsert {

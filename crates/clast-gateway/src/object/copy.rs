@@ -11,7 +11,7 @@ use super::commit::{Draft, Origin};
 use super::{Committed, ObjectError, Objects, validate_key};
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
-use crate::waveform::load_index_rows;
+use crate::waveform::read_directory;
 use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, run_job};
 
 impl Objects {
@@ -33,7 +33,7 @@ impl Objects {
             pending_chunks: Vec::new(),
             index: StoredIndex {
                 attachments: source.attachments.clone(),
-                rows: load_index_rows(&self.reader, source).await?,
+                directory: read_directory(&self.reader, source).await?,
                 pending_chunks: Vec::new(),
             },
             part_sizes: source.part_sizes.clone(),

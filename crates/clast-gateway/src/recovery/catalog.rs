@@ -13,7 +13,7 @@ use clast_node::protocol::SURVEY_WINDOW_LENGTH;
 use clast_node::record::{ChunkIdentity, ChunkKind};
 use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_raft::GroupId;
-use futures::{TryStreamExt, stream};
+use futures::{TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::objects::get_record_range;
@@ -23,7 +23,7 @@ use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use crate::context::{Context, get_peer};
 use crate::object::{ManifestAssembler, ManifestCopy};
 use crate::read::Reader;
-use crate::waveform::load_index_rows;
+use crate::waveform::{derive_rows, read_directory};
 
 const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
 const MAX_CONCURRENT_COPY_COUNT: usize = 8;
@@ -221,7 +221,9 @@ impl Rebuild<'_> {
     }
 
     async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {
-        let rows = load_index_rows(&self.reader, &manifest).await;
+        let rows = read_directory(&self.reader, &manifest)
+            .and_then(derive_rows)
+            .await;
         if rows.is_err() {
             self.report
                 .lock()

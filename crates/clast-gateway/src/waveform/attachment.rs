@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::object::ObjectError;
 use crate::read::{ReadError, Reader};
+use crate::write::run_job;
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
 
@@ -64,32 +65,33 @@ pub(super) async fn read_attachment(
     }
 }
 
-/// Returns the directory of the time index of `manifest`, if it has one.
-pub(super) async fn load_directory(
+/// Returns the preamble and directory of the time index of `manifest`, if it has one.
+pub(crate) async fn read_directory(
     reader: &Reader,
     manifest: &Manifest,
-) -> Result<Option<Directory>, ObjectError> {
+) -> Result<Option<Bytes>, ObjectError> {
     let Some(attachment) = find_index(&manifest.attachments) else {
         return Ok(None);
     };
     let read_prefix = |length| read_attachment(reader, attachment, 0..length, INTERNAL_ACCESS_KEY);
     let length = Directory::decode_length(&read_prefix(PREAMBLE_LENGTH as u64).await?)?;
-    Ok(Some(Directory::decode(&read_prefix(length).await?)?))
+    Ok(Some(read_prefix(length).await?))
 }
 
-/// Returns the secondary rows that belong to `manifest`, which depend only on its attachments.
-pub async fn load_index_rows(
-    reader: &Reader,
-    manifest: &Manifest,
+/// Returns the catalog rows of an object whose time index starts with `directory`.
+pub(crate) async fn derive_rows(
+    directory: Option<Bytes>,
 ) -> Result<Vec<SecondaryRow>, ObjectError> {
-    let directory = load_directory(reader, manifest).await?;
-    Ok(directory.as_ref().map(derive_rows).unwrap_or_default())
+    let Some(bytes) = directory else {
+        return Ok(Vec::new());
+    };
+    run_job(move || Ok(list_rows(&Directory::decode(&bytes)?))).await
 }
 
-pub(super) fn derive_rows(directory: &Directory) -> Vec<SecondaryRow> {
+fn list_rows(directory: &Directory) -> Vec<SecondaryRow> {
     let rows = directory.entries.iter().flat_map(|(entry, section)| {
         entry.extents.iter().map(|extent| SecondaryRow {
-            names: entry.id.channel.0.clone(),
+            names: entry.id.channel.get_codes().map(str::to_owned),
             interval: extent.interval.start.0..=extent.interval.end.0,
             value: Bytes::from(encode(&RowValue::V1 {
                 quality: entry.id.quality,

@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part, SecondaryRow};
-use clast_mseed::{Assembler, Directory, FileIndex, index_bytes};
+use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part};
+use clast_mseed::{Assembler, FileIndex, index_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::attachment::{ATTACHMENT_NAME, derive_rows, find_index, read_attachment};
+use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::object::ObjectError;
 use crate::read::Reader;
@@ -24,7 +24,8 @@ const MAX_CONCURRENT_READS: usize = 16;
 #[derive(Debug, Default)]
 pub(crate) struct StoredIndex {
     pub attachments: Vec<Attachment>,
-    pub rows: Vec<SecondaryRow>,
+    /// The encoded index, at least up to the end of its directory.
+    pub directory: Option<Bytes>,
     /// The chunks of `attachments` that the current request wrote.
     pub pending_chunks: Vec<PendingChunk>,
 }
@@ -38,12 +39,8 @@ pub(crate) async fn store_index(
     if index == FileIndex::from_unrecognized(size) {
         return Ok(StoredIndex::default());
     }
-    let (bytes, rows) = run_job(move || {
-        let bytes = Bytes::from(index.encode());
-        let rows = derive_rows(&Directory::decode(&bytes).expect("an encoded index decodes"));
-        (bytes, rows)
-    })
-    .await;
+    let bytes = run_job(move || Bytes::from(index.encode())).await;
+    let directory = Some(bytes.clone());
     let (inline, chunks) = match bytes.len() {
         ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
         _ => (Bytes::new(), writer.store_attachment(bytes).await?),
@@ -55,7 +52,7 @@ pub(crate) async fn store_index(
     };
     Ok(StoredIndex {
         attachments: vec![attachment],
-        rows,
+        directory,
         pending_chunks: chunks,
     })
 }

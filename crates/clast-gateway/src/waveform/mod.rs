@@ -22,8 +22,7 @@ mod search;
 use clast_metadata::{MetadataError, Rejection};
 use clast_mseed::{Channel, ConversionError, Time};
 
-pub(crate) use self::attachment::SectionCache;
-pub use self::attachment::load_index_rows;
+pub(crate) use self::attachment::{SectionCache, derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
 pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;

@@ -4,7 +4,7 @@ use clast_metadata::Manifest;
 use clast_mseed::{Directory, DirectoryEntry, FileIndex, SkippedRange};
 use serde::{Deserialize, Serialize};
 
-use super::attachment::load_directory;
+use super::attachment::read_directory;
 use crate::Gateway;
 use crate::object::ObjectError;
 
@@ -65,7 +65,8 @@ pub struct ExclusionCommand {
 impl Gateway {
     /// Summarizes the time index of `manifest`.
     pub async fn describe_index(&self, manifest: &Manifest) -> Result<IndexReport, ObjectError> {
-        let directory = load_directory(self.reader(), manifest).await?;
+        let directory = read_directory(self.reader(), manifest).await?;
+        let directory = directory.as_deref().map(Directory::decode).transpose()?;
         let Directory { summary, entries } = directory.unwrap_or_else(|| Directory {
             summary: FileIndex::from_unrecognized(manifest.size).summary,
             entries: Vec::new(),

@@ -75,7 +75,7 @@ impl Source {
             end: Time(*row.interval.end()),
         };
         Ok((
-            Channel(row.names),
+            Channel::from_codes(row.names),
             Self {
                 bucket,
                 key,
