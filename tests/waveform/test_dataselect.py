@@ -21,6 +21,21 @@ def test_identical_records_are_returned_once_in_time_order(archive):
     ]
 
 
+def test_alternating_channels_are_returned_channel_by_channel(archive):
+    channels = [
+        archive.pack_records(0, generate_samples(100_000, index), f"S{index:02}..HHZ")[:120]
+        for index in range(40)
+    ]
+    rounds = [b"".join(records) for records in zip(*channels, strict=True)]
+    # Both files have a record at each offset, and the answer exceeds one batch of reads.
+    archive.store_file("even", rounds[::2])
+    archive.store_file("odd", rounds[1::2])
+    expected = [b"".join(records) for records in channels]
+    assert sum(map(len, expected)) > 2 << 20
+    assert archive.fetch_records() == b"".join(expected)
+    assert archive.fetch_records(sta="S?7") == b"".join(expected[7::10])
+
+
 def test_best_quality_replaces_only_the_times_that_it_covers(archive):
     def pack_second(second: int, version: int) -> bytes:
         return archive.pack_records(second, generate_samples(100, version), pubversion=version)[0]

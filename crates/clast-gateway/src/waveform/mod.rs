@@ -5,7 +5,7 @@
 //! | `ingest` | Builds and stores the index of an upload |
 //! | `attachment` | Reads a stored index, and derives its catalog rows |
 //! | `search` | Finds the files that a query touches |
-//! | `plan`, `records` | Choose the blocks to read, and merge their records |
+//! | `plan`, `batch`, `records` | Choose the blocks, combine them into reads, and merge their records |
 //! | `availability` | Lists the times that have samples |
 //!
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
@@ -13,6 +13,7 @@
 
 mod attachment;
 mod availability;
+mod batch;
 pub(crate) mod ingest;
 mod plan;
 mod records;

@@ -12,12 +12,14 @@ use clast_mseed::{Header, Record, Time, convert_to_version2, iter_records};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
+use super::batch::{BlockRead, RangeRead, list_batches};
+use super::plan::PlannedBlock;
 use super::{RecordOptions, Search, WaveformError};
 use crate::Gateway;
 use crate::object::ObjectError;
 use crate::write::start_task;
 
+const MAX_CONCURRENT_BATCHES: usize = 2;
 const MAX_CONCURRENT_READS: usize = 16;
 const MAX_PENDING_BYTES: u64 = 256 << 20;
 const SEQUENCE_NUMBER_LENGTH: usize = 6;
@@ -35,47 +37,75 @@ impl Gateway {
         let plans = self.plan_reads(search, options).await?;
         let (gateway, access_key) = (self.clone(), Arc::<str>::from(&*search.access_key));
         let mut merger = Merger::default();
-        // Each read is a task, so that it completes while a slow client does not poll the stream.
-        let start_read = move |read: BlockRead| {
-            let (gateway, access_key) = (gateway.clone(), access_key.clone());
-            start_task(async move {
-                let PlannedBlock {
-                    manifest, block, ..
-                } = &read.planned;
-                let bytes = gateway
-                    .reader()
-                    .read_bytes(manifest.chunks.clone(), block.get_range(), &access_key)
-                    .await?;
-                Ok((read.select_records(&bytes, options)?, read.next_start))
-            })
+        // Each batch is a task, so that it completes while a slow client does not poll the stream.
+        let start_batch = move |reads| {
+            start_task(read_batch(
+                gateway.clone(),
+                reads,
+                access_key.clone(),
+                options,
+            ))
         };
-        let records = stream::iter(plans.into_iter().flat_map(list_reads))
-            .map(start_read)
-            .buffered(MAX_CONCURRENT_READS)
-            .and_then(move |(records, next_start)| {
-                future::ready(merger.merge_records(records, next_start))
-            })
+        let records = stream::iter(list_batches(plans))
+            .map(start_batch)
+            .buffered(MAX_CONCURRENT_BATCHES)
+            .and_then(move |blocks| future::ready(merger.merge_blocks(blocks)))
             .try_filter(|bytes| future::ready(!bytes.is_empty()));
         Ok(records.boxed())
     }
 }
 
-struct BlockRead {
-    filter: Arc<RecordFilter>,
-    planned: PlannedBlock,
-    /// No later block of the channel has a record that starts before this. `None` for the last.
+/// The selected records of one block.
+struct BlockRecords {
+    index: usize,
+    records: Vec<SelectedRecord>,
     next_start: Option<Time>,
 }
 
-fn list_reads(ChannelPlan { filter, blocks }: ChannelPlan) -> impl Iterator<Item = BlockRead> {
-    let mut blocks = blocks.into_iter().peekable();
-    std::iter::from_fn(move || {
-        Some(BlockRead {
-            filter: filter.clone(),
-            planned: blocks.next()?,
-            next_start: blocks.peek().map(|next| next.block.get_interval().start),
+async fn read_batch(
+    gateway: Arc<Gateway>,
+    reads: Vec<RangeRead>,
+    access_key: Arc<str>,
+    options: RecordOptions,
+) -> Result<Vec<BlockRecords>, WaveformError> {
+    let start_read = move |read| {
+        start_task(read_blocks(
+            gateway.clone(),
+            read,
+            access_key.clone(),
+            options,
+        ))
+    };
+    let results = stream::iter(reads).map(start_read);
+    let mut blocks = results
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_concat()
+        .await?;
+    blocks.sort_unstable_by_key(|block| block.index);
+    Ok(blocks)
+}
+
+async fn read_blocks(
+    gateway: Arc<Gateway>,
+    read: RangeRead,
+    access_key: Arc<str>,
+    options: RecordOptions,
+) -> Result<Vec<BlockRecords>, WaveformError> {
+    let (chunks, start) = (read.manifest.chunks.clone(), read.range.start);
+    let bytes = gateway
+        .reader()
+        .read_bytes(chunks, read.range, &access_key)
+        .await?;
+    let blocks = read.blocks.into_iter().map(|(index, read)| {
+        let block = read.planned.block;
+        let bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
+        Ok(BlockRecords {
+            index,
+            records: read.select_records(bytes, options)?,
+            next_start: read.next_start,
         })
-    })
+    });
+    blocks.collect()
 }
 
 impl BlockRead {
@@ -185,12 +215,21 @@ struct Merger {
 }
 
 impl Merger {
-    /// Adds `records`, and returns all that start before `next_start`.
+    fn merge_blocks(&mut self, blocks: Vec<BlockRecords>) -> Result<Bytes, WaveformError> {
+        let mut output = Vec::new();
+        for block in blocks {
+            self.merge_records(block.records, block.next_start, &mut output)?;
+        }
+        Ok(output.concat().into())
+    }
+
+    /// Adds `records`, and moves all that start before `next_start` to `output`.
     fn merge_records(
         &mut self,
         records: Vec<SelectedRecord>,
         next_start: Option<Time>,
-    ) -> Result<Bytes, WaveformError> {
+        output: &mut Vec<Vec<u8>>,
+    ) -> Result<(), WaveformError> {
         for record in records {
             if let Entry::Vacant(entry) = self.pending.entry(record) {
                 self.pending_bytes += entry.key().bytes.len();
@@ -210,8 +249,10 @@ impl Merger {
             ready.push(entry.remove_entry());
         }
         ready.sort_by_key(|(record, arrival_number)| (record.start, *arrival_number));
-        let output = Vec::from_iter(ready.into_iter().map(|(record, _)| record.bytes)).concat();
-        self.pending_bytes -= output.len();
-        Ok(output.into())
+        for (record, _) in ready {
+            self.pending_bytes -= record.bytes.len();
+            output.push(record.bytes);
+        }
+        Ok(())
     }
 }

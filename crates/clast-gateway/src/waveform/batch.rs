@@ -1,0 +1,83 @@
+//! Combines the blocks of a query into few reads.
+//!
+//! In a file whose channels alternate, a block is a single record, and its neighbours belong to the
+//! next channels of the answer. So a batch of consecutive blocks is read in file order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_metadata::Manifest;
+use clast_mseed::Time;
+
+use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
+
+/// A batch ends once its blocks have this many bytes of their own records.
+const BATCH_RECORD_BYTES: u64 = 2 << 20;
+/// Reading this many unselected bytes costs about as much as a further read.
+const MAX_READ_GAP: u64 = 32 << 10;
+const MAX_READ_LENGTH: u64 = 512 << 10;
+
+pub(super) struct BlockRead {
+    pub filter: Arc<RecordFilter>,
+    pub planned: PlannedBlock,
+    /// No later block of the channel has a record that starts before this. `None` for the last.
+    pub next_start: Option<Time>,
+}
+
+/// A byte range of one file.
+pub(super) struct RangeRead {
+    pub manifest: Arc<Manifest>,
+    pub range: Range<u64>,
+    /// The blocks within `range`, each with its index in the batch.
+    pub blocks: Vec<(usize, BlockRead)>,
+}
+
+/// Returns the reads of each batch. Batches and their indices are in the order of the answer.
+pub(super) fn list_batches(plans: Vec<ChannelPlan>) -> impl Iterator<Item = Vec<RangeRead>> {
+    let mut blocks = plans.into_iter().flat_map(list_blocks);
+    std::iter::from_fn(move || {
+        let (mut batch, mut record_bytes) = (Vec::new(), 0);
+        while record_bytes < BATCH_RECORD_BYTES
+            && let Some(read) = blocks.next()
+        {
+            record_bytes += u64::from(read.planned.block.record_bytes);
+            batch.push((batch.len(), read));
+        }
+        (!batch.is_empty()).then(|| combine_blocks(batch))
+    })
+}
+
+fn list_blocks(ChannelPlan { filter, blocks }: ChannelPlan) -> impl Iterator<Item = BlockRead> {
+    let mut blocks = blocks.into_iter().peekable();
+    std::iter::from_fn(move || {
+        Some(BlockRead {
+            filter: filter.clone(),
+            planned: blocks.next()?,
+            next_start: blocks.peek().map(|next| next.block.get_interval().start),
+        })
+    })
+}
+
+fn combine_blocks(mut batch: Vec<(usize, BlockRead)>) -> Vec<RangeRead> {
+    batch.sort_by_key(|(_, read)| (read.planned.manifest.mac, read.planned.block.offset));
+    let mut reads: Vec<RangeRead> = Vec::new();
+    for (index, read) in batch {
+        let (manifest, range) = (&read.planned.manifest, read.planned.block.get_range());
+        match reads.last_mut() {
+            Some(last)
+                if last.manifest.mac == manifest.mac
+                    && range.start <= last.range.end + MAX_READ_GAP
+                    && range.end <= last.range.start + MAX_READ_LENGTH =>
+            {
+                last.range.end = last.range.end.max(range.end);
+                last.blocks.push((index, read));
+            }
+            _ => reads.push(RangeRead {
+                manifest: manifest.clone(),
+                range,
+                blocks: vec![(index, read)],
+            }),
+        }
+    }
+    reads
+}
