@@ -1,14 +1,18 @@
 //! `clast verify`: recomputing a content hash from a local file.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_gateway::status::StatReport;
 use clast_planner::split_range;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::ObjectUrl;
@@ -64,32 +68,35 @@ impl VerifyArguments {
 
 /// Returns whether the file at `path` has the size and content hash in `stat`.
 pub async fn has_same_content(path: &Path, stat: &StatReport) -> anyhow::Result<bool> {
-    let (owned_path, stat) = (path.to_owned(), stat.clone());
-    let comparison = tokio::task::spawn_blocking(move || {
-        let file = File::open(owned_path)?;
+    let compare_file = async {
+        let file = File::open(path)?;
         io::Result::Ok(
             file.metadata()?.len() == stat.size
-                && compute_content_hash(file, &stat)? == stat.content_hash,
+                && compute_content_hash(Arc::new(file), stat).await? == stat.content_hash,
         )
-    });
-    comparison
-        .await?
+    };
+    compare_file
+        .await
         .with_context(|| format!("cannot read {path:?}"))
 }
 
 /// Hashes `file` with the chunk boundaries of the stored file: each part starts a new chunk.
-fn compute_content_hash(mut file: File, stat: &StatReport) -> io::Result<Hash> {
-    let chunk_size = stat.profile.chunk_size();
-    let mut buffer = vec![0; chunk_size];
-    let mut chunk_hashes = Vec::new();
-    for range in stat
-        .part_sizes
-        .iter()
-        .flat_map(|&size| split_range(0..size, chunk_size as u64))
-    {
-        let chunk = &mut buffer[..(range.end - range.start) as usize];
-        file.read_exact(chunk)?;
-        chunk_hashes.push(hash_chunk_bytes(stat.profile, chunk));
-    }
-    Ok(hash_file(chunk_hashes))
+async fn compute_content_hash(file: Arc<File>, stat: &StatReport) -> io::Result<Hash> {
+    let (profile, mut part_end) = (stat.profile, 0);
+    let ranges = stat.part_sizes.iter().flat_map(|&size| {
+        part_end += size;
+        split_range(part_end - size..part_end, profile.chunk_size() as u64)
+    });
+    let hash_range = async |range: Range<u64>| {
+        let file = file.clone();
+        let job = tokio::task::spawn_blocking(move || {
+            let mut chunk = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut chunk, range.start)?;
+            io::Result::Ok(hash_chunk_bytes(profile, &chunk))
+        });
+        job.await?
+    };
+    let thread_count = std::thread::available_parallelism()?.get();
+    let hashes = stream::iter(ranges).map(hash_range).buffered(thread_count);
+    Ok(hash_file(hashes.try_collect::<Vec<_>>().await?))
 }
