@@ -11,7 +11,7 @@ use clast_planner::{
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
-use crate::cluster::slots::{MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
+use crate::cluster::slots::{MarkRangeDamaged, MarkSlotsLost};
 use crate::cluster::volume_store::VolumeFence;
 use crate::cluster::volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -120,22 +120,6 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn mark_range_damaged(&self, file: SlotFileId, range: Range<u64>) -> Result<()> {
         self.propose_to_cluster(MarkRangeDamaged { file, range })
             .await
-    }
-
-    /// Clears the damage in a range that passed an audit. A lost slot becomes active again if
-    /// `range` covers the volume.
-    pub async fn mark_range_verified(
-        &self,
-        file: SlotFileId,
-        epoch: VolumeEpoch,
-        range: Range<u64>,
-    ) -> Result<()> {
-        self.propose_to_cluster(MarkRangeVerified {
-            fence: VolumeFence::new(file.volume, epoch),
-            file,
-            range,
-        })
-        .await
     }
 
     /// Seals a volume and replaces its transfers with one for each of `targets`, in order.

@@ -38,7 +38,7 @@ use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
-use slots::{ListOwnSlots, MarkRangeDamaged, MarkRangeVerified, MarkSlotsLost};
+use slots::{ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -71,7 +71,6 @@ crate::request::define_machine! {
         ReleaseRanges,
         MarkSlotsLost,
         MarkRangeDamaged,
-        MarkRangeVerified,
         RecordFinding,
         LiftQuarantine,
         RequestScrub,

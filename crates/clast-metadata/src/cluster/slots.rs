@@ -12,7 +12,7 @@ use clast_rpc::{Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, StoredVolume, get_next_generation};
-use super::volume_store::{VolumeFence, interrupt_volume, load_volume, modify_volume, seal_volume};
+use super::volume_store::{interrupt_volume, load_volume, modify_volume, seal_volume};
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::{ExpectedSlot, ExpectedSlotState, NodeSlots, Rejection};
@@ -106,30 +106,6 @@ impl Command for MarkRangeDamaged {
                     slot.damaged.insert(range);
                 }
                 seal_volume(volume);
-            }
-            Ok(())
-        })?;
-        Ok(())
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MarkRangeVerified {
-    pub fence: VolumeFence,
-    pub file: SlotFileId,
-    pub range: Range<u64>,
-}
-
-impl Command for MarkRangeVerified {
-    type Response = ();
-
-    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
-        self.fence.swap_volume(transaction, |_, volume| {
-            let covers_volume = self.range.start == 0 && self.range.end >= volume.committed_length;
-            let slot = find_current_slot(volume, self.file).ok_or(Rejection::Conflict)?;
-            slot.damaged.remove(self.range);
-            if covers_volume {
-                slot.state = SlotState::Active;
             }
             Ok(())
         })?;

@@ -110,7 +110,7 @@ async fn only_the_owner_advances_a_volume() {
 }
 
 #[tokio::test]
-async fn damaged_or_lost_slot_keeps_a_volume_sealed_until_it_is_verified() {
+async fn damaged_or_lost_slot_keeps_a_volume_sealed() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
     let volume = fixture.create_volume(2048).await;
@@ -129,26 +129,14 @@ async fn damaged_or_lost_slot_keeps_a_volume_sealed_until_it_is_verified() {
         Rejection::Conflict
     );
 
+    let volume = fixture.create_volume(2048).await;
+    let file = volume.get_slot_file(SlotIndex(0));
     client.mark_slots_lost(vec![file]).await.unwrap();
-    client
-        .mark_range_verified(file, volume.epoch, 1024..2048)
-        .await
-        .unwrap();
     let volume = fixture.reload_volume(&volume).await;
-    assert!(volume.slots[0].damaged.is_empty());
     assert_eq!(
         expect_rejection(fixture.reopen_volume(&volume).await),
         Rejection::Conflict
     );
-
-    client
-        .mark_range_verified(file, volume.epoch, 0..2048)
-        .await
-        .unwrap();
-    fixture
-        .reopen_volume(&fixture.reload_volume(&volume).await)
-        .await
-        .unwrap();
 }
 
 #[tokio::test]
