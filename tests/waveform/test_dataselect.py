@@ -3,7 +3,7 @@
 import pytest
 import requests
 
-from support.cluster import COMMAND_TIMEOUT_SECONDS, start_cluster
+from support.cluster import COMMAND_TIMEOUT_SECONDS, start_cluster, wait_until
 from support.s3 import Upload, generate_bytes, read_object
 from support.waveforms import ALL_TIMES, MIDNIGHT, Archive, generate_samples
 
@@ -175,6 +175,13 @@ def test_caller_sees_only_readable_buckets(archive):
     assert query_anonymously().content == records[0]
     assert archive.query_availability("extent").text.split()[-1] == "PARTIAL"
     assert archive.query_availability("extent", includerestricted=False).text.split()[-1] == "OPEN"
+
+
+def test_expired_key_is_refused_and_not_asked_to_retry(archive):
+    key = archive.get_report("key", "create", "--read", archive.bucket, "--valid-for", "1s")
+    credentials = (key["access_key"], key["secret_key"])
+    wait_until(lambda: "has expired" in archive.query_records(credentials).text, "the key expires")
+    assert archive.query_records(credentials).status_code == 401
 
 
 def test_station_proxy_forwards_no_credentials_and_no_other_path(archive):
