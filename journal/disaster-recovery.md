@@ -57,3 +57,26 @@ slots are unknown when the table lacks the volume, but they need not be known: a
 - The reverse failed too. Discovery accepted a leader only with a recent acknowledgement from a quorum, and an idle group
   of one voter has none. Small clusters enlisted voters within the 2 s lease; 66 nodes on an overloaded 8-core machine
   did not, and the restored leader was never found again. A sole voter is now its own quorum.
+
+## Changes that withdraw something
+
+A survivor that is behind undid revocations of access keys, and a rebuilt shard served excluded files again.
+
+| Option | Verdict |
+|---|---|
+| Record each change in a volume | Chosen for exclusions: an optional field of the manifest copy, so old nodes need no new chunk kind. Rejected for keys: a revocation must work while writes are unavailable |
+| Revoke every key of the survivor | Safe, but 300 groups would need new secrets although almost no key was affected |
+| Stop until the operator has listed the keys | Ingest and the administrator wait too, and the documented `--apply` fails |
+| Suspend every key and anonymous grant | Chosen for keys. A suspended key is also marked as revoked, so an older gateway refuses it |
+
+## Releases in the lost history
+
+The test for the above repeated four writes, and recovery then reported three ranges as lost. Their chunks had been
+released after the survivor's state. A release changes neither the length nor the write epoch of a slot file, so
+reconciliation had trusted those files. With only `cluster` lost, it would have left ranges that no repair can restore.
+
+| Option | Verdict |
+|---|---|
+| Ask nodes for their holes with `SEEK_HOLE` | Cheap, but a record shorter than two disk blocks may leave none |
+| Mark the slot header before a release | Exact and cheap, but a new slot format |
+| Audit one slot of each volume, as a shard rebuild does | Chosen: exact, and free when a shard is lost too. Otherwise it reads 1/48 of all bytes, hence `--skip-release-scan` |
