@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clast_client::{ClusterFile, GatewayEntry, NodeEntry};
+use clast_rpc::Role;
 use toml::Value;
 
 use super::{ADMIN_KEY_FILE, DevCluster};
@@ -18,6 +19,9 @@ impl DevCluster {
             ("seeds", seeds.to_vec().into()),
         ];
         let mut config = if let Some(admin_address) = member.admin_address {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let thread_count = core_count.div_ceil(self.state.iter_role(Role::Gateway).count());
+            entries.push(("threads", (thread_count.max(2) as i64).into()));
             entries.push(("admin_listen", admin_address.to_string().into()));
             entries.push((
                 "admin_key_file",
