@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clast_rpc::encoding::{decode, encode};
-use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -21,6 +21,12 @@ const FORMAT_VERSION: u32 = 1;
 const CACHE_SIZE: u64 = 16 << 20;
 const MEMTABLE_SIZE: u64 = 8 << 20;
 const MAX_JOURNAL_SIZE: u64 = 128 << 20;
+/// The top level of each table's index stays in memory, and its size is inversely proportional to this.
+const DATA_BLOCK_SIZE: u32 = 16 << 10;
+const MAX_OPEN_TABLE_COUNT: usize = 256;
+/// fjall's first worker only flushes, and spins while a compaction request finds no other worker
+/// free. A single worker can block on its own queue.
+const WORKER_COUNT: usize = 3;
 
 const FORMAT_VERSION_KEY: &str = "format-version";
 const STATE_KEYSPACE_KEY: &str = "state-keyspace";
@@ -74,7 +80,8 @@ impl Store {
         let database = Database::builder(directory)
             .cache_size(CACHE_SIZE)
             .max_journaling_size(MAX_JOURNAL_SIZE)
-            .worker_threads(2)
+            .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
+            .worker_threads(WORKER_COUNT)
             .open()?;
         let log = open_keyspace(&database, "log")?;
         match read_value(&log, FORMAT_VERSION_KEY)? {
@@ -154,6 +161,8 @@ pub(super) fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace,
         // then read all of it again.
         KeyspaceCreateOptions::default()
             .max_memtable_size(MEMTABLE_SIZE)
+            .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_SIZE))
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
             .filter_block_partitioning_policy(PartitioningPolicy::all(true))
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
     })?;
