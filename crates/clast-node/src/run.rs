@@ -91,6 +91,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         advertised_address: address,
         seeds: config.seeds,
         may_bootstrap: config.may_bootstrap,
+        voter_count: bundle.parameters().profile.voter_count(),
         timing: Timing {
             voter_replacement_delay: config.voter_replacement_delay,
             ..Timing::default()

@@ -15,6 +15,8 @@ pub struct HostConfig {
     pub seeds: Vec<SocketAddr>,
     /// Whether the node, as a seed, may create a cluster when it finds none.
     pub may_bootstrap: bool,
+    /// The number of voters that a group should have. It is the same on every node.
+    pub voter_count: usize,
     /// Delays and log retention.
     pub timing: Timing,
 }

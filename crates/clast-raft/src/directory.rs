@@ -25,7 +25,7 @@ pub(crate) struct GroupRecord {
 
 /// What a leader needs from the cluster group in order to choose voters.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct CandidateTable {
     pub candidates: Vec<Candidate>,
     pub groups: Vec<GroupRecord>,
 }

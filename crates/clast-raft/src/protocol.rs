@@ -246,9 +246,13 @@ pub(crate) struct Execute {
 pub(crate) enum Operation {
     Propose,
     Query,
-    Watch { after_index: u64, wait: Duration },
+    Watch {
+        after_index: u64,
+        wait: Duration,
+    },
     RecordGroup(GroupRecord),
-    GetRoster,
+    #[serde(rename = "GetRoster")]
+    GetCandidateTable,
 }
 
 macro_rules! define_methods {

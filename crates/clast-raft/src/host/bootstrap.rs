@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::enlistment::{Enlister, initialize_group};
-use crate::directory::Roster;
+use crate::directory::CandidateTable;
 use crate::protocol::{Initialize, NodeReport};
 use crate::storage::{read_file, write_file};
 use crate::types::BootstrapId;
@@ -121,7 +121,7 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
         BootstrapId::from_origin(rand::random()),
     );
     let voters = enlister
-        .enlist_first_voters(&Roster {
+        .enlist_first_voters(&CandidateTable {
             candidates,
             groups: Vec::new(),
         })

@@ -13,7 +13,7 @@ use super::Host;
 use super::enlistment::{Enlister, initialize_group};
 use super::execute::commit_command;
 use crate::GroupId;
-use crate::directory::{GroupRecord, Roster};
+use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{Initialize, Operation};
 use crate::replica::Instance;
 use crate::types::{BootstrapId, Command};
@@ -21,10 +21,14 @@ use crate::types::{BootstrapId, Command};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads the node table and the group directory linearizably.
-pub(super) async fn fetch_roster(host: &Host) -> Option<Roster> {
+pub(super) async fn fetch_candidate_table(host: &Host) -> Option<CandidateTable> {
     let reply = host
         .client
-        .execute_operation(GroupId::Cluster, Operation::GetRoster, bytes::Bytes::new())
+        .execute_operation(
+            GroupId::Cluster,
+            Operation::GetCandidateTable,
+            bytes::Bytes::new(),
+        )
         .await;
     let reply = reply
         .inspect_err(|error| tracing::debug!(%error, "cannot read the node table"))
@@ -42,15 +46,19 @@ pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_
     }
     let mut previous_node_count = 0;
     loop {
-        let roster = fetch_roster(host).await.unwrap_or_default();
-        let is_missing =
-            |group: &GroupId| roster.groups.iter().all(|record| record.group != *group);
+        let candidate_table = fetch_candidate_table(host).await.unwrap_or_default();
+        let is_missing = |group: &GroupId| {
+            candidate_table
+                .groups
+                .iter()
+                .all(|record| record.group != *group)
+        };
         let missing_groups: Vec<_> = host
             .client
             .list_catalog_groups()
             .filter(is_missing)
             .collect();
-        let pending_requests: Vec<_> = (roster.groups.iter())
+        let pending_requests: Vec<_> = (candidate_table.groups.iter())
             .filter(|record| record.membership_index.is_none())
             .map(|record| Initialize {
                 group: record.group,
@@ -68,12 +76,12 @@ pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_
         .await;
 
         // Waiting for registrations to pause avoids moving seats right after they are assigned.
-        let node_count = roster.candidates.len();
+        let node_count = candidate_table.candidates.len();
         let is_stable = node_count >= host.slot_count && node_count == previous_node_count;
         previous_node_count = node_count;
         let is_recorded = match missing_groups.first() {
             Some(&group) if is_stable => {
-                record_catalog(host, instance, bootstrap_id, group, &roster)
+                record_catalog(host, instance, bootstrap_id, group, &candidate_table)
                     .await
                     .is_some()
             }
@@ -92,10 +100,10 @@ async fn record_catalog(
     instance: &Instance,
     bootstrap_id: BootstrapId,
     group: GroupId,
-    roster: &Roster,
+    candidate_table: &CandidateTable,
 ) -> Option<()> {
     let voters = Enlister::new(host, group, bootstrap_id)
-        .enlist_first_voters(roster)
+        .enlist_first_voters(candidate_table)
         .await?;
     let record = GroupRecord {
         group,

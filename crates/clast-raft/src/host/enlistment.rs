@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::Host;
 use super::bootstrap::inspect_peers;
 use crate::GroupId;
-use crate::directory::Roster;
+use crate::directory::CandidateTable;
 use crate::plan::seats::SeatPlanner;
 use crate::protocol::{Addressed, Campaign, Enlist, Initialize, Refusal};
 use crate::types::{BootstrapId, Member, Members, ReplicaId};
@@ -43,6 +43,12 @@ impl<'a> Enlister<'a> {
         self.excluded_until
             .get(name)
             .is_some_and(|until| Instant::now() < *until)
+    }
+
+    pub(super) fn has_exclusions(&self) -> bool {
+        self.excluded_until
+            .keys()
+            .any(|name| self.is_excluded(name))
     }
 
     /// Returns the new IDs of those `members` that started a replica, and excludes the others.
@@ -79,8 +85,11 @@ impl<'a> Enlister<'a> {
     }
 
     /// Enlists the voters of a new group, or returns `None` if too few nodes accept a seat.
-    pub(super) async fn enlist_first_voters(mut self, roster: &Roster) -> Option<Members> {
-        let planner = SeatPlanner::new(self.request.group, self.host.voter_count, roster);
+    pub(super) async fn enlist_first_voters(
+        mut self,
+        candidate_table: &CandidateTable,
+    ) -> Option<Members> {
+        let planner = SeatPlanner::new(self.request.group, self.host.voter_count, candidate_table);
         let required_count = self.host.voter_count.min(self.host.slot_count);
         let mut voters = Members::new();
         loop {

@@ -9,7 +9,7 @@ use clast_rpc::{Identity, Payload, Role};
 
 use super::Host;
 use crate::client::check_command_length;
-use crate::directory::{GroupRecord, Roster, list_groups};
+use crate::directory::{CandidateTable, GroupRecord, list_groups};
 use crate::protocol::{Execute, Operation, Refusal};
 use crate::replica::{Instance, Replica};
 use crate::storage::run_blocking;
@@ -64,10 +64,10 @@ pub(super) async fn execute_operation(
             check_record(&host, &caller, &record)?;
             return commit_command(&instance, Command::RecordGroup(record)).await;
         }
-        Operation::GetRoster => {
+        Operation::GetCandidateTable => {
             instance.read_barrier.wait_until_current().await?;
             return read_state(replica, 0, |machine, view| {
-                Ok(encode(&Roster {
+                Ok(encode(&CandidateTable {
                     candidates: machine.list_candidates(view)?,
                     groups: list_groups(view)?,
                 }))

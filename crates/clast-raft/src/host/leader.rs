@@ -12,18 +12,18 @@ use tokio::time::sleep;
 
 use super::Host;
 use super::bootstrap::announce_to_seeds;
-use super::catalogs::{create_catalogs, fetch_roster};
+use super::catalogs::{create_catalogs, fetch_candidate_table};
 use super::enlistment::Enlister;
 use crate::GroupId;
-use crate::directory::{GroupRecord, Roster};
+use crate::directory::{CandidateTable, GroupRecord};
 use crate::plan::seats::{Health, Seat, SeatPlanner, Step};
 use crate::protocol::{Operation, Refusal};
 use crate::replica::Instance;
 use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
 
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(400);
-const MAX_ROSTER_INTERVAL: Duration = Duration::from_secs(15);
-/// The number of live nodes to which a new leader announces itself per roster interval.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15);
+/// The number of live nodes to which a new leader announces itself per refresh.
 const MAX_ANNOUNCEMENT_COUNT: usize = 128;
 /// A learner that is at most this many entries behind may be promoted.
 const MAX_PROMOTION_LAG: u64 = 256;
@@ -44,13 +44,14 @@ pub(super) async fn lead_group(
     let planner = Mutex::new(SeatPlanner::new(
         group,
         host.voter_count,
-        &Roster::default(),
+        &CandidateTable::default(),
     ));
     let leader = Leader {
         host: &host,
         instance: &instance,
         group,
         planner,
+        settled_seats: Mutex::default(),
         published_voters: Mutex::default(),
     };
     let manage_cluster = async {
@@ -62,7 +63,7 @@ pub(super) async fn lead_group(
         }
     };
     tokio::join!(
-        leader.refresh_roster(),
+        leader.refresh_candidate_table(),
         leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
         leader.publish_voters(bootstrap_id.recovery_epoch),
         manage_cluster
@@ -73,20 +74,24 @@ struct Leader<'a> {
     host: &'a Host,
     instance: &'a Instance,
     group: GroupId,
-    /// Built from the last roster, so that voters can rejoin while the cluster group is unavailable.
+    /// Built from the last candidate table, so that voters can rejoin while the cluster group is unavailable.
     planner: Mutex<SeatPlanner>,
+    /// Seats for which `planner` has found no step. Planning ranks every node, so it is not repeated.
+    settled_seats: Mutex<Vec<Seat>>,
     /// The voters in the group directory, which a recovery of the cluster group can revert.
     published_voters: Mutex<Members>,
 }
 
 impl Leader<'_> {
-    async fn refresh_roster(&self) {
+    async fn refresh_candidate_table(&self) {
         let delay = self.host.config.timing.voter_replacement_delay;
         let mut informed_names = HashSet::new();
         loop {
-            if let Some(roster) = fetch_roster(self.host).await {
-                *self.planner.lock() = SeatPlanner::new(self.group, self.host.voter_count, &roster);
-                let record = roster
+            if let Some(candidate_table) = fetch_candidate_table(self.host).await {
+                *self.planner.lock() =
+                    SeatPlanner::new(self.group, self.host.voter_count, &candidate_table);
+                self.settled_seats.lock().clear();
+                let record = candidate_table
                     .groups
                     .iter()
                     .find(|record| record.group == self.group);
@@ -94,18 +99,23 @@ impl Leader<'_> {
                     .map(|record| record.voters.clone())
                     .unwrap_or_default();
                 if self.group == GroupId::Cluster {
-                    self.announce_to_nodes(&roster, &mut informed_names).await;
+                    self.announce_to_nodes(&candidate_table, &mut informed_names)
+                        .await;
                 }
             }
-            sleep((delay / 4).clamp(RECONCILE_INTERVAL, MAX_ROSTER_INTERVAL)).await;
+            sleep((delay / 4).clamp(RECONCILE_INTERVAL, MAX_REFRESH_INTERVAL)).await;
         }
     }
 
     /// Announces this leader once to each node, and repeatedly to those that are down. An idle node
     /// makes no request, so every voter that it knows may have been replaced. It could then neither
     /// find the cluster nor serve as a seed.
-    async fn announce_to_nodes(&self, roster: &Roster, informed_names: &mut HashSet<String>) {
-        let (up_nodes, down_nodes): (Vec<_>, Vec<_>) = roster
+    async fn announce_to_nodes(
+        &self,
+        candidate_table: &CandidateTable,
+        informed_names: &mut HashSet<String>,
+    ) {
+        let (up_nodes, down_nodes): (Vec<_>, Vec<_>) = candidate_table
             .candidates
             .iter()
             .filter(|node| node.is_eligible)
@@ -208,11 +218,7 @@ impl Leader<'_> {
             return Ok(Some(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
         }
         let seats = self.list_seats(metrics, enlister);
-        let step = self
-            .planner
-            .lock()
-            .plan_step(&seats, |name| enlister.is_excluded(name));
-        Ok(match step {
+        Ok(match self.plan_step(&seats, enlister) {
             Some(Step::RemoveLearners(ids)) => Some(ChangeMembers::RemoveNodes(ids)),
             Some(Step::ReplaceVoters(ids)) => Some(ChangeMembers::ReplaceAllVoters(ids)),
             Some(Step::AddLearners(members)) => {
@@ -223,6 +229,21 @@ impl Leader<'_> {
             }
             None => self.plan_address_change(seats),
         })
+    }
+
+    fn plan_step(&self, seats: &[Seat], enlister: &Enlister<'_>) -> Option<Step> {
+        if *self.settled_seats.lock() == seats {
+            return None;
+        }
+        let has_exclusions = enlister.has_exclusions();
+        let step = self
+            .planner
+            .lock()
+            .plan_step(seats, |name| enlister.is_excluded(name));
+        if step.is_none() && !has_exclusions {
+            *self.settled_seats.lock() = seats.to_vec();
+        }
+        step
     }
 
     fn plan_address_change(&self, seats: Vec<Seat>) -> Option<MembershipChange> {

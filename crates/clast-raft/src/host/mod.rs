@@ -80,7 +80,7 @@ impl RaftHost {
                 address: config.advertised_address,
             },
             may_vote: identity.may_vote,
-            voter_count: profile.voter_count(),
+            voter_count: config.voter_count,
             slot_count: profile.slot_count(),
             client: RaftClient::with_peers(
                 peers.clone(),

@@ -57,6 +57,7 @@ pub(super) async fn recover_replica(host: &Host, replica: &Replica) {
         } else {
             STANDBY_SURVEY_INTERVAL
         };
+        let interval = interval.max(replica.get_time_until_leaderless());
         replica.closed.run_until_cancelled(sleep(interval)).await;
     }
 }

@@ -1,8 +1,9 @@
-//! The periodic work of one replica: leader tasks, log compaction, and recovery without a leader.
+//! The periodic work of one replica: leader tasks, log compaction, elections, and recovery without a leader.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
 use tokio::time::{Instant, sleep};
@@ -11,10 +12,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Host;
 use super::leader::lead_group;
 use super::recovery::recover_replica;
-use crate::replica::{Instance, Replica};
+use crate::protocol::Campaign;
+use crate::replica::{Instance, LEADER_LEASE, Replica};
 use crate::types::TypeConfig;
 
-const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
+const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
+/// The range of milliseconds between the end of a lease and a follower's campaign.
+const CAMPAIGN_DELAY_MS: std::ops::Range<u64> = 50..1000;
 /// A leader keeps up to this many entries for a member that is catching up. At 500 entries a
 /// second they outlast a snapshot transfer of an hour.
 const MAX_RETAINED_ENTRY_COUNT: u64 = 2_000_000;
@@ -27,8 +31,37 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
     tokio::join!(
         recover_replica(&host, &replica),
-        supervise_instances(&host, &replica)
+        supervise_instances(&host, &replica),
+        replica
+            .closed
+            .run_until_cancelled(start_elections(&replica))
     );
+}
+
+/// Campaigns soon after the leader's lease ends. openraft would wait for an election timeout first,
+/// and so remains responsible only for repeating an election.
+async fn start_elections(replica: &Replica) {
+    loop {
+        let timeout = LEADER_LEASE + Duration::from_millis(rand::random_range(CAMPAIGN_DELAY_MS));
+        let get_silence = || {
+            replica.get_instance().map_or(Duration::ZERO, |instance| {
+                instance.get_report().leaderless_duration
+            })
+        };
+        while let Some(remaining) = timeout.checked_sub(get_silence()) {
+            sleep(remaining).await;
+        }
+        if let Some(instance) = replica.get_instance()
+            && let metrics = instance.get_metrics()
+            // An uncommitted vote belongs to an election that is under way.
+            && metrics.vote.committed
+            && metrics.state.is_follower()
+            && let Err(error) = instance.handle_campaign(Campaign {}).await
+        {
+            tracing::debug!(group = %replica.group, %error, "cannot start an election");
+        }
+        sleep(LEADER_LEASE).await;
+    }
 }
 
 async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
@@ -39,9 +72,14 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
             tracing::warn!(group = %replica.group, "stopping a replica that a recovery superseded");
             replica.stop().await;
         }
-        let state = replica
-            .get_instance()
-            .map(|instance| (instance.get_metrics(), instance));
+        let instance = replica.get_instance();
+        let mut role_changes = instance
+            .as_ref()
+            .map(|instance| instance.raft.server_metrics());
+        if let Some(changes) = &mut role_changes {
+            changes.borrow_and_update();
+        }
+        let state = instance.map(|instance| (instance.get_metrics(), instance));
         let leader_vote = state
             .as_ref()
             .and_then(|(metrics, _)| metrics.state.is_leader().then_some(metrics.vote));
@@ -61,7 +99,8 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
                 let silence = metrics
                     .last_quorum_acked
                     .map_or(elected_at.elapsed(), |acked_at| acked_at.elapsed());
-                if silence > QUORUM_TIMEOUT && metrics.running_state.is_ok() {
+                let is_only_voter = metrics.membership_config.voter_ids().eq([instance.id]);
+                if silence > QUORUM_TIMEOUT && !is_only_voter && metrics.running_state.is_ok() {
                     tracing::warn!(group = %replica.group, ?silence, "resigning: no quorum answers");
                     if replica.fence_term(vote.leader_id.term + 1).await.is_ok() {
                         continue;
@@ -85,7 +124,11 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
                 }
             }
         }
-        sleep(SUPERVISION_INTERVAL).await;
+        tokio::select! {
+            Some(()) = async { role_changes?.changed().await.ok() } => {}
+            () = replica.closed.cancelled() => {}
+            () = sleep(SUPERVISION_INTERVAL) => {}
+        }
     }
 }
 

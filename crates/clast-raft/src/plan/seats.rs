@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use itertools::Itertools;
 
 use crate::GroupId;
-use crate::directory::Roster;
+use crate::directory::CandidateTable;
 use crate::types::{Member, ReplicaId};
 
 /// How a member has answered the leader.
@@ -25,7 +25,7 @@ pub(crate) enum Health {
 }
 
 /// A voter or learner of the current membership.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Seat {
     pub id: ReplicaId,
     pub member: Member,
@@ -64,10 +64,19 @@ pub(crate) struct SeatPlanner {
 }
 
 impl SeatPlanner {
-    pub(crate) fn new(group: GroupId, voter_count: usize, roster: &Roster) -> Self {
-        let (eligible, ineligible): (Vec<_>, Vec<_>) =
-            roster.candidates.iter().partition(|node| node.is_eligible);
-        let other_records = roster.groups.iter().filter(|record| record.group != group);
+    pub(crate) fn new(
+        group: GroupId,
+        voter_count: usize,
+        candidate_table: &CandidateTable,
+    ) -> Self {
+        let (eligible, ineligible): (Vec<_>, Vec<_>) = candidate_table
+            .candidates
+            .iter()
+            .partition(|node| node.is_eligible);
+        let other_records = candidate_table
+            .groups
+            .iter()
+            .filter(|record| record.group != group);
         Self {
             group,
             voter_count,

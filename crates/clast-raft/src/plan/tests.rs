@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::cold_start::{Reports, plan_cold_start};
 use super::seats::{Health, Seat, SeatPlanner, Step};
-use crate::directory::{GroupRecord, Roster};
+use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{
     BootstrapId, LogId, Member, Members, Membership, ReplicaId, StoredMembership, Vote,
@@ -127,8 +127,8 @@ fn cold_start_divides_rejoining_nodes_between_joint_configurations() {
     assert!(plan_cold_start(&build_reports(0..17, &configurations, 5), None).is_none());
 }
 
-fn build_roster(node_count: u64) -> Roster {
-    Roster {
+fn build_candidate_table(node_count: u64) -> CandidateTable {
+    CandidateTable {
         candidates: (0..node_count)
             .map(build_member)
             .map(Candidate::from_live_member)
@@ -137,9 +137,13 @@ fn build_roster(node_count: u64) -> Roster {
     }
 }
 
-/// Applies steps until none is left, and records the voters in `roster`. Returns the step count.
-fn converge_group(group: GroupId, seats: &mut Vec<Seat>, roster: &mut Roster) -> usize {
-    let planner = SeatPlanner::new(group, VOTER_COUNT, roster);
+/// Applies steps until none is left, and records the voters in `candidate table`. Returns the step count.
+fn converge_group(
+    group: GroupId,
+    seats: &mut Vec<Seat>,
+    candidate_table: &mut CandidateTable,
+) -> usize {
+    let planner = SeatPlanner::new(group, VOTER_COUNT, candidate_table);
     let mut step_count = 0;
     while let Some(step) = planner.plan_step(seats, |_| false) {
         step_count += 1;
@@ -165,8 +169,10 @@ fn converge_group(group: GroupId, seats: &mut Vec<Seat>, roster: &mut Roster) ->
         .iter()
         .map(|seat| (seat.id, seat.member.clone()))
         .collect();
-    roster.groups.retain(|record| record.group != group);
-    roster.groups.push(GroupRecord {
+    candidate_table
+        .groups
+        .retain(|record| record.group != group);
+    candidate_table.groups.push(GroupRecord {
         recovery_epoch: 0,
         group,
         membership_index: Some(0),
@@ -188,13 +194,13 @@ fn assert_balanced(seats: &[Seat]) {
 
 #[test]
 fn overloaded_nodes_keep_two_seats_when_the_cluster_grows() {
-    let mut roster = build_roster(24);
+    let mut candidate_table = build_candidate_table(24);
     let mut groups = [GroupId::Cluster, GroupId::Catalog(0), GroupId::Catalog(1)]
         .map(|group| (group, Vec::new()));
     for (node_count, expected_max) in [(24, 3), (60, 2)] {
-        roster.candidates = build_roster(node_count).candidates;
+        candidate_table.candidates = build_candidate_table(node_count).candidates;
         for (group, seats) in &mut groups {
-            converge_group(*group, seats, &mut roster);
+            converge_group(*group, seats, &mut candidate_table);
             assert_balanced(seats);
         }
         let seat_counts = groups
@@ -208,8 +214,8 @@ fn overloaded_nodes_keep_two_seats_when_the_cluster_grows() {
 
 #[test]
 fn dead_and_restarted_voters_are_replaced_together() {
-    let (mut seats, mut roster) = (Vec::new(), build_roster(60));
-    converge_group(GroupId::Cluster, &mut seats, &mut roster);
+    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
     seats[..5]
         .iter_mut()
         .for_each(|seat| seat.health = Health::Dead);
@@ -221,7 +227,10 @@ fn dead_and_restarted_voters_are_replaced_together() {
     };
     let (dead_names, live_names) = (list_names(&seats[..5]), list_names(&seats[5..]));
 
-    assert_eq!(converge_group(GroupId::Cluster, &mut seats, &mut roster), 2);
+    assert_eq!(
+        converge_group(GroupId::Cluster, &mut seats, &mut candidate_table),
+        2
+    );
     assert_balanced(&seats);
     assert!(seats.iter().all(|seat| seat.health == Health::Responsive));
     assert!(
@@ -231,11 +240,14 @@ fn dead_and_restarted_voters_are_replaced_together() {
 
 #[test]
 fn voters_without_a_replacement_keep_their_seats() {
-    let (mut seats, mut roster) = (Vec::new(), build_roster(23));
-    converge_group(GroupId::Cluster, &mut seats, &mut roster);
+    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(23));
+    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
     seats[0].health = Health::Dead;
-    roster.candidates[..3]
+    candidate_table.candidates[..3]
         .iter_mut()
         .for_each(|node| node.is_eligible = false);
-    assert_eq!(converge_group(GroupId::Cluster, &mut seats, &mut roster), 0);
+    assert_eq!(
+        converge_group(GroupId::Cluster, &mut seats, &mut candidate_table),
+        0
+    );
 }

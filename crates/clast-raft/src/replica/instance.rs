@@ -20,11 +20,11 @@ use crate::protocol::{
 use crate::storage::{SnapshotReceiver, StateStore, Store};
 use crate::types::{LogId, ReplicaId, TypeConfig};
 
-const HEARTBEAT_INTERVAL_MS: u64 = 400;
+const HEARTBEAT_INTERVAL_MS: u64 = 750;
 const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
-/// Also openraft's leader lease. A follower campaigns after the lease plus an election timeout, so
-/// a leader may stall for the sum of the two constants without causing an election.
-const MAX_ELECTION_TIMEOUT_MS: u64 = 2000;
+/// Also openraft's leader lease. A leader refuses requests while its quorum's round trip is longer,
+/// and a follower refuses its vote for this long after a message from a leader.
+const MAX_ELECTION_TIMEOUT_MS: u64 = 3000;
 pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
 
 pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
@@ -66,6 +66,7 @@ impl Instance {
             group: replica.group,
             peers: replica.peers.clone(),
             failures: failures.clone(),
+            deliveries: Arc::default(),
         };
         let raft = Raft::new(
             id,

@@ -1,40 +1,40 @@
-//! One node's copy of one group, and the transitions that invariant I7 allows it.
+//! One node's copy of one group.
 //!
 //! A replica that is opened from disk runs no Raft instance, so it neither votes nor answers: the
 //! disk may be an old copy. It starts again under a new ID when a leader enlists it, or under an
 //! earlier ID after a cold start has fenced it.
 
+mod append_stream;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod instance;
 mod network;
 mod read_barrier;
 mod restore;
+mod transitions;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
-use openraft::{EntryPayload, RaftLogReader, StorageHelper};
+use openraft::storage::{RaftLogStorage, RaftStateMachine};
+use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::Peers;
-use crate::protocol::{LogSummary, Refusal, ReplicaReport, Resume};
+use crate::protocol::{LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
-    LogStore, StateStore, Store, StoreError, create_directory, read_file, remove_file,
-    run_blocking, write_file,
+    LogStore, StateStore, Store, StoreError, create_directory, read_file, run_blocking,
 };
-use crate::types::{BootstrapId, Entry, LogId, Members, Membership, ReplicaId, Vote};
+use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};
 pub(crate) use instance::{Instance, LEADER_LEASE};
 
 /// A replica directory without this file is the remains of an interrupted creation or deletion.
 const IDENTITY_FILE: &str = "identity";
-const MAX_INCARNATION_COUNT: usize = 32;
 /// Longer than an ordinary leader failover.
 const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -143,8 +143,13 @@ impl Replica {
 
     /// Whether the replica is not running, or has run without a leader for several seconds.
     pub(crate) fn is_leaderless(&self) -> bool {
-        self.get_instance().is_none_or(|instance| {
-            instance.get_report().leaderless_duration >= MAX_LEADERLESS_DURATION
+        self.get_time_until_leaderless().is_zero()
+    }
+
+    /// Returns the time after which [`Self::is_leaderless`] holds unless a leader makes contact.
+    pub(crate) fn get_time_until_leaderless(&self) -> Duration {
+        self.get_instance().map_or(Duration::ZERO, |instance| {
+            MAX_LEADERLESS_DURATION.saturating_sub(instance.get_report().leaderless_duration)
         })
     }
 
@@ -160,146 +165,6 @@ impl Replica {
 
     pub(crate) async fn get_report(&self) -> Result<ReplicaReport, Refusal> {
         self.build_report(&*self.lock_lifecycle().await?).await
-    }
-
-    /// Runs the replica under a new ID, which no membership lists yet.
-    pub(crate) async fn start_incarnation(&self) -> Result<ReplicaId, Refusal> {
-        let mut lifecycle = self.lock_lifecycle().await?;
-        let id = ReplicaId::generate();
-        let mut identity = lifecycle.identity.clone();
-        identity.incarnations.push(id);
-        identity.incarnations.drain(
-            ..identity
-                .incarnations
-                .len()
-                .saturating_sub(MAX_INCARNATION_COUNT),
-        );
-        write_file(&self.directory.join(IDENTITY_FILE), &identity)
-            .await
-            .map_err(Refusal::from_transient)?;
-        *lifecycle = Lifecycle {
-            identity,
-            fenced_term: None,
-        };
-        self.stop_instance().await;
-        self.start_instance(id, None).await?;
-        tracing::info!(group = %self.group, %id, "started a new incarnation");
-        Ok(id)
-    }
-
-    /// Writes the group's first entry, which is the same on all `voters`, if the log is empty.
-    ///
-    /// Only a disk that was enlisted as one of `voters` accepts it, so a repeated request can never
-    /// create an empty copy of the group on wiped nodes.
-    pub(crate) async fn initialize_log(&self, voters: Members) -> Result<(), Refusal> {
-        let lifecycle = self.lock_lifecycle().await?;
-        if !lifecycle
-            .identity
-            .incarnations
-            .iter()
-            .any(|id| voters.contains_key(id))
-        {
-            return Err(Refusal::UnknownReplica);
-        }
-        if self.summarize_log().await?.last_log_id.is_some() {
-            return Ok(());
-        }
-        let membership = Membership::new(vec![voters.keys().copied().collect()], voters)
-            .map_err(|error| Refusal::Rejected(error.to_string()))?;
-        let log_id = LogId::new(Vote::new(0, ReplicaId::RESERVED).leader_id, 0);
-        self.run_while_stopped(async {
-            if self.summarize_log().await?.last_log_id.is_none() {
-                let entry = Entry {
-                    log_id,
-                    payload: EntryPayload::Membership(membership),
-                };
-                self.log
-                    .clone()
-                    .blocking_append([entry])
-                    .await
-                    .map_err(Refusal::from_transient)?;
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    /// Durably moves to `term`, after which no earlier leader or candidate can count this replica.
-    pub(crate) async fn fence_term(&self, term: u64) -> Result<ReplicaReport, Refusal> {
-        let mut lifecycle = self.lock_lifecycle().await?;
-        let report = self
-            .run_while_stopped(async {
-                let report = self.build_report(&lifecycle).await?;
-                if report.log.term >= term {
-                    return Err(Refusal::Unavailable(format!(
-                        "term {term} is not above the current term {}",
-                        report.log.term
-                    )));
-                }
-                let vote = Vote::new(term, ReplicaId::RESERVED);
-                self.log
-                    .clone()
-                    .save_vote(&vote)
-                    .await
-                    .map_err(Refusal::from_transient)?;
-                Ok(report)
-            })
-            .await?;
-        lifecycle.fenced_term = Some(term);
-        Ok(report)
-    }
-
-    /// Runs the replica under an ID that it had before, as the cold start that fenced it decided.
-    pub(crate) async fn resume_incarnation(&self, request: Resume) -> Result<(), Refusal> {
-        let Resume {
-            term,
-            id,
-            best_log_id,
-            ..
-        } = request;
-        let lifecycle = self.lock_lifecycle().await?;
-        if lifecycle.fenced_term != Some(term) || !lifecycle.identity.incarnations.contains(&id) {
-            return Err(Refusal::Unavailable(format!(
-                "replica {id} is not fenced at term {term}"
-            )));
-        }
-        if self
-            .get_instance()
-            .is_none_or(|instance| instance.id != id || instance.is_behind())
-        {
-            self.stop_instance().await;
-            self.start_instance(id, best_log_id).await?;
-            tracing::info!(group = %self.group, %id, term, "resumed after a cold start");
-        }
-        Ok(())
-    }
-
-    /// Closes the replica and makes its directory invalid, if `is_obsolete` holds once it has stopped.
-    pub(crate) async fn invalidate_if(
-        &self,
-        is_obsolete: impl Fn(&LogSummary) -> bool,
-    ) -> Result<bool, Refusal> {
-        let _lifecycle = self.lock_lifecycle().await?;
-        if !is_obsolete(&self.summarize_log().await?) {
-            return Ok(false);
-        }
-        // If an entry arrives in between, the replica stays stopped until its leader enlists it again.
-        self.stop_instance().await;
-        if !is_obsolete(&self.summarize_log().await?) {
-            return Ok(false);
-        }
-        remove_file(&self.directory.join(IDENTITY_FILE))
-            .await
-            .map_err(Refusal::from_transient)?;
-        self.closed.cancel();
-        let (store_closed, directory) = (self.store.closed.clone(), self.directory.clone());
-        tokio::spawn(async move {
-            store_closed.cancelled().await;
-            if let Err(error) = tokio::fs::remove_dir_all(&directory).await {
-                tracing::warn!(directory = %directory.display(), %error, "cannot delete a replica");
-            }
-        });
-        Ok(true)
     }
 
     /// Stops the replica, and waits for its other users to release the database.
@@ -352,22 +217,6 @@ impl Replica {
         let instance = self.instance.write().take()?;
         instance.stop().await;
         Some(instance)
-    }
-
-    /// Runs `operation` with exclusive access to the storage, then restarts the instance, if any.
-    async fn run_while_stopped<T>(
-        &self,
-        operation: impl Future<Output = Result<T, Refusal>>,
-    ) -> Result<T, Refusal> {
-        let stopped = self
-            .stop_instance()
-            .await
-            .map(|instance| (instance.id, instance.best_log_id));
-        let result = operation.await;
-        if let Some((id, best_log_id)) = stopped {
-            self.start_instance(id, best_log_id).await?;
-        }
-        result
     }
 
     async fn build_report(&self, lifecycle: &Lifecycle) -> Result<ReplicaReport, Refusal> {

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_rpc::{CallError, Method};
+use futures::Stream;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -15,6 +18,7 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 
+use super::append_stream::{AppendStream, Deliveries, Follower};
 use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::{Addressed, InstallSnapshot, Refusal, RequestVote, SnapshotChunk};
@@ -43,6 +47,7 @@ pub(super) struct Network {
     pub group: GroupId,
     pub peers: Arc<Peers>,
     pub failures: Arc<Failures>,
+    pub deliveries: Arc<Deliveries>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for Network {
@@ -53,6 +58,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
             network: self.clone(),
             target,
             member: member.clone(),
+            follower: Follower::new(self.deliveries.clone(), target),
         }
     }
 }
@@ -61,6 +67,7 @@ pub(super) struct MemberClient {
     network: Network,
     target: ReplicaId,
     member: Member,
+    follower: Follower,
 }
 
 impl MemberClient {
@@ -96,6 +103,18 @@ impl MemberClient {
             );
             Unreachable::from_string(format!("{}: {error}", self.member.name))
         })
+    }
+
+    async fn request_vote(
+        &self,
+        request: VoteRequest<TypeConfig>,
+        is_pre_vote: bool,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        let message = RequestVote {
+            request,
+            is_pre_vote,
+        };
+        Ok(self.send_message(message, MESSAGE_TIMEOUT).await?)
     }
 
     async fn send_snapshot(
@@ -162,20 +181,24 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
             .map_err(Into::into))
     }
 
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        let requests = AppendStream::wrap_requests(requests, self.follower.clone());
+        stream_append_sequential(self, Box::pin(requests), option)
+    }
+
     async fn vote(
         &mut self,
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
-        Ok(self
-            .send_message(
-                RequestVote {
-                    request,
-                    is_pre_vote: false,
-                },
-                MESSAGE_TIMEOUT,
-            )
-            .await?)
+        self.request_vote(request, false).await
     }
 
     async fn pre_vote(
@@ -183,15 +206,7 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
-        Ok(self
-            .send_message(
-                RequestVote {
-                    request,
-                    is_pre_vote: true,
-                },
-                MESSAGE_TIMEOUT,
-            )
-            .await?)
+        self.request_vote(request, true).await
     }
 
     async fn transfer_leader(
