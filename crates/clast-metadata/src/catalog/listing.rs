@@ -4,6 +4,8 @@
 //! and the client merges them. A shard seeks past each common prefix, so a page costs the same
 //! however many keys it rolls up.
 
+use std::collections::BTreeSet;
+
 use clast_raft::ReadView;
 use clast_rpc::Identity;
 use serde::de::DeserializeOwned;
@@ -50,6 +52,15 @@ impl<T: ListItem> ListEntry<T> {
 impl ListRequest {
     fn get_page_length(&self) -> usize {
         self.limit.min(MAX_PAGE_LENGTH)
+    }
+
+    /// Returns the request for a shard's expected share of the page plus four standard deviations.
+    pub(crate) fn divide_page(&self, shard_count: u32) -> Self {
+        let share = self.get_page_length().div_ceil(shard_count as usize);
+        Self {
+            limit: (share + 4 * share.isqrt()).min(self.get_page_length()),
+            ..self.clone()
+        }
     }
 
     /// Returns the common prefix that `key`, which starts with `self.prefix`, is rolled up into.
@@ -102,6 +113,21 @@ fn list_entries<T: ListItem>(
         }
     }
     Ok(entries)
+}
+
+/// Returns the indices of the `responses` to `share` that end before the page of `request` does.
+pub(crate) fn find_short_responses<T: ListItem>(
+    request: &ListRequest,
+    share: &ListRequest,
+    responses: &[Vec<ListEntry<T>>],
+) -> Vec<usize> {
+    let names = BTreeSet::from_iter(responses.iter().flatten().map(ListEntry::get_name));
+    let next_page_start = names.into_iter().nth(request.get_page_length());
+    let is_short = |&index: &usize| {
+        let extra_entry = responses[index].get(share.limit);
+        extra_entry.is_some_and(|entry| next_page_start.is_none_or(|name| entry.get_name() < name))
+    };
+    (0..responses.len()).filter(is_short).collect()
 }
 
 /// Merges the responses of all shards into one page.

@@ -5,7 +5,7 @@ use clast_raft::GroupId;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
-use crate::catalog::listing::{ListObjects, ListUploads, merge_entries};
+use crate::catalog::listing::{ListObjects, ListUploads, find_short_responses, merge_entries};
 use crate::catalog::manifests::GetManifest;
 use crate::catalog::release::{
     ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks,
@@ -85,12 +85,31 @@ impl<T: Transport> MetadataClient<T> {
         }
     }
 
-    /// Lists one page of objects.
+    /// Lists one page of objects. Each shard is asked for its share of the page, and for a whole
+    /// page only if that was too little.
     pub async fn list_objects(&self, request: &ListRequest) -> Result<Listing<ObjectSummary>> {
-        let query = ListObjects {
-            request: request.clone(),
+        let list_shard = |shard, request: &ListRequest| {
+            let request = request.clone();
+            self.query_shard(shard, ListObjects { request })
         };
-        Ok(merge_entries(request, self.query_all_shards(query).await?))
+        let shard_count = self.transport.get_catalog_shard_count();
+        let share = request.divide_page(shard_count);
+        let mut responses =
+            try_join_all((0..shard_count).map(|shard| list_shard(shard, &share))).await?;
+        let shards = find_short_responses(request, &share, &responses);
+        let pages = try_join_all(
+            shards
+                .iter()
+                .map(|&shard| list_shard(shard as u32, request)),
+        )
+        .await?;
+        for (shard, page) in shards.into_iter().zip(pages) {
+            responses[shard] = page;
+        }
+        Ok(merge_entries(
+            request,
+            responses.into_iter().flatten().collect(),
+        ))
     }
 
     /// Opens a multipart upload. Its ID must not be used before this call has succeeded.

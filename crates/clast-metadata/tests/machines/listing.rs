@@ -145,6 +145,26 @@ async fn page_length_is_capped_and_may_be_zero() {
 }
 
 #[tokio::test]
+async fn a_page_is_complete_when_one_shard_holds_all_of_it() {
+    let client = Fixture::start().await.client;
+    let generate_keys = |prefix| (1000..).map(move |index| format!("{prefix}{index}"));
+    let skewed_keys = generate_keys('a').filter(|key| client.compute_shard(BUCKET, key) == 0);
+    let keys = Vec::from_iter(skewed_keys.take(250).chain(generate_keys('b').take(200)));
+    for key in &keys {
+        let insert = build_insert(BUCKET, key, build_chunks([]));
+        client.insert_manifest(insert).await.unwrap();
+    }
+    let request = ListRequest {
+        bucket: BUCKET.to_owned(),
+        limit: 200,
+        ..ListRequest::default()
+    };
+    let list_page = async |request: &ListRequest, _| client.list_objects(request).await.unwrap();
+    let (items, _) = list_all_pages(request, list_page, |object| (object.key, None)).await;
+    assert_eq!(Vec::from_iter(items.into_iter().map(|(key, _)| key)), keys);
+}
+
+#[tokio::test]
 async fn files_of_a_volume_are_listed_in_pages() {
     let client = Fixture::start().await.client;
     let keys: Vec<_> = (0..=MAX_PAGE_LENGTH)
