@@ -94,6 +94,14 @@ pub(super) fn plan_update(
     (update != NodeUpdate::new(node)).then_some(update)
 }
 
+/// Returns whether every revision between `previous` and `current` added one vote. A registration
+/// adds none.
+pub(super) fn has_only_gained_votes(previous: &Node, current: &Node) -> bool {
+    let new_votes = current.suspected_by.difference(&previous.suspected_by);
+    current.revision > previous.revision
+        && current.revision - previous.revision == new_votes.count() as u64
+}
+
 fn has_usage_changed(node: &Node, usage: &NodeUsage) -> bool {
     let has_changed = |committed: u64, reported: u64| {
         committed.abs_diff(reported)
@@ -144,6 +152,18 @@ mod tests {
             }
         }
         commit_count
+    }
+
+    #[test]
+    fn a_registration_between_votes_is_noticed() {
+        let previous = Node::new(NodeId(1), "node", SiteId(1));
+        let build_entry = |revision| Node {
+            revision,
+            suspected_by: [GatewayId(1), GatewayId(2)].into(),
+            ..previous.clone()
+        };
+        assert!(has_only_gained_votes(&previous, &build_entry(2)));
+        assert!(!has_only_gained_votes(&previous, &build_entry(3)));
     }
 
     #[test]

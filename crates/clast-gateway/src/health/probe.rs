@@ -1,7 +1,8 @@
 //! Probes the nodes that rendezvous hashing assigns to this gateway.
 //!
 //! An update carries the revision that the node had before its probe was sent, so an observation
-//! from before a restart of the node cannot overwrite its new registration.
+//! from before a restart of the node cannot overwrite its new registration. Only the votes of other
+//! probers, whose probes time out at about the same time, advance that revision.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::damage::commit_lost_slots;
-use super::liveness::{ProbeHistory, ProbeOutcome, plan_update};
+use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
 use crate::context::{Context, get_peer};
 
 const PROBERS_PER_NODE: usize = 3;
@@ -55,11 +56,16 @@ async fn monitor_node(context: Arc<Context>, id: NodeId, updates: mpsc::Sender<N
     loop {
         sleep(delay).await;
         delay = PROBE_INTERVAL;
-        let Some((node, probers)) = find_assignment(&context, id) else {
+        let Some((mut node, probers)) = find_assignment(&context, id) else {
             history = ProbeHistory::default();
             continue;
         };
         let verdict = history.record_outcome(probe_node(&context, &node).await);
+        if let Some(current) = context.cluster.get_view().topology().get_node(id)
+            && has_only_gained_votes(&node, current)
+        {
+            node = current.clone();
+        }
         if history.is_failing() && node.is_up() {
             delay = CONFIRMATION_INTERVAL;
         }
