@@ -25,8 +25,8 @@ pub struct InitArguments {
     /// default (48 nodes or more), small (9 or more), or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE
     #[arg(long, default_value = "default", value_parser = parse_profile)]
     profile: Profile,
-    /// Number of Raft groups over which manifests are hashed; it cannot be changed later
-    #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
+    /// Number of Raft groups over which manifests are hashed, about one per 100 million files; it cannot be changed later
+    #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = value_parser!(u32).range(1..=1024))]
     catalog_shards: u32,
     #[command(flatten)]
     output: OutputArguments,
