@@ -50,7 +50,7 @@ pub struct Context {
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,
-    /// Set before `shutdown` is cancelled if a recovery has ended the session.
+    /// Set before `shutdown` is cancelled if a recovery or a removal has ended the session.
     pub(crate) needs_restart: AtomicBool,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,
 }

@@ -118,8 +118,7 @@ impl Gateway {
         self.context.shutdown.cancelled().await;
     }
 
-    /// Whether a recovery stopped this gateway. Its view and caches are then invalid, and the
-    /// process must restart.
+    /// Whether a recovery or a removal ended this gateway's session, so that the process must restart.
     pub fn needs_restart(&self) -> bool {
         self.context.needs_restart.load(Ordering::Acquire)
     }

@@ -13,7 +13,9 @@ impl ToErrorCode for MembershipError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
             Self::NoSuchNode(_) => S3ErrorCode::NoSuchResource,
-            Self::Evacuation(_) | Self::Placement(_) => S3ErrorCode::InvalidRequest,
+            Self::GatewayRunning(_) | Self::Evacuation(_) | Self::Placement(_) => {
+                S3ErrorCode::InvalidRequest
+            }
             Self::Metadata(error) => error.to_error_code(),
         }
     }

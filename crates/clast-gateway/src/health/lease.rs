@@ -24,6 +24,9 @@ pub(super) async fn maintain_leases(context: Arc<Context>) {
     loop {
         tokio::time::sleep(RENEWAL_INTERVAL).await;
         match context.metadata.renew_lease(context.session).await {
+            Ok(()) if is_removed(&context) => {
+                return request_restart(&context, "`clast cluster remove`");
+            }
             Ok(()) => expire_overdue_leases(&context, &mut tracker).await,
             Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
                 tracing::error!("stopping: another process has registered with this bundle");
@@ -31,14 +34,23 @@ pub(super) async fn maintain_leases(context: Arc<Context>) {
                 return;
             }
             Err(MetadataError::Rejected(Rejection::SessionEnded)) => {
-                tracing::warn!("restarting: a recovery has ended this gateway's session");
-                context.needs_restart.store(true, Ordering::Release);
-                context.shutdown.cancel();
-                return;
+                return request_restart(&context, "a recovery");
             }
             Err(error) => tracing::warn!(%error, "cannot renew the lease"),
         }
     }
+}
+
+fn is_removed(context: &Context) -> bool {
+    let view = context.cluster.get_view();
+    view.get_gateway(context.session.gateway)
+        .is_some_and(GatewayRecord::is_removed)
+}
+
+fn request_restart(context: &Context, cause: &str) {
+    tracing::warn!("restarting: {cause} has ended this gateway's session");
+    context.needs_restart.store(true, Ordering::Release);
+    context.shutdown.cancel();
 }
 
 /// Expires this gateway's own lease, and returns whether it is expired.

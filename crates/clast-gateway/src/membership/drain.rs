@@ -1,10 +1,11 @@
-//! Drains, removes and reactivates nodes.
+//! Drains, removes and reactivates nodes, and removes stopped gateways.
 //!
 //! A node keeps serving each slot until its replacement is committed, so neither operation lowers
 //! redundancy, even if the cluster changes after the check. The check refuses what could not finish
 //! or would leave too few nodes for new writes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
@@ -19,7 +20,7 @@ use crate::Gateway;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MembershipRequest {
-    /// The node names.
+    /// The node names. A removal may also name gateways.
     pub names: BTreeSet<String>,
     /// Whether to check and report without changing anything.
     #[serde(default)]
@@ -35,6 +36,9 @@ pub struct MembershipReport {
     pub membership: String,
     /// The named nodes.
     pub nodes: Vec<NodeEvacuation>,
+    /// The named gateways.
+    #[serde(default)]
+    pub gateways: Vec<String>,
 }
 
 /// The slots that will leave one node.
@@ -56,6 +60,9 @@ pub enum MembershipError {
     /// A name is not in the node table.
     #[error("the cluster has no node named {0:?}")]
     NoSuchNode(String),
+    /// A gateway to remove has a lease.
+    #[error("gateway {0} is running; stop it, and wait until `clast status` lists it as down")]
+    GatewayRunning(String),
     /// The remaining nodes cannot hold the stored volumes.
     #[error("refused, because a volume would lose its tolerance; add or restart nodes first: {0}")]
     Evacuation(#[from] EvacuationError),
@@ -76,15 +83,26 @@ impl Gateway {
     ) -> Result<MembershipReport, MembershipError> {
         let context = &self.context;
         let view = context.cluster.refresh().await?;
+        let mut names = request.names;
+        let gateways: Vec<_> = (view.gateways())
+            .filter(|record| {
+                membership == Membership::Removing
+                    && view.topology().find_node(&record.name).is_none()
+                    && names.remove(&record.name)
+            })
+            .cloned()
+            .collect();
+        if let Some(record) = gateways
+            .iter()
+            .find(|record| record.is_live && !record.is_removed())
+        {
+            return Err(MembershipError::GatewayRunning(record.name.clone()));
+        }
         let find_node = |name: String| {
             let node = view.topology().find_node(&name).cloned();
             node.ok_or(MembershipError::NoSuchNode(name))
         };
-        let nodes: Vec<Node> = request
-            .names
-            .into_iter()
-            .map(find_node)
-            .collect::<Result<_, _>>()?;
+        let nodes: Vec<Node> = names.into_iter().map(find_node).collect::<Result<_, _>>()?;
         let (profile, checked_nodes) = (context.profile, nodes.clone());
         let check = move || check_change(profile, &view, checked_nodes, membership);
         let evacuations = tokio::task::spawn_blocking(check)
@@ -97,10 +115,15 @@ impl Gateway {
                 .await?;
             tracing::info!(node = node.name, %membership, "changed the membership of a node");
         }
+        for record in gateways.iter().filter(|_| !request.dry_run) {
+            context.metadata.remove_gateway(record.session).await?;
+            tracing::info!(gateway = record.name, "removed a gateway");
+        }
         Ok(MembershipReport {
             is_applied: !request.dry_run,
             membership: membership.to_string(),
             nodes: evacuations,
+            gateways: gateways.into_iter().map(|record| record.name).collect(),
         })
     }
 }
@@ -114,17 +137,19 @@ fn check_change(
     let rng = &mut rand::rng();
     let is_leaving = membership != Membership::Active;
     let mut topology = Topology::clone(view.topology());
-    let mut volume_ids = BTreeSet::new();
+    let mut leaving_nodes = BTreeSet::new();
     for node in nodes.iter().filter(|_| is_leaving) {
         topology.insert_node(Node {
             membership,
             ..node.clone()
         });
-        volume_ids.extend(view.get_node_volumes(node.id).map(|volume| volume.id));
+        leaving_nodes.insert(node.id);
     }
-    let volumes = volume_ids
-        .into_iter()
-        .filter_map(|id| Some(&**view.get_volume(id)?));
+    let volumes = (view.volumes().map(Arc::as_ref)).filter(|volume| {
+        volume
+            .iter_nodes()
+            .any(|node| leaving_nodes.contains(&node))
+    });
     let evacuations =
         plan_evacuation(profile, &topology, volumes, view.count_planned_slots(), rng)?;
     if is_leaving && nodes.iter().any(Node::is_writable) {

@@ -109,15 +109,17 @@ fn describe_cluster(
         .nodes()
         .filter(|node| node.membership != Membership::Removed);
     let nodes: Vec<_> = members.map(|node| describe_node(&view, node)).collect();
-    let unavailable_counts: Vec<_> = view
-        .volumes()
+    let unhealthy_volumes =
+        Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
+    let unavailable_counts: Vec<_> = unhealthy_volumes
+        .iter()
         .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
         .filter(|&count| count > 0)
         .collect();
     let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
     let findings = describe_findings(&view).findings.into_iter();
-    let damaged_volumes = view
-        .volumes()
+    let damaged_volumes = unhealthy_volumes
+        .iter()
         .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
     let durability =
         durability::assess_durability(context.profile, topology, view.volumes().map(AsRef::as_ref));
@@ -145,6 +147,7 @@ fn describe_cluster(
         nodes,
         gateways: view
             .gateways()
+            .filter(|record| !record.is_removed())
             .map(|record| describe_gateway(topology, record))
             .collect(),
     };
@@ -198,7 +201,10 @@ fn describe_repair(view: &ClusterView, remaining_seconds: Option<u64>) -> Repair
         exact_slot_count: counters.exact_slot_count,
         helper_count: counters.helper_count,
         chain_count: counters.chain_count,
-        active_transfer_count: view.volumes().map(|volume| volume.transfers.len()).sum(),
+        active_transfer_count: view
+            .volumes_with_transfers()
+            .map(|volume| volume.transfers.len())
+            .sum(),
     }
 }
 

@@ -142,8 +142,9 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
         find_nodes(|node| !node.is_up && node.slot_count == 0).map(|names| {
             format!("No data depends on {names}. Restart each, or run `clast cluster remove NAME`.")
         }),
-        format_names(stopped_gateways.map(|gateway| &gateway.name))
-            .map(|names| format!("Restart {names} if clients still use it.")),
+        format_names(stopped_gateways.map(|gateway| &gateway.name)).map(|names| {
+            format!("Restart {names} if clients still use it, or run `clast cluster remove NAME`.")
+        }),
     ]
     .into_iter()
     .flatten()

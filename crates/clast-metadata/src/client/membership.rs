@@ -2,15 +2,16 @@
 
 use std::net::SocketAddr;
 
-use clast_planner::{GatewayId, Node, VolumeId};
+use clast_planner::{GatewayId, GatewaySession, Node, VolumeId};
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::volume_files::ListVolumeFiles;
+use crate::cluster::gateways::RenewLease;
 use crate::cluster::retirement::{NeedsRegistration, RetireNode};
 use crate::cluster::settings::{GetSettings, ReplaceSettings};
 use crate::cluster::stuck_volumes::ReportStuckVolumes;
-use crate::{ClusterSettings, FileName, MAX_PAGE_LENGTH, StuckVolumes};
+use crate::{ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, StuckVolumes};
 
 impl<T: Transport> MetadataClient<T> {
     /// Applies `modify` to the current settings atomically, and returns the result.
@@ -37,6 +38,19 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn retire_node(&self, node: &Node) -> Result<bool> {
         let (node, revision) = (node.id, node.revision);
         self.propose_to_cluster(RetireNode { node, revision }).await
+    }
+
+    /// Ends `session` permanently. Its gateway is not listed until it registers again.
+    ///
+    /// This needs no command of its own, which a voter of an earlier release would not apply.
+    pub async fn remove_gateway(&self, session: GatewaySession) -> Result<()> {
+        let renewal_count = GatewayRecord::REMOVED_RENEWAL_COUNT;
+        self.propose_to_cluster(RenewLease {
+            session,
+            renewal_count,
+        })
+        .await?;
+        self.expire_lease(session, renewal_count).await.map(drop)
     }
 
     /// Returns whether the calling node must register again to be part of the cluster.

@@ -121,6 +121,16 @@ pub struct GatewayRecord {
     pub is_live: bool,
 }
 
+impl GatewayRecord {
+    /// The renewal count of a removed gateway. No renewal exceeds it, so the session has ended.
+    pub(crate) const REMOVED_RENEWAL_COUNT: u64 = i64::MAX as u64;
+
+    /// Returns whether an operator has removed the gateway since its last registration.
+    pub fn is_removed(&self) -> bool {
+        self.renewal_count == Self::REMOVED_RENEWAL_COUNT
+    }
+}
+
 /// A request to commit the records that are durable on every holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LengthAdvance {

@@ -97,10 +97,20 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
 
 impl Report for MembershipReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        writeln!(
-            output,
-            "NODE\tNEW STATE\tSLOTS TO MOVE\tTO OTHER SITES\tDATA"
-        )?;
+        for name in &self.gateways {
+            let verb = if self.is_applied {
+                "Removed"
+            } else {
+                "Would remove"
+            };
+            writeln!(output, "{verb} gateway {name}.")?;
+        }
+        if !self.nodes.is_empty() {
+            writeln!(
+                output,
+                "NODE\tNEW STATE\tSLOTS TO MOVE\tTO OTHER SITES\tDATA"
+            )?;
+        }
         for node in &self.nodes {
             writeln!(
                 output,

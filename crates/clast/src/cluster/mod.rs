@@ -17,7 +17,7 @@ pub enum ClusterCommand {
     Issue(issue::IssueArguments),
     /// Move all slots off nodes, which stay in the cluster
     Drain(membership::EvacuationArguments),
-    /// Move all slots off nodes, then remove the nodes permanently
+    /// Move all slots off nodes, then remove the nodes permanently; or remove stopped gateways
     Remove(membership::EvacuationArguments),
     /// Undo a drain, or cancel a removal that has not finished
     Activate(membership::NodeArguments),

@@ -365,3 +365,30 @@ async fn a_throttled_transfer_survives_its_newcomer_a_helper_and_its_coordinator
     assert!(actual[SLOT_HEADER_LENGTH..] == expected[SLOT_HEADER_LENGTH..]);
     fixture.verify_objects(1).await;
 }
+
+#[tokio::test]
+async fn removed_gateway_is_not_listed_until_it_runs_again() {
+    let fixture = Fixture::start("--gateways 2");
+    let wait_for_state = async |expected: Option<bool>| {
+        wait_until(&format!("is_up of gateway-1 is {expected:?}"), async || {
+            let mut gateways = fixture.get_status().await.gateways.into_iter();
+            let gateway = gateways.find(|gateway| gateway.name == "gateway-1");
+            gateway.map(|gateway| gateway.is_up) == expected
+        })
+        .await;
+    };
+    fixture.expect_refusal("cluster remove gateway-1", "gateway gateway-1 is running");
+    fixture
+        .cluster
+        .signal_processes(&["gateway-1"], Signal::STOP);
+    wait_for_state(Some(false)).await;
+    fixture.run_command("cluster remove gateway-1 --dry-run");
+    wait_for_state(Some(false)).await;
+    fixture.run_command("cluster remove gateway-1 --wait");
+    wait_for_state(None).await;
+
+    fixture
+        .cluster
+        .signal_processes(&["gateway-1"], Signal::CONT);
+    wait_for_state(Some(true)).await;
+}
