@@ -26,7 +26,10 @@ pub struct ClusterView {
     topology: Arc<Topology>,
     gateways: OrdMap<GatewayId, GatewayRecord>,
     volumes: OrdMap<VolumeId, Arc<Volume>>,
-    node_volumes: OrdMap<NodeId, OrdSet<VolumeId>>,
+    /// The number of volumes of which each node is a holder or a transfer target.
+    node_volume_counts: OrdMap<NodeId, usize>,
+    volumes_by_length: OrdSet<(u64, VolumeId)>,
+    open_volumes: OrdSet<VolumeId>,
     volumes_with_transfers: OrdSet<VolumeId>,
     stuck_volumes: OrdMap<GatewayId, StuckVolumes>,
     settings: ClusterSettings,
@@ -52,7 +55,7 @@ impl ClusterView {
         &self.topology
     }
 
-    /// Iterates over every gateway that has registered.
+    /// Iterates over every gateway that has registered, removed ones included.
     pub fn gateways(&self) -> impl Iterator<Item = &GatewayRecord> {
         self.gateways.values()
     }
@@ -94,24 +97,26 @@ impl ClusterView {
         older.volumes.diff(&self.volumes).map(get_id).collect()
     }
 
-    /// Iterates over the volumes of which `node` is a holder or a transfer target.
-    pub fn get_node_volumes(&self, node: NodeId) -> impl Iterator<Item = &Arc<Volume>> {
-        self.node_volumes
-            .get(&node)
-            .into_iter()
-            .flatten()
-            .filter_map(|&id| self.get_volume(id))
+    /// Iterates over the volumes by ascending committed length.
+    pub fn volumes_by_length(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        let entries = self.volumes_by_length.iter();
+        entries.filter_map(|&(_, id)| self.get_volume(id))
     }
 
-    /// Returns the length of [`Self::get_node_volumes`] without iterating.
+    /// Iterates over the volumes that have an owner, without visiting the others.
+    pub fn open_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        let ids = self.open_volumes.iter();
+        ids.filter_map(|&id| self.get_volume(id))
+    }
+
+    /// Returns the number of volumes of which `node` is a holder or a transfer target.
     pub fn count_node_volumes(&self, node: NodeId) -> usize {
-        self.node_volumes.get(&node).map_or(0, OrdSet::len)
+        self.node_volume_counts.get(&node).copied().unwrap_or(0)
     }
 
     /// Returns the number of slots that each node holds once the transfers under way commit.
     pub fn count_planned_slots(&self) -> BTreeMap<NodeId, usize> {
-        let nodes = self.node_volumes.iter();
-        let mut counts = BTreeMap::from_iter(nodes.map(|(&node, volumes)| (node, volumes.len())));
+        let mut counts = BTreeMap::from_iter(self.node_volume_counts.clone());
         for volume in self.volumes_with_transfers() {
             for transfer in &volume.transfers {
                 let holder = volume.slots[transfer.slot.as_usize()].node;
@@ -152,6 +157,11 @@ impl ClusterView {
     /// Looks up the state of the latest scrub pass over a volume.
     pub fn get_scrub_progress(&self, volume: VolumeId) -> Option<&ScrubProgress> {
         self.scrub_progress.get(&volume)
+    }
+
+    /// Iterates over the states of the latest scrub passes.
+    pub fn iter_scrub_progress(&self) -> impl Iterator<Item = &ScrubProgress> {
+        self.scrub_progress.values()
     }
 
     /// Looks up a bucket.
@@ -233,6 +243,9 @@ impl ClusterView {
             }
             Change::CommittedLength(id, length) => {
                 if let Some(volume) = self.volumes.get_mut(&id) {
+                    self.volumes_by_length
+                        .remove(&(volume.committed_length, id));
+                    self.volumes_by_length.insert((length, id));
                     Arc::make_mut(volume).committed_length = length;
                 }
             }
@@ -250,24 +263,37 @@ impl ClusterView {
 
     fn insert_volume(&mut self, volume: Volume) {
         let id = volume.id;
-        if volume.transfers.is_empty() {
-            self.volumes_with_transfers.remove(&id);
-        } else {
-            self.volumes_with_transfers.insert(id);
+        for (index, is_member) in [
+            (
+                &mut self.volumes_with_transfers,
+                !volume.transfers.is_empty(),
+            ),
+            (&mut self.open_volumes, volume.owner.is_some()),
+        ] {
+            if is_member {
+                index.insert(id);
+            } else {
+                index.remove(&id);
+            }
         }
-        let nodes = BTreeSet::from_iter(volume.iter_nodes());
-        let previous = self.volumes.insert(id, Arc::new(volume));
-        let previous_nodes =
-            BTreeSet::from_iter(previous.iter().flat_map(|volume| volume.iter_nodes()));
+        let (nodes, length) = (
+            BTreeSet::from_iter(volume.iter_nodes()),
+            volume.committed_length,
+        );
+        let mut previous_nodes = BTreeSet::new();
+        if let Some(previous) = self.volumes.insert(id, Arc::new(volume)) {
+            previous_nodes = previous.iter_nodes().collect();
+            self.volumes_by_length
+                .remove(&(previous.committed_length, id));
+        }
+        self.volumes_by_length.insert((length, id));
         for node in previous_nodes.difference(&nodes) {
-            let volumes = self.node_volumes.entry(*node).or_default();
-            volumes.remove(&id);
-            if volumes.is_empty() {
-                self.node_volumes.remove(node);
+            if let Some(count @ 2..) = self.node_volume_counts.remove(node) {
+                self.node_volume_counts.insert(*node, count - 1);
             }
         }
         for node in nodes.difference(&previous_nodes) {
-            self.node_volumes.entry(*node).or_default().insert(id);
+            *self.node_volume_counts.entry(*node).or_default() += 1;
         }
     }
 }

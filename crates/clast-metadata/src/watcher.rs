@@ -71,7 +71,7 @@ struct Replicator<T> {
     client: MetadataClient<T>,
     /// Ahead of the published view, and inconsistent, between the pages of one read.
     view: ClusterView,
-    /// The log index of the published view.
+    /// The log index at which the last page was read.
     applied_index: u64,
     interner: MatrixInterner,
     publisher: watch::Sender<Arc<ClusterView>>,
@@ -111,8 +111,8 @@ impl<T: Transport> Replicator<T> {
         }
     }
 
-    /// A long poll may be answered by a lagging replica. It is therefore not used to continue a
-    /// partial read, and one that brings nothing new is confirmed by a linearizable read.
+    /// A long poll may be answered by a lagging replica. A partial read, or a poll that brings
+    /// nothing new, is therefore followed by a linearizable read.
     async fn poll_changes(&mut self) -> Result<()> {
         let previous_index = self.applied_index;
         if self.is_published() {
@@ -125,8 +125,12 @@ impl<T: Transport> Replicator<T> {
         Ok(())
     }
 
+    /// Only the first page needs a quorum, because each later one is read at no lower log index.
     async fn read_to_end(&mut self) -> Result<()> {
-        while !self.read_page(None).await? {}
+        let mut continuation = None;
+        while !self.read_page(continuation).await? {
+            continuation = Some((self.applied_index, Duration::ZERO));
+        }
         Ok(())
     }
 
@@ -138,11 +142,9 @@ impl<T: Transport> Replicator<T> {
             .await?;
         let is_last = page.is_last;
         self.view.apply_page(page, &mut self.interner)?;
-        if is_last {
-            self.applied_index = applied_index;
-            if !self.is_published() {
-                self.publisher.send_replace(Arc::new(self.view.clone()));
-            }
+        self.applied_index = applied_index;
+        if is_last && !self.is_published() {
+            self.publisher.send_replace(Arc::new(self.view.clone()));
         }
         Ok(is_last)
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use thin_vec::ThinVec;
 
 /// Splits `range` into consecutive ranges of at most `length` bytes.
 pub fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
@@ -16,7 +17,8 @@ pub fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub struct RangeSet {
-    ranges: Vec<Range<u64>>,
+    /// One word while it is empty, as it is in almost every slot of the volume table.
+    ranges: ThinVec<Range<u64>>,
 }
 
 impl RangeSet {

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use clast_codec::Profile;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{GatewayId, NodeId, SiteId, Timestamp};
@@ -113,21 +114,29 @@ impl Node {
 }
 
 /// The node and site tables. Clones share the entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     nodes: BTreeMap<NodeId, Arc<Node>>,
+    /// A scan of the volume table tests this for every slot.
+    readable_nodes: FxHashSet<NodeId>,
     site_names: BTreeMap<SiteId, String>,
 }
 
 impl Topology {
     /// Inserts `node`, or replaces the entry with its ID.
     pub fn insert_node(&mut self, node: Node) {
+        if node.is_readable() {
+            self.readable_nodes.insert(node.id);
+        } else {
+            self.readable_nodes.remove(&node.id);
+        }
         self.nodes.insert(node.id, Arc::new(node));
     }
 
     /// Drops every node that is not in `ids`.
     pub fn retain_nodes(&mut self, ids: &BTreeSet<NodeId>) {
         self.nodes.retain(|id, _| ids.contains(id));
+        self.readable_nodes.retain(|id| ids.contains(id));
     }
 
     /// Records the name of `site`.
@@ -152,7 +161,7 @@ impl Topology {
 
     /// Returns whether the node exists and [is readable](Node::is_readable).
     pub fn is_readable(&self, id: NodeId) -> bool {
-        self.get_node(id).is_some_and(Node::is_readable)
+        self.readable_nodes.contains(&id)
     }
 
     /// Looks up the name of `site`.

@@ -1,6 +1,6 @@
 //! Audits every slot of this gateway's volumes, one batch at a time.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::time::{Instant, sleep};
+use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::scrub_schedule::ScrubSchedule;
 use super::{ObservedSlot, ScrubReport, describe_scrub};
@@ -37,50 +38,71 @@ pub(super) async fn run_scrubber(context: Arc<Context>) {
     let (mut tasks, mut running_volumes) = (FuturesUnordered::new(), HashSet::new());
     loop {
         let view = context.cluster.get_view();
-        overdue_volumes.set(describe_scrub(context, &view).overdue_volume_count as i64);
-        for id in list_due_volumes(context, &view) {
-            if tasks.len() < MAX_RUNNING_VOLUME_COUNT && running_volumes.insert(id) {
-                tasks.push(async move {
-                    if let Err(error) = scrub_volume(context, id).await {
-                        tracing::debug!(volume = %id, %error, "cannot commit scrub progress");
-                        sleep(MAX_SCAN_DELAY).await;
-                    }
-                    id
-                });
-            }
-        }
+        overdue_volumes.set(count_overdue_volumes(context, &view).await);
+        let mut due_volumes = list_due_volumes(context, &view).await;
         let get_assignment =
             |view: &ClusterView| (view.scrub_request(), Vec::from_iter(view.live_gateways()));
         let assignment = get_assignment(&view);
-        tokio::select! {
-            Some(id) = tasks.next() => drop(running_volumes.remove(&id)),
-            () = wait_for_view(context, |view| (get_assignment(view) != assignment).then_some(())) => {}
-            () = sleep((context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY)) => {}
+        let scan_time = Instant::now()
+            + (context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
+        loop {
+            while tasks.len() < MAX_RUNNING_VOLUME_COUNT
+                && let Some(id) = due_volumes.pop_front()
+            {
+                if running_volumes.insert(id) {
+                    tasks.push(async move {
+                        if let Err(error) = scrub_volume(context, id).await {
+                            tracing::debug!(volume = %id, %error, "cannot commit scrub progress");
+                            sleep(MAX_SCAN_DELAY).await;
+                        }
+                        id
+                    });
+                }
+            }
+            tokio::select! {
+                Some(id) = tasks.next() => {
+                    running_volumes.remove(&id);
+                    let view = context.cluster.get_view();
+                    if view.get_volume(id).is_some_and(|volume| is_due(context, &view, volume)) {
+                        due_volumes.push_front(id);
+                    }
+                }
+                () = wait_for_view(context, |view| (get_assignment(view) != assignment).then_some(())) => break,
+                () = sleep_until(scan_time) => break,
+            }
         }
     }
 }
 
-/// Lists this gateway's volumes that have work due, least recently scrubbed first.
-fn list_due_volumes(context: &Context, view: &ClusterView) -> Vec<VolumeId> {
-    let (schedule, now) = (
-        ScrubSchedule::new(context.get_scrub_interval(), view),
-        Timestamp::now(),
-    );
-    let mut ids: Vec<_> = view
-        .volumes()
-        .filter(|volume| {
-            schedule
-                .find_due_work(volume, view.get_scrub_progress(volume.id), now)
-                .is_some()
-        })
-        .map(|volume| volume.id)
-        .filter(|id| is_assigned(context, view, id.0))
-        .collect();
+async fn count_overdue_volumes(context: &Context, view: &ClusterView) -> i64 {
+    let schedule = ScrubSchedule::new(context.get_scrub_interval(), view);
+    let (now, mut overdue_count) = (Timestamp::now(), 0);
+    for progress in view.iter_scrub_progress() {
+        overdue_count += i64::from(schedule.is_overdue(progress, now));
+        consume_budget().await;
+    }
+    overdue_count
+}
+
+/// Returns whether `volume` is assigned to this gateway and has work due.
+fn is_due(context: &Context, view: &ClusterView, volume: &Volume) -> bool {
+    ScrubSchedule::new(context.get_scrub_interval(), view)
+        .find_due_work(volume, view.get_scrub_progress(volume.id), Timestamp::now())
+        .is_some_and(|_| is_assigned(context, view, volume.id.0))
+}
+
+/// Lists the volumes that are due, least recently scrubbed first.
+async fn list_due_volumes(context: &Context, view: &ClusterView) -> VecDeque<VolumeId> {
+    let mut ids = Vec::new();
+    for volume in view.volumes() {
+        ids.extend(is_due(context, view, volume).then_some(volume.id));
+        consume_budget().await;
+    }
     ids.sort_by_cached_key(|&id| {
         view.get_scrub_progress(id)
             .map(|progress| progress.completed_at)
     });
-    ids
+    ids.into()
 }
 
 /// Audits the due batches of a volume until the next checkpoint, and commits the progress.

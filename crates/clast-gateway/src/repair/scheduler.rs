@@ -1,7 +1,7 @@
 //! Starts repairs when they are due, and moves when few repairs are running.
 //!
-//! The volume table is scanned once, at start-up. After that only the volumes that a change
-//! affects are assessed for repair.
+//! A change of a volume causes the assessment of that volume. A change of a node's state affects a
+//! large part of the volume table, which is then scanned without blocking the runtime's thread.
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
@@ -11,6 +11,7 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, VolumeId};
+use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
 use super::coordinator::Coordinator;
@@ -32,7 +33,7 @@ struct Scheduler {
     context: Arc<Context>,
     coordinator: Arc<Coordinator>,
     view: Arc<ClusterView>,
-    /// The volumes that are unhealthy or have transfers, whichever gateway they are assigned to.
+    /// This gateway's volumes that are unhealthy or have transfers.
     degraded_volumes: HashSet<VolumeId>,
     queue: RepairQueue,
     sweep: Sweep,
@@ -61,14 +62,16 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
         tasks: JoinSet::new(),
         running_volumes: HashMap::new(),
     };
-    scheduler.assess_volumes(volumes);
+    scheduler.assess_volumes(volumes).await;
     let mut previous_time = Timestamp::now();
     loop {
         let now = Timestamp::now();
         if now < std::mem::replace(&mut previous_time, now) {
             // The clock has jumped back, so retry times may be arbitrarily far ahead.
             scheduler.queue.clear_all_backoffs();
-            scheduler.assess_volumes(scheduler.degraded_volumes.clone());
+            scheduler
+                .assess_volumes(scheduler.degraded_volumes.clone())
+                .await;
         }
         let next_start_time = scheduler.start_due_repairs(now);
         let timeout = next_start_time.map(|time| {
@@ -79,10 +82,10 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
         let may_move = scheduler.tasks.len() < MAX_MOVING_VOLUME_COUNT;
         tokio::select! {
             result = views.changed() => match result {
-                Ok(()) => scheduler.update_view(),
+                Ok(()) => scheduler.update_view().await,
                 Err(_) => return,
             },
-            Some(result) = scheduler.tasks.join_next_with_id() => scheduler.finish_repair(result),
+            Some(result) = scheduler.tasks.join_next_with_id() => scheduler.finish_repair(result).await,
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
             () = scheduler.sweep.wait_until_due(), if may_move => scheduler.start_move(),
         }
@@ -90,36 +93,50 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
 }
 
 impl Scheduler {
-    fn update_view(&mut self) {
+    async fn update_view(&mut self) {
         let previous = std::mem::replace(&mut self.view, self.context.cluster.get_view());
         let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
-        let changed_nodes = diff_node_states(&self.view, &previous);
-        for &node in &changed_nodes {
-            volumes.extend(self.view.get_node_volumes(node).map(|volume| volume.id));
-        }
+        let mut changed_nodes = diff_node_states(&self.view, &previous);
         if !changed_nodes.is_empty() {
             // The node may be the newcomer or the helper that a failed repair lacked.
             self.queue.clear_all_backoffs();
-        }
-        if !changed_nodes.is_empty() || !self.view.live_gateways().eq(previous.live_gateways()) {
             volumes.extend(&self.degraded_volumes);
             volumes.extend(self.stuck_reasons.lock().keys());
         }
-        self.assess_volumes(volumes);
+        changed_nodes.retain(|&node| self.view.count_node_volumes(node) > 0);
+        let is_reassigned = !self.view.live_gateways().eq(previous.live_gateways());
+        if is_reassigned || !changed_nodes.is_empty() {
+            for volume in self.view.volumes() {
+                if is_reassigned
+                    || volume
+                        .iter_nodes()
+                        .any(|node| changed_nodes.contains(&node))
+                {
+                    volumes.insert(volume.id);
+                }
+                consume_budget().await;
+            }
+        }
+        self.assess_volumes(volumes).await;
     }
 
-    fn assess_volumes(&mut self, volumes: HashSet<VolumeId>) {
+    async fn assess_volumes(&mut self, volumes: HashSet<VolumeId>) {
         let (context, view) = (&self.context, &self.view);
         let schedule = LazyCell::new(|| build_schedule(context, view));
         for id in volumes {
+            consume_budget().await;
             self.queue.remove_volume(id);
-            let degraded_volume = view.get_volume(id).filter(|volume| {
+            let volume = view
+                .get_volume(id)
+                .filter(|_| is_assigned(context, view, id.0));
+            let degraded_volume = volume.filter(|volume| {
                 !volume.transfers.is_empty() || !volume.is_healthy(view.topology())
             });
-            let is_draining = view
-                .get_volume(id)
-                .is_some_and(|volume| !list_draining_slots(view.topology(), volume).is_empty());
-            if (degraded_volume.is_none() && !is_draining) || !is_assigned(context, view, id.0) {
+            if degraded_volume.is_none()
+                && self.stuck_reasons.lock().contains_key(&id)
+                && volume
+                    .is_none_or(|volume| list_draining_slots(view.topology(), volume).is_empty())
+            {
                 self.stuck_reasons.lock().remove(&id);
             }
             let Some(volume) = degraded_volume else {
@@ -128,7 +145,7 @@ impl Scheduler {
                 continue;
             };
             self.degraded_volumes.insert(id);
-            if !is_assigned(context, view, id.0) || self.is_running(id) {
+            if self.is_running(id) {
                 continue;
             }
             if !volume.transfers.is_empty() {
@@ -172,7 +189,10 @@ impl Scheduler {
         self.running_volumes.values().any(|&id| id == volume)
     }
 
-    fn finish_repair(&mut self, result: Result<(task::Id, Result<(), RepairError>), JoinError>) {
+    async fn finish_repair(
+        &mut self,
+        result: Result<(task::Id, Result<(), RepairError>), JoinError>,
+    ) {
         // A lost quorum is no fault of one volume, and status reports it separately.
         let lacks_quorum = matches!(
             result,
@@ -199,8 +219,8 @@ impl Scheduler {
                 self.queue.record_failure(volume, Timestamp::now());
             }
         }
-        self.update_view();
-        self.assess_volumes([volume].into());
+        self.update_view().await;
+        self.assess_volumes([volume].into()).await;
     }
 
     fn update_metrics(&self) {

@@ -18,7 +18,7 @@ use super::is_assigned;
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 /// The pause between sweeps grows with the volume table, so their share of the CPU does not.
 const PAUSE_PER_VOLUME: Duration = Duration::from_millis(2);
-/// The most volumes examined without yielding to the runtime.
+/// The mean number of this gateway's volumes that are examined without yielding to the runtime.
 const BATCH_LENGTH: usize = 64;
 
 pub(super) struct Sweep {
@@ -53,7 +53,7 @@ impl Sweep {
         }
         let planner = coordinator.planner.build_move_planner(view);
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
-            .take(BATCH_LENGTH)
+            .take(BATCH_LENGTH * view.live_gateways().count().max(1))
             .filter(|id| is_assigned(&coordinator.context, view, id.0))
             .filter_map(|id| view.get_volume(id))
             .filter(|volume| volume.transfers.is_empty() && volume.is_healthy(view.topology()))

@@ -53,6 +53,10 @@ pub(super) fn assess_durability<'a>(
         if data_length == 0 {
             continue;
         }
+        if volume.is_healthy(topology) {
+            *report.volume_counts_by_margin.entry(tolerance).or_default() += 1;
+            continue;
+        }
         let available = Vec::from_iter(
             (volume.slots.iter().enumerate()).filter(|(_, slot)| slot.is_available(topology)),
         );

@@ -136,7 +136,7 @@ impl Opener {
     /// Seals volumes that were opened by a command whose response never arrived.
     fn seal_orphaned_volumes(&self) {
         let owner = Some(self.context.session);
-        for volume in self.context.cluster.get_view().volumes() {
+        for volume in self.context.cluster.get_view().open_volumes() {
             if volume.owner == owner && self.owned_volumes.lock().insert(volume.id) {
                 self.seal_volume(volume.id, volume.current_write_epoch());
             }
@@ -166,7 +166,7 @@ impl Opener {
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
-                if !is_urgent && (view.volumes()).any(|volume| self.is_reusable(&view, volume)) {
+                if !is_urgent && self.iter_reusable_volumes(&view).next().is_some() {
                     return Err(OpenError::Deferred);
                 }
                 let volume = metadata.create_volume(session, matrix, holders).await?;
@@ -220,10 +220,15 @@ impl Opener {
     }
 
     /// Returns whether `volume` can be reopened once its slots and holders are healthy.
-    fn is_reusable(&self, view: &ClusterView, volume: &Volume) -> bool {
-        has_room(&self.context, volume.committed_length)
-            && volume.owner.is_none()
-            && view.security().has_current_tag_key(volume.id)
+    fn iter_reusable_volumes<'view>(
+        &self,
+        view: &'view ClusterView,
+    ) -> impl Iterator<Item = &'view Arc<Volume>> {
+        view.volumes_by_length()
+            .take_while(|volume| has_room(&self.context, volume.committed_length))
+            .filter(|volume| {
+                volume.owner.is_none() && view.security().has_current_tag_key(volume.id)
+            })
     }
 
     /// Chooses at random, so that gateways seldom compete for one volume.
@@ -233,14 +238,13 @@ impl Opener {
         is_usable: impl Fn(&Node) -> bool,
     ) -> Option<&'view Arc<Volume>> {
         let is_reopenable = |volume: &&Arc<Volume>| {
-            self.is_reusable(view, volume)
-                && volume.transfers.is_empty()
+            volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
                 && volume.slots.iter().all(|slot| {
                     slot.is_intact() && view.topology().get_node(slot.node).is_some_and(&is_usable)
                 })
         };
-        view.volumes()
+        self.iter_reusable_volumes(view)
             .filter(is_reopenable)
             .choose(&mut rand::rng())
     }

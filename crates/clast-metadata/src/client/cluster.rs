@@ -64,7 +64,10 @@ impl<T: Transport> MetadataClient<T> {
         after_revision: u64,
         long_poll: Option<(u64, Duration)>,
     ) -> Result<(ChangePage, u64)> {
-        let query = ListChanges { after_revision };
+        let query = ListChanges {
+            after_revision,
+            accepts_compression: true,
+        };
         let query = if self.is_for_recovery {
             encode_request::<ClusterQuery>(ListUnreconciledChanges(query))
         } else {
@@ -78,7 +81,8 @@ impl<T: Transport> MetadataClient<T> {
             }
             None => self.transport.query(GroupId::Cluster, query).await?,
         };
-        Ok((decode_response(&reply)?, reply.applied_index))
+        let page: ChangePage = decode_response(&reply)?;
+        Ok((page.decompress_changes()?, reply.applied_index))
     }
 
     async fn prepare_claim(&self) -> Result<RegistrationClaim> {

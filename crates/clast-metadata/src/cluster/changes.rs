@@ -7,8 +7,11 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use clast_codec::{Hash, Matrix};
 use clast_planner::{GatewayId, Generation, Node, NodeId, SiteId, VolumeId};
 use clast_raft::{ReadView, Transaction};
@@ -28,9 +31,11 @@ use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
 use crate::error::Outcome;
 use crate::request::Query;
-use crate::{AccessKey, Bucket, GatewayRecord, RepairCounters};
+use crate::{AccessKey, Bucket, GatewayRecord, MetadataError, RepairCounters};
 
-const CHANGES_PER_PAGE: usize = 512;
+const CHANGES_PER_PAGE: usize = 8192;
+const VOLUMES_PER_PAGE: usize = 512;
+const MIN_COMPRESSED_CHANGE_COUNT: usize = 32;
 
 /// A unit of replication.
 #[derive(Serialize, Deserialize)]
@@ -128,6 +133,8 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListChanges {
     pub after_revision: u64,
+    #[serde(default)]
+    pub accepts_compression: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,39 +142,66 @@ pub(crate) struct ChangePage {
     pub changes: Vec<Change>,
     /// The matrices of the volumes in `changes`.
     pub matrices: BTreeMap<Hash, Arc<Matrix>>,
+    /// Replaces `changes` and `matrices`: their encoding as an LZ4 block, prefixed by its length.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    compressed: Option<Bytes>,
     /// The `after_revision` of the next request.
     pub revision: u64,
     pub is_last: bool,
     pub next_generation: Generation,
 }
 
+impl ChangePage {
+    fn compress_changes(&mut self) {
+        let content = (mem::take(&mut self.changes), mem::take(&mut self.matrices));
+        self.compressed = Some(lz4_flex::compress_prepend_size(&encoding::encode(&content)).into());
+    }
+
+    pub(crate) fn decompress_changes(mut self) -> Result<Self, MetadataError> {
+        let describe_error = |error: &dyn Display| {
+            MetadataError::Protocol(format!("malformed page of changes: {error}"))
+        };
+        if let Some(compressed) = self.compressed.take() {
+            let bytes = lz4_flex::decompress_size_prepended(&compressed)
+                .map_err(|error| describe_error(&error))?;
+            (self.changes, self.matrices) =
+                encoding::decode(&bytes).map_err(|error| describe_error(&error))?;
+        }
+        Ok(self)
+    }
+}
+
 impl Query for ListChanges {
     type Response = ChangePage;
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<ChangePage> {
-        let rows = CHANGES.scan_page(
-            view,
-            (),
-            self.after_revision.saturating_add(1),
-            CHANGES_PER_PAGE,
-        )?;
         let mut page = ChangePage {
-            changes: Vec::with_capacity(rows.len()),
+            changes: Vec::new(),
             matrices: BTreeMap::new(),
-            revision: rows
-                .last()
-                .map_or(self.after_revision, |&(revision, _)| revision),
-            is_last: rows.len() < CHANGES_PER_PAGE,
+            compressed: None,
+            revision: self.after_revision,
+            is_last: true,
             next_generation: get_next_generation(view)?,
         };
-        for (_, entity) in rows {
+        let mut volume_count = 0;
+        for row in CHANGES.scan_prefix(view, (), self.after_revision.saturating_add(1))? {
+            if page.changes.len() == CHANGES_PER_PAGE || volume_count == VOLUMES_PER_PAGE {
+                page.is_last = false;
+                break;
+            }
+            let (revision, entity) = row?;
             let change = load_change(view, entity)?;
-            if let Change::Volume(volume) = &change
-                && let Entry::Vacant(entry) = page.matrices.entry(volume.matrix)
-            {
-                entry.insert(MATRICES.get_referenced(view, volume.matrix)?);
+            if let Change::Volume(volume) = &change {
+                volume_count += 1;
+                if let Entry::Vacant(entry) = page.matrices.entry(volume.matrix) {
+                    entry.insert(MATRICES.get_referenced(view, volume.matrix)?);
+                }
             }
             page.changes.push(change);
+            page.revision = revision;
+        }
+        if self.accepts_compression && page.changes.len() >= MIN_COMPRESSED_CHANGE_COUNT {
+            page.compress_changes();
         }
         Ok(page)
     }

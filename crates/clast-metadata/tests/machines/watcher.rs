@@ -31,9 +31,10 @@ async fn incremental_view_equals_a_new_load() {
     assert_eq!(**after.get_volume(volume.id).unwrap(), repaired);
     assert_eq!(**before.get_volume(volume.id).unwrap(), volume);
     assert_eq!(after.diff_volumes(&before), [volume.id]);
+    assert_eq!(after.count_node_volumes(NodeId(1)), 1);
     assert!(
         after
-            .get_node_volumes(NodeId(1))
+            .open_volumes()
             .map(|volume| volume.id)
             .eq([unchanged.id])
     );
@@ -102,6 +103,9 @@ async fn paged_load_under_concurrent_appends_is_complete_and_shares_matrices() {
         assert_eq!(**replica, fixture.reload_volume(volume).await);
         assert!(Arc::ptr_eq(&replica.matrix, &first.matrix));
     }
+    let mut expected = Vec::from_iter(view.volumes());
+    expected.sort_by_key(|volume| volume.committed_length);
+    assert!(view.volumes_by_length().eq(expected));
     let slots = fixture.connect_node(1).get_own_slots().await.unwrap().slots;
     assert!(
         slots

@@ -29,6 +29,16 @@ struct Site<'a> {
     /// The totals of `writable_nodes`.
     slot_count: usize,
     capacity: f64,
+    /// The largest absolute deviation of `writable_nodes`.
+    max_deviation: f64,
+}
+
+impl Site<'_> {
+    /// Returns the excess of `slot_count` over the share of `node`, in multiples of the tolerance.
+    fn compute_deviation(&self, node: &Node, slot_count: usize) -> f64 {
+        let share = self.slot_count as f64 * get_capacity(node) / self.capacity;
+        (slot_count as f64 - share) / (share * BALANCE_TOLERANCE).max(1.0)
+    }
 }
 
 /// Plans moves against one topology and one count of slots per node.
@@ -60,6 +70,12 @@ impl<'a> MovePlanner<'a> {
                 site.slot_count += slot_counts.get(&node.id).unwrap_or(&0);
                 site.capacity += get_capacity(node);
             }
+        }
+        for site in sites.values_mut() {
+            let deviations = site.writable_nodes.iter().map(|node| {
+                site.compute_deviation(node, slot_counts.get(&node.id).copied().unwrap_or(0))
+            });
+            site.max_deviation = deviations.map(f64::abs).fold(0.0, f64::max);
         }
         Self {
             profile,
@@ -188,8 +204,7 @@ impl<'a> MovePlanner<'a> {
         // interrupt a writer.
         let threshold = if volume.owner.is_some() { 2.0 } else { 1.0 };
         let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
-        let nodes = &self.sites[&site].writable_nodes;
-        if volume.committed_length == 0 || !nodes.iter().any(is_unbalanced) {
+        if volume.committed_length == 0 || self.sites[&site].max_deviation <= threshold {
             return None;
         }
         let mut holders: Vec<_> = volume
@@ -248,11 +263,8 @@ impl<'a> MovePlanner<'a> {
         ((self.get_slot_count(node.id) + extra_count) as f64 / get_capacity(node)).to_bits()
     }
 
-    /// Returns the excess of `node` over its share of its site, in multiples of the tolerance.
     fn get_deviation(&self, node: &Node) -> f64 {
-        let site = &self.sites[&node.site];
-        let share = site.slot_count as f64 * get_capacity(node) / site.capacity;
-        (self.get_slot_count(node.id) as f64 - share) / (share * BALANCE_TOLERANCE).max(1.0)
+        self.sites[&node.site].compute_deviation(node, self.get_slot_count(node.id))
     }
 }
 

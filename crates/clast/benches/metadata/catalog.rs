@@ -1,0 +1,177 @@
+//! The manifests of a seismic network, and queries on them.
+//!
+//! 9,000 stations each write a file of 48 MiB and three channels every 1,000 s, which is 39 TB a
+//! day. Keys start with the station, so inserts are scattered over the whole key range.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use clast_codec::Hash;
+use clast_metadata::{
+    Attachment, ChunkRef, ListRequest, MAX_PAGE_LENGTH, Manifest, ManifestInsert, MetadataClient,
+    ObjectAttributes, RowSelector, SecondaryRow, UniqueId,
+};
+use clast_planner::{ChunkAddress, Timestamp, VolumeId, WriteEpoch};
+use futures::future::try_join_all;
+use rand::{random, random_range};
+
+use crate::PROFILE;
+use crate::hosts::retry_request;
+use crate::measurement::measure_latency;
+use crate::volumes::SLOT_LENGTH;
+
+const BUCKET: &str = "waveforms";
+const STATION_COUNT: u64 = 9000;
+const CHANNELS: [&str; 3] = ["HHE", "HHN", "HHZ"];
+const CHUNKS_PER_FILE: u64 = 12;
+const RECORD_LENGTH: u64 = 132_224;
+const FILE_DURATION_NS: i64 = 1_000_000_000_000;
+const FIRST_SAMPLE_TIME_NS: i64 = 1_800_000_000_000_000_000;
+const FILES_PER_DAY: u64 = 86;
+const WRITERS_PER_SHARD: u64 = 64;
+
+fn format_station(index: u64) -> String {
+    format!("S{:04}", index % STATION_COUNT)
+}
+
+fn format_key(index: u64) -> String {
+    let (station, period) = (format_station(index), index / STATION_COUNT);
+    let (day, part) = (period / FILES_PER_DAY, period % FILES_PER_DAY);
+    let (year, day) = (2027 + day / 365, 1 + day % 365);
+    format!("BK/{station}/{year}/{day:03}/BK.{station}.00.{year}.{day:03}.{part:02}.mseed")
+}
+
+fn get_start_time(index: u64) -> i64 {
+    FIRST_SAMPLE_TIME_NS + (index / STATION_COUNT) as i64 * FILE_DURATION_NS
+}
+
+fn list_names(index: u64, channel: &str) -> [String; 4] {
+    ["BK", &format_station(index), "00", channel].map(str::to_owned)
+}
+
+/// Builds the manifest of the file `index`, whose chunks alternate between two volumes.
+pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
+    let chunks = Arc::<[_]>::from_iter((0..=CHUNKS_PER_FILE).map(|chunk_index| {
+        let number = index * (CHUNKS_PER_FILE + 1) + chunk_index;
+        let position = number / 2 * RECORD_LENGTH;
+        let address = ChunkAddress {
+            volume: VolumeId(1 + position / SLOT_LENGTH * 2 + number % 2),
+            write_epoch: WriteEpoch(1),
+            offset: position % SLOT_LENGTH,
+            length: PROFILE.chunk_size() as u32,
+        };
+        ChunkRef {
+            address,
+            hash: Hash(random()),
+        }
+    }));
+    let size = CHUNKS_PER_FILE * PROFILE.chunk_size() as u64;
+    let start_time = get_start_time(index);
+    let build_row = |channel| {
+        let value = serde_json::json!({"V1": {
+            "quality": "Data",
+            "section": {"start": random::<u16>(), "end": random::<u16>()},
+            "sample_rate": 100.0,
+        }});
+        SecondaryRow {
+            names: list_names(index, channel),
+            interval: start_time..=start_time + FILE_DURATION_NS - 1,
+            value: clast_rpc::encoding::encode(&value).into(),
+        }
+    };
+    ManifestInsert {
+        manifest: Manifest {
+            bucket: bucket.to_owned(),
+            key: format_key(index),
+            size,
+            content_hash: Hash(random()),
+            crc64: random(),
+            etag: hex::encode(random::<[u8; 16]>()),
+            part_sizes: vec![size],
+            chunks: chunks[1..].into(),
+            created_at: Timestamp::now(),
+            write_id: UniqueId::generate(),
+            attributes: ObjectAttributes {
+                headers: [("content-type".into(), "application/vnd.fdsn.mseed".into())].into(),
+                ..ObjectAttributes::default()
+            },
+            attachments: vec![Attachment {
+                name: "time-index".to_owned(),
+                inline: Bytes::new(),
+                chunks: chunks[..1].into(),
+            }],
+            mac: random(),
+        },
+        owned_chunks: chunks,
+        secondary_rows: CHANNELS.map(build_row).into(),
+    }
+}
+
+pub async fn load_manifests(client: &MetadataClient, indices: Range<u64>) -> anyhow::Result<()> {
+    let writer_count = WRITERS_PER_SHARD * u64::from(client.raft().get_catalog_shard_count());
+    let writers = (0..writer_count).map(|offset| {
+        let (client, indices) = (client.clone(), indices.start + offset..indices.end);
+        tokio::spawn(async move {
+            for index in indices.step_by(writer_count as usize) {
+                let insert = build_insert(BUCKET, index);
+                retry_request(|| client.insert_manifest(insert.clone())).await?;
+            }
+            anyhow::Ok(())
+        })
+    });
+    try_join_all(writers).await?.into_iter().collect()
+}
+
+pub async fn measure_queries(client: &MetadataClient, file_count: u64) -> anyhow::Result<()> {
+    measure_latency("Lookup", 5000, async || {
+        let key = format_key(random_range(..file_count));
+        let manifest = client.get_manifest(BUCKET, &key).await?;
+        ensure!(manifest.is_some_and(|manifest| manifest.key == key));
+        Ok(())
+    })
+    .await?;
+    measure_latency("Lookup of an absent key", 200, async || {
+        let key = format_key(file_count + random_range(..file_count));
+        ensure!(client.get_manifest(BUCKET, &key).await?.is_none());
+        Ok(())
+    })
+    .await?;
+    for (name, delimiter) in [
+        ("Listing of 1,000 keys", None),
+        ("Listing of 1,000 prefixes", Some("/")),
+    ] {
+        measure_latency(name, 30, async || {
+            let request = ListRequest {
+                bucket: BUCKET.to_owned(),
+                prefix: "BK/".to_owned(),
+                delimiter: delimiter.map(str::to_owned),
+                start_after: Some(format_key(random_range(
+                    ..STATION_COUNT - MAX_PAGE_LENGTH as u64,
+                ))),
+                limit: MAX_PAGE_LENGTH,
+            };
+            let page = client.list_objects(&request).await?;
+            ensure!(page.items.len() + page.common_prefixes.len() == MAX_PAGE_LENGTH);
+            Ok(())
+        })
+        .await?;
+    }
+    measure_latency("Time query of one channel", 200, async || {
+        let index = random_range(..file_count);
+        let selector = RowSelector {
+            patterns: list_names(index, CHANNELS[0]).map(|name| vec![name]),
+            interval: get_start_time(index)..=get_start_time(index) + FILE_DURATION_NS / 2,
+        };
+        let rows = client
+            .find_secondary_rows(&[BUCKET.to_owned()], &[selector], 1)
+            .await?;
+        ensure!(
+            rows.first()
+                .is_some_and(|(_, row)| row.key == format_key(index))
+        );
+        Ok(())
+    })
+    .await
+}

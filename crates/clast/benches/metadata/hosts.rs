@@ -1,0 +1,186 @@
+//! Nodes that host Raft groups and answer probes, but store no slot files.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use clast_metadata::{MetadataClient, MetadataError, NodeRegistration, create_machines};
+use clast_node::protocol::{ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic, SlotError};
+use clast_planner::NodeId;
+use clast_raft::{HostConfig, RaftClient, RaftHost, Timing};
+use clast_rpc::{Authority, Client, Lane, Method, Payload, Role, Router, TransportConfig};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+use walkdir::WalkDir;
+
+use crate::measurement::wait_until;
+use crate::{Options, PROFILE};
+
+const NODE_CAPACITY: u64 = 400_000_000_000_000;
+
+/// Makes the probes of a node fail, or succeed again.
+#[derive(Serialize, Deserialize)]
+pub struct SetFailure(pub bool);
+
+impl Method for SetFailure {
+    const ID: u16 = 9000;
+    const LANE: Lane = Lane::Control;
+    const CALLERS: &'static [Role] = &[Role::Gateway];
+    type Response = ();
+    type Error = ();
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub name: String,
+    host: RaftHost,
+    directory: PathBuf,
+}
+
+pub struct Cluster {
+    /// The nodes of each site are consecutive.
+    pub nodes: Vec<Node>,
+    pub authority: Authority,
+    pub seed: SocketAddr,
+    pub client: MetadataClient,
+    pub directories: Vec<TempDir>,
+}
+
+impl Cluster {
+    pub async fn start(options: &Options) -> anyhow::Result<Self> {
+        let authority = Authority::generate(PROFILE, options.shards)?;
+        let transport = TransportConfig::default();
+        let directories = options.directories.iter().map(TempDir::new_in);
+        let directories = directories.collect::<Result<Vec<_>, _>>()?;
+        let listeners = (0..options.nodes_per_site as usize * PROFILE.group_count())
+            .map(|_| clast_rpc::bind_listener(([127, 0, 0, 1], 0).into()))
+            .collect::<Result<Vec<_>, _>>()?;
+        let seed = listeners[0].local_addr()?;
+        let nodes = listeners
+            .into_iter()
+            .enumerate()
+            .map(async |(index, listener)| {
+                let (name, address) = (format!("node-{index}"), listener.local_addr()?);
+                let site = format!("site-{}", index / options.nodes_per_site as usize);
+                let bundle = authority.issue(Role::Node, &name, &site)?;
+                let directory = directories[index % directories.len()].path().join(&name);
+                let config = HostConfig {
+                    directory: directory.clone(),
+                    advertised_address: address,
+                    seeds: vec![seed],
+                    may_bootstrap: true,
+                    voter_count: options.voters.into(),
+                    timing: Timing::default(),
+                };
+                let (rpc, mut router) = (Client::new(&bundle, transport), build_router());
+                let host =
+                    RaftHost::start(config, &bundle, rpc, create_machines(PROFILE), &mut router)
+                        .await?;
+                tokio::spawn(clast_rpc::serve(
+                    listener,
+                    bundle,
+                    transport,
+                    router,
+                    CancellationToken::new(),
+                ));
+                let client = MetadataClient::new(host.get_client());
+                let registration = NodeRegistration {
+                    address,
+                    capacity_bytes: NODE_CAPACITY,
+                    free_bytes: NODE_CAPACITY / 10,
+                };
+                let id = retry_request(|| client.register_node(registration.clone()))
+                    .await?
+                    .node;
+                anyhow::Ok(Node {
+                    id,
+                    name,
+                    host,
+                    directory,
+                })
+            });
+        let nodes = try_join_all(nodes).await?;
+        let bundle = authority.issue(Role::Gateway, "loader", "site-0")?;
+        let raft = RaftClient::new(Client::new(&bundle, transport), &bundle, vec![seed], None);
+        wait_until("every group has a leader", async || {
+            let groups = raft.describe_groups().await;
+            groups.iter().all(|group| group.leader.is_some())
+        })
+        .await?;
+        Ok(Self {
+            nodes,
+            authority,
+            seed,
+            client: MetadataClient::new(raft),
+            directories,
+        })
+    }
+
+    /// Lists the replica directories whose names start with `prefix`.
+    pub fn list_replicas(&self, prefix: &str) -> Vec<PathBuf> {
+        (self.nodes.iter())
+            .flat_map(|node| node.directory.join("replicas").read_dir())
+            .flatten()
+            .flatten()
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix))
+            .map(|entry| entry.path())
+            .collect()
+    }
+
+    /// Sums the files of [`Self::list_replicas`], without the journals, whose size is bounded.
+    pub fn measure_table_size(&self, prefix: &str) -> u64 {
+        (self.list_replicas(prefix).into_iter())
+            .flat_map(|replica| WalkDir::new(replica.join("store/keyspaces")))
+            .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+            .sum()
+    }
+
+    pub async fn shut_down(self) {
+        join_all(self.nodes.iter().map(|node| node.host.shut_down())).await;
+    }
+}
+
+fn build_router() -> Router {
+    let mut router = Router::new();
+    let has_failed = Arc::new(AtomicBool::new(false));
+    router.register({
+        let has_failed = Arc::clone(&has_failed);
+        move |_, SetFailure(value), _| {
+            has_failed.store(value, Ordering::Relaxed);
+            async { Ok(((), Payload::empty())) }
+        }
+    });
+    router.register(move |_, Probe, _| {
+        let report = NodeReport {
+            ready: true,
+            boot_id: 0,
+            capacity_bytes: NODE_CAPACITY,
+            free_bytes: NODE_CAPACITY / 10,
+            used_bytes: 0,
+            lost_slots: Vec::new(),
+            repair_traffic: RepairTraffic::default(),
+        };
+        std::future::ready(match has_failed.load(Ordering::Relaxed) {
+            true => Err(SlotError::NotReady),
+            false => Ok((report, Payload::empty())),
+        })
+    });
+    router.register(|_, ListSlots, _| async { Ok((Vec::new(), Payload::empty())) });
+    router.register(|_, _: OpenSlot, _| async { Ok(((), Payload::empty())) });
+    router
+}
+
+/// Repeats `request` while its group is unavailable, which a saturating load can cause.
+pub async fn retry_request<T, F: Future<Output = Result<T, MetadataError>>>(
+    request: impl Fn() -> F,
+) -> Result<T, MetadataError> {
+    loop {
+        match request().await {
+            Err(MetadataError::Unavailable(_)) => {}
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Measures how the cost of metadata depends on the number of volumes and files.
+//!
+//! One process hosts the real Raft groups behind real connections, and a second runs a real
+//! gateway. Only the slot files are absent. Every figure is taken at a tenth of the requested size
+//! and at the full size. docs/metadata.md has the command and the results.
+
+mod catalog;
+mod gateway;
+mod hosts;
+mod measurement;
+#[path = "../../src/memory.rs"]
+mod memory;
+mod replacement;
+mod volumes;
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use bytesize::ByteSize;
+use clap::Parser;
+use clast_codec::Profile;
+use clast_raft::GroupId;
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use crate::hosts::Cluster;
+use crate::measurement::{print_result, read_anonymous_memory};
+
+const PROFILE: Profile = Profile::DEFAULT;
+
+/// Loads volumes and manifests through Raft, and measures operations on them.
+#[derive(Parser)]
+struct Options {
+    /// Number of volumes at the full size
+    #[arg(long, default_value_t = 14_000, value_parser = clap::value_parser!(u64).range(10..))]
+    volumes: u64,
+    /// Number of manifests at the full size
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(90_000..))]
+    files: u64,
+    /// Number of nodes in each of the six sites
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(30..))]
+    nodes_per_site: u32,
+    /// Number of catalog shards
+    #[arg(long, default_value_t = 32)]
+    shards: u32,
+    /// Number of voters of each group. A real cluster has 23, and each stores all of its group
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=23))]
+    voters: u8,
+    /// Directory for the temporary stores. With several, the nodes take them in turn
+    #[arg(long = "directory", value_name = "DIR", default_values_os_t = [std::env::temp_dir()])]
+    directories: Vec<PathBuf>,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+    #[command(flatten)]
+    gateway: Option<gateway::ChildOptions>,
+}
+
+#[tokio::main]
+async fn measure_cluster(options: &Options) -> anyhow::Result<()> {
+    memory::allow_huge_pages(false);
+    tokio::spawn(memory::trim_periodically());
+    let cluster = Cluster::start(options).await?;
+    let (mut volume_count, mut file_count) = (0, 0);
+    for divisor in [10, 1] {
+        let new_volume_count = options.volumes / divisor - volume_count;
+        let new_files = file_count..options.files / divisor;
+        (volume_count, file_count) = (options.volumes / divisor, new_files.end);
+        println!("{volume_count} volumes, {file_count} files");
+        let start = Instant::now();
+        tokio::try_join!(
+            volumes::load_volumes(&cluster, new_volume_count),
+            catalog::load_manifests(&cluster.client, new_files)
+        )?;
+        print_result("Loading", format!("{:.1?}", start.elapsed()));
+        print_result("Memory of all nodes", read_anonymous_memory()?);
+        let [cluster_size, catalog_size] = ["cluster", "catalog"]
+            .map(|prefix| cluster.measure_table_size(prefix) / u64::from(options.voters));
+        print_result("Tables of the cluster group", ByteSize(cluster_size));
+        print_result("Tables of all shards", ByteSize(catalog_size));
+        catalog::measure_queries(&cluster.client, file_count).await?;
+        gateway::run_child(&cluster).await?;
+        for group in [GroupId::Cluster, GroupId::Catalog(0)] {
+            replacement::measure_replacement(&cluster, group).await?;
+        }
+    }
+    cluster.shut_down().await;
+    Ok(())
+}
+
+fn main() -> anyhow::Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit)?;
+    tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_env("CLAST_LOG"))
+        .with_writer(std::io::stderr)
+        .init();
+    let options = Options::parse();
+    match &options.gateway {
+        Some(options) => gateway::measure_gateway(options),
+        None => measure_cluster(&options),
+    }
+}
