@@ -12,7 +12,7 @@
 //! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`], [`Buffer`] |
 //! | Recode | [`draw_combination`], [`solve_weights`], [`RankTracker`], [`multiply`], [`multiply_add`] |
 //! | Detect forged fragments, even after recoding | [`TagKey`], [`combine_tags`], [`AuditProver`] |
-//! | Verify content | [`hash_symbol`], [`hash_chunk`], [`hash_file`] |
+//! | Verify content | [`hash_symbol`], [`hash_chunk`], [`hash_file`], [`Md5`] |
 //!
 //! # Example
 //!
@@ -78,6 +78,7 @@ mod hash;
 mod kernel;
 mod loss_search;
 mod matrix;
+mod md5;
 mod profile;
 mod span;
 mod tag;
@@ -92,6 +93,7 @@ pub use hash::{Hash, hash_chunk, hash_chunk_bytes, hash_file, hash_symbol};
 pub use kernel::{Kernel, KernelError, multiply, multiply_add};
 pub use loss_search::search_fatal_loss;
 pub use matrix::Matrix;
+pub use md5::Md5;
 pub use profile::{Profile, ProfileError};
 pub use span::{RankTracker, combine_rows, solve_weights};
 pub use tag::{Tag, TagKey, combine_tags};

@@ -72,7 +72,7 @@ pub(super) async fn receive_body<T>(
         .trailing_headers
         .as_ref()
         .and_then(|trailers| trailers.take());
-    let digests = verifier.verify(&trailers.unwrap_or_default())?;
+    let digests = verifier.verify(content.md5, &trailers.unwrap_or_default())?;
     Ok((content, digests))
 }
 

@@ -97,7 +97,7 @@ pub(super) async fn copy_part(
         .objects()
         .copy_content(&source, range, get_access_key(&request), verifier);
     let (content, verifier) = copy.await.map_s3_error()?;
-    let digests = verifier.verify(&HeaderMap::new())?;
+    let digests = verifier.verify(content.md5, &HeaderMap::new())?;
     let fields = digests
         .checksum
         .as_ref()
@@ -160,11 +160,7 @@ async fn compute_checksum(
     let verifier = gateway
         .objects()
         .observe_object(source, access_key, verifier);
-    Ok(verifier
-        .await
-        .map_s3_error()?
-        .verify(&HeaderMap::new())?
-        .checksum)
+    Ok(verifier.await.map_s3_error()?.take_checksum())
 }
 
 fn parse_source_range(header: Option<&str>, size: u64) -> S3Result<Range<u64>> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use clast_codec::{Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
 use clast_metadata::ChunkRef;
 use clast_node::protocol::{Append, Deallocate, OpenSlot, SlotError};
@@ -16,7 +17,6 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
-use super::compute::run_job;
 use super::memory::ChunkData;
 use crate::context::{Context, get_peer};
 
@@ -31,6 +31,29 @@ pub(super) struct PositionedChunk {
     pub(super) kind: ChunkKind,
     pub(super) offset: u64,
     pub(super) data: ChunkData,
+}
+
+/// Consecutive encoded chunks, which each holder receives in one append.
+pub(super) struct Batch {
+    /// Never empty. The reservations of the data must last as long as the records.
+    chunks: Vec<(ChunkRef, ChunkData)>,
+    /// The parts of the records, by slot.
+    records: Vec<Vec<Bytes>>,
+}
+
+impl Batch {
+    /// Adds `next`, whose first chunk follows the last of this batch.
+    pub(super) fn merge_batch(&mut self, next: Self) {
+        self.chunks.extend(next.chunks);
+        for (records, next_records) in self.records.iter_mut().zip(next.records) {
+            records.extend(next_records);
+        }
+    }
+
+    /// Returns the bytes that each holder receives.
+    pub(super) fn get_slot_length(&self) -> usize {
+        self.records[0].iter().map(Bytes::len).sum()
+    }
 }
 
 /// Some holders failed or stalled, so the volume cannot continue.
@@ -86,27 +109,21 @@ impl Appender {
         Ok(appender)
     }
 
-    /// Returns once the consecutive chunks of the nonempty `batch` are durable on all holders.
+    /// Returns once the chunks of `batch` are durable on all holders.
     pub(super) async fn append_batch(
         self: Arc<Self>,
-        batch: Vec<PositionedChunk>,
+        batch: Batch,
     ) -> Result<Vec<ChunkRef>, HolderError> {
-        let appender = Arc::clone(&self);
-        // The job returns `batch`, whose reservations must last as long as the payloads.
-        let (batch, chunks, payloads) = run_job(move || {
-            let mut payloads = vec![Payload::empty(); appender.peers.len()];
-            let encode_chunk = |chunk| appender.encode_chunk(chunk, &mut payloads);
-            let chunks = batch.iter().map(encode_chunk).collect();
-            (batch, chunks, payloads)
-        })
-        .await;
+        let Batch { chunks, records } = batch;
+        let references = Vec::from_iter(chunks.iter().map(|&(reference, _)| reference));
         let build_request = |slot_file| Append {
             slot_file,
             write_epoch: self.volume.current_write_epoch(),
-            offset: batch[0].offset,
+            offset: references[0].address.offset,
         };
+        let payloads = records.into_iter().map(Payload::from).collect();
         self.call_holders(build_request, payloads).await?;
-        Ok(chunks)
+        Ok(references)
     }
 
     /// Asks each holder once to free `range`, which this write epoch must never commit. A holder
@@ -128,8 +145,8 @@ impl Appender {
         join_all(calls).await;
     }
 
-    /// Adds the record of `chunk` for each slot to that slot's entry in `payloads`.
-    fn encode_chunk(&self, chunk: &PositionedChunk, payloads: &mut [Payload]) -> ChunkRef {
+    /// Computes the record of `chunk` for each slot. CPU-bound.
+    pub(super) fn encode_chunk(&self, chunk: PositionedChunk) -> Batch {
         let (profile, matrix) = (self.context.profile, &self.volume.matrix);
         let length = chunk.data.bytes.len();
         let symbols = split_chunk(profile, &chunk.data.bytes);
@@ -149,14 +166,20 @@ impl Appender {
         let tags = self.tag_key.tag_fragments(&tag_context, matrix, &symbols);
         let fragments = self.encoder.encode(&symbols);
         let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
-        for (slot, fragment) in fragments.into_iter().enumerate() {
-            for bytes in builder.build_record(matrix.row(slot), &tags[slot], fragment) {
-                payloads[slot].push_bytes(bytes);
-            }
-        }
-        ChunkRef {
+        let build_record = |(slot, fragment)| {
+            Vec::from(builder.build_record(matrix.row(slot), &tags[slot], fragment))
+        };
+        let reference = ChunkRef {
             address: identity.address,
             hash: identity.chunk_hash,
+        };
+        Batch {
+            records: fragments
+                .into_iter()
+                .enumerate()
+                .map(build_record)
+                .collect(),
+            chunks: vec![(reference, chunk.data)],
         }
     }
 

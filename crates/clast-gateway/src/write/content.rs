@@ -24,7 +24,7 @@ use crate::waveform::ingest::{StoredIndex, store_index};
 pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
 
 /// The bytes of one body that may await their commit, so that it leaves memory for the others.
-const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+const MAX_UNCOMMITTED_BYTES: usize = 128 << 20;
 
 /// Sees every byte of a body once, in order, off the I/O threads.
 pub trait ContentObserver: Send + 'static {
@@ -32,13 +32,14 @@ pub trait ContentObserver: Send + 'static {
     fn observe(&mut self, bytes: &[u8]);
 }
 
-impl ContentObserver for (Digest, Indexer) {
+impl<O: ContentObserver> ContentObserver for (Digest, Indexer, O) {
     fn observe(&mut self, bytes: &[u8]) {
-        /// The CRC brings a slice into the CPU cache, where the indexer then finds its headers.
+        /// The CRC brings a slice into the CPU cache, where the other two then find it.
         const SLICE_LENGTH: usize = 256 << 10;
         for slice in bytes.chunks(SLICE_LENGTH) {
             self.0.update(slice);
             self.1.push(slice);
+            self.2.observe(slice);
         }
     }
 }
@@ -64,6 +65,8 @@ pub struct Content {
     pub size: u64,
     /// The CRC-64/NVME of the bytes.
     pub crc64: u64,
+    /// The MD5 of the bytes.
+    pub md5: [u8; 16],
     /// The time index of the bytes.
     pub(crate) index: StoredIndex,
     /// Every holder of `chunks` has acknowledged an append since this time.
@@ -117,16 +120,24 @@ impl Writer {
         }
         let started_at = Instant::now();
         let chunk_size = self.context.profile.chunk_size();
-        let (store_sender, stores) = mpsc::channel(MAX_UNCOMMITTED_BYTES.div_ceil(chunk_size));
-        let (data_sender, data_receiver) = mpsc::channel(1);
+        let max_chunk_count = MAX_UNCOMMITTED_BYTES.div_ceil(chunk_size);
+        let (store_sender, stores) = mpsc::channel(max_chunk_count);
+        // MD5 is the slowest stage. It catches up while the chunks wait for their holders.
+        let (md5_sender, md5_receiver) = mpsc::channel(max_chunk_count);
         let (index_sender, index_receiver) = mpsc::channel(1);
         let receive_chunks = async move {
             let stream = pin!(stream);
             let mut body = Body::new(stream, size);
             let mut memory = self.memory.open_account(access_key);
+            let mut chunk_count = 0;
             for range in split_range(0..size, chunk_size as u64) {
                 let length = (range.end - range.start) as usize;
-                let data = body.receive_chunk(length, &mut memory).await?;
+                let mut data = body.receive_chunk(length, &mut memory).await?;
+                chunk_count += 1;
+                // One half of the uncommitted chunks is committed while the other is received.
+                data.is_awaited = (chunk_count * chunk_size) as u64 >= size
+                    || chunk_count % max_chunk_count.div_ceil(2) == 0
+                    || self.memory.is_exhausted();
                 // A receiver is dropped early only by an error that also cancels this future.
                 if must_store {
                     let (writer, data) = (Arc::clone(self), data.clone());
@@ -135,24 +146,32 @@ impl Writer {
                     let _ = store_sender.send(start_task(store)).await;
                 }
                 let _ = index_sender.send(data.clone()).await;
-                let _ = data_sender.send(data).await;
+                let _ = md5_sender.send(data).await;
             }
             body.finish().await
         };
         // The index is stored while the last chunks are in flight, and shares their commit.
         let build_index = async {
-            let (digest, indexer) = observe_chunks(
+            let (digest, indexer, observer) = observe_chunks(
                 index_receiver,
-                (Digest::new(CrcAlgorithm::Crc64Nvme), Indexer::default()),
+                (
+                    Digest::new(CrcAlgorithm::Crc64Nvme),
+                    Indexer::default(),
+                    observer,
+                ),
             )
             .await;
             let index = run_job(|| indexer.finish()).await?;
-            Ok((digest.finalize(), store_index(self, index, size).await?))
+            Ok((
+                observer,
+                digest.finalize(),
+                store_index(self, index, size).await?,
+            ))
         };
-        let ((), chunks, observer, (crc64, index)) = tokio::try_join!(
+        let ((), chunks, md5, (observer, crc64, index)) = tokio::try_join!(
             receive_chunks,
             async { Ok(collect_chunks(stores).await?) },
-            async { Ok(observe_chunks(data_receiver, observer).await) },
+            async { Ok(self.md5_scheduler.hash_chunks(md5_receiver).await) },
             build_index,
         )?;
         let content = Content {
@@ -161,6 +180,7 @@ impl Writer {
             pending_chunks: chunks,
             size,
             crc64,
+            md5,
             index,
             started_at,
         };

@@ -31,6 +31,8 @@ pub(crate) struct Reservation {
 #[derive(Clone)]
 pub(crate) struct ChunkData {
     pub(super) bytes: Bytes,
+    /// Whether a request cannot proceed until this chunk is committed.
+    pub(super) is_awaited: bool,
     _reservation: Arc<Reservation>,
 }
 
@@ -39,6 +41,7 @@ impl Reservation {
     pub(crate) fn attach_bytes(self, bytes: Bytes) -> ChunkData {
         ChunkData {
             bytes,
+            is_awaited: true,
             _reservation: Arc::new(self),
         }
     }

@@ -1,7 +1,7 @@
 //! The write path: turns bytes into chunks that are durable on all holders and committed.
 //!
 //! A request receives its body chunk by chunk (`content`, `body`) within a memory budget
-//! (`memory`) and submits each chunk to one of a few open volumes (`pool`). A task per volume
+//! (`memory`) and submits each chunk to an open volume (`pool`). A task per volume
 //! (`volume_task`) encodes and appends the chunks (`appender`) and advances the committed length
 //! (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
 //!
@@ -13,6 +13,7 @@ mod body;
 mod committer;
 mod compute;
 mod content;
+mod md5;
 mod memory;
 mod opener;
 mod pool;
@@ -30,6 +31,7 @@ use prometheus_client::metrics::counter::Counter;
 pub(crate) use self::compute::{run_job, start_task};
 pub(crate) use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
+use self::md5::Md5Scheduler;
 use self::memory::{ChunkData, MemoryBudget, Reservation};
 use self::pool::VolumePool;
 pub(crate) use self::probe::probe_nodes;
@@ -57,6 +59,7 @@ pub enum WriteError {
 pub struct Writer {
     context: Arc<Context>,
     memory: MemoryBudget,
+    md5_scheduler: Arc<Md5Scheduler>,
     pool: Arc<VolumePool>,
     written_bytes: Counter,
     retry_count: Counter,
@@ -71,6 +74,7 @@ impl Writer {
         Arc::new(Self {
             context: context.clone(),
             memory,
+            md5_scheduler: Md5Scheduler::new(),
             pool,
             written_bytes: registry.add_metric(
                 "written_bytes",

@@ -1,4 +1,4 @@
-//! Keeps a few volumes open and distributes chunks over them.
+//! Keeps a volume open for chunks, and another to succeed it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,11 +16,9 @@ use super::opener::{OpenError, Opener};
 use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
 use crate::context::Context;
 
-/// Volumes that receive chunks. Few of them let each fsync cover several records.
-const ACTIVE_VOLUME_COUNT: usize = 2;
-
-/// Volumes that are kept open. The active ones fill at the same time, so each has a successor.
-const OPEN_VOLUME_COUNT: usize = 2 * ACTIVE_VOLUME_COUNT;
+/// The volume that receives chunks, and its successor. With all chunks in one volume, each append,
+/// sync and length commit covers as many of them as possible.
+const OPEN_VOLUME_COUNT: usize = 2;
 
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,10 +39,8 @@ pub(super) struct VolumePool {
 
 #[derive(Default)]
 struct PoolState {
-    /// Oldest first; the first `ACTIVE_VOLUME_COUNT` are active.
+    /// Oldest first; the first receives the chunks.
     volumes: Vec<VolumeHandle>,
-    /// Selects the active volume of the next chunk.
-    submission_count: usize,
     /// The chunk bytes submitted since a volume was last opened.
     submitted_bytes: u64,
     /// Whether a chunk has found no volume since one was last opened.
@@ -129,7 +125,7 @@ impl VolumePool {
         Ok(())
     }
 
-    /// Queues `data` on an active volume, and waits for one if none is open.
+    /// Queues `data` on a volume, and waits for one if none is open.
     pub(super) async fn submit_chunk(
         &self,
         kind: ChunkKind,
@@ -150,22 +146,18 @@ impl VolumePool {
         data: &ChunkData,
     ) -> Result<Option<Receipt>, WriteError> {
         let mut state = self.lock_state();
-        match state.volumes.len().min(ACTIVE_VOLUME_COUNT) {
-            0 if state.is_unavailable => Err(state.describe_outage()),
-            0 => {
-                state.has_waiting_chunk = true;
-                self.volume_needed.notify_one();
-                Ok(None)
+        let Some(volume) = state.volumes.first_mut() else {
+            if state.is_unavailable {
+                return Err(state.describe_outage());
             }
-            active_count => {
-                state.submission_count = state.submission_count.wrapping_add(1);
-                state.submitted_bytes += data.bytes.len() as u64;
-                let index = state.submission_count % active_count;
-                let receipt = state.volumes[index].submit_chunk(kind, data.clone());
-                self.remove_closed_volumes(&mut state);
-                Ok(Some(receipt))
-            }
-        }
+            state.has_waiting_chunk = true;
+            self.volume_needed.notify_one();
+            return Ok(None);
+        };
+        let receipt = volume.submit_chunk(kind, data.clone());
+        state.submitted_bytes += data.bytes.len() as u64;
+        self.remove_closed_volumes(&mut state);
+        Ok(Some(receipt))
     }
 
     /// Locks the state, in which every volume then accepts chunks.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_node::record::{ChunkKind, get_record_length};
@@ -17,20 +17,28 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 use super::WriteError;
-use super::appender::{Appender, HolderError, PositionedChunk};
+use super::appender::{Appender, Batch, HolderError, PositionedChunk};
 use super::committer::Committer;
-use super::compute::start_task;
+use super::compute::{run_job, start_task};
 use super::memory::ChunkData;
 use crate::context::Context;
 use crate::release::PendingChunk;
 
-/// Appends in flight per volume. Small chunks that arrive beyond it share the next append.
-const MAX_APPEND_COUNT: usize = 16;
+/// With this many appends in flight, chunks are collected for the next one. An append costs each
+/// holder a wake-up, a write and a sync, which outweigh the bytes of one record.
+const EAGER_APPEND_COUNT: usize = 2;
 
-/// The time between length commits while further appends are in flight.
-const BULK_COMMIT_INTERVAL: Duration = Duration::from_millis(150);
+/// A batch with this many bytes per holder is sent regardless of the appends in flight.
+const FULL_APPEND_LENGTH: usize = 1 << 20;
+
+/// The time between length commits while two or more full chunks are in flight.
+const BULK_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The time for which durable chunks wait for an awaited one, whose commit they then share.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
 
 /// Lets the holders of a failed volume finish the appends that they have received.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
@@ -96,10 +104,12 @@ pub(super) struct VolumeTask {
     appender: Arc<Appender>,
     /// Bounded by the memory budget, because each chunk carries its reservation.
     queue: mpsc::UnboundedReceiver<(PositionedChunk, Reply)>,
-    /// One for each uncommitted chunk that has left the queue, in offset order.
-    replies: VecDeque<Reply>,
-    /// The uncommitted chunks that all holders have acknowledged, aligned with `replies`.
-    durable_chunks: VecDeque<ChunkRef>,
+    /// One for each uncommitted chunk that has left the queue, in offset order, with its
+    /// [`ChunkData::is_awaited`].
+    replies: VecDeque<(Reply, bool)>,
+    /// The uncommitted chunks that all holders have acknowledged, and when. Aligned with `replies`.
+    durable_chunks: VecDeque<(ChunkRef, Instant)>,
+    last_commit_time: Instant,
     /// The offsets that may have reached a holder, but that no proposed length covers.
     unproposed_range: Range<u64>,
 }
@@ -120,6 +130,7 @@ impl VolumeTask {
             queue: receiver,
             replies: VecDeque::new(),
             durable_chunks: VecDeque::new(),
+            last_commit_time: Instant::now(),
         };
         (handle, task)
     }
@@ -128,36 +139,41 @@ impl VolumeTask {
     pub(super) async fn run(&mut self, committer: &Committer) -> Result<(), VolumeError> {
         let mut views = self.context.cluster.subscribe();
         views.mark_changed();
+        let mut encodings = FuturesOrdered::new();
+        let mut batch: Option<Batch> = None;
         let mut appends = FuturesOrdered::new();
         let mut commit = pin!(Fuse::terminated());
         let mut committing_count = 0;
-        let mut last_commit_time = Instant::now();
+        let mut commit_time = None;
         let mut is_accepting = true;
         while is_accepting || !self.replies.is_empty() {
             tokio::select! {
-                first = self.queue.recv(), if is_accepting && appends.len() < MAX_APPEND_COUNT => {
-                    is_accepting = first.is_some();
-                    if let Some(first) = first {
-                        let batch = self.collect_batch(first);
-                        let append = Arc::clone(&self.appender).append_batch(batch);
-                        appends.push_back(start_task(append));
-                    }
-                }
-                Some(chunks) = appends.next() => self.durable_chunks.extend(chunks?),
+                entry = self.queue.recv(), if is_accepting => match entry {
+                    Some((chunk, reply)) => encodings.push_back(self.start_encoding(chunk, reply)),
+                    None => is_accepting = false,
+                },
+                Some(encoded) = encodings.next() => match &mut batch {
+                    Some(batch) => batch.merge_batch(encoded),
+                    None => batch = Some(encoded),
+                },
+                Some(chunks) = appends.next() => self.add_durable_chunks(chunks?),
+                () = sleep_until(commit_time.unwrap_or_else(Instant::now)), if commit_time.is_some() => {}
                 verdict = &mut commit => self.finish_commit(committing_count, verdict)?,
                 Ok(()) = views.changed() => self.check_view(&self.context.cluster.get_view())?,
             }
-            // A commit costs every voter an fsync, so a stream of full chunks shares a few.
-            let chunk_size = self.context.profile.chunk_size();
-            let may_defer = !appends.is_empty()
-                && last_commit_time.elapsed() < BULK_COMMIT_INTERVAL
-                && (self.durable_chunks.iter())
-                    .all(|chunk| chunk.address.length as usize == chunk_size);
-            if commit.is_terminated()
-                && !may_defer
+            let is_due = |batch: &mut Batch| {
+                appends.len() < EAGER_APPEND_COUNT || batch.get_slot_length() >= FULL_APPEND_LENGTH
+            };
+            if let Some(batch) = batch.take_if(is_due) {
+                appends.push_back(start_task(Arc::clone(&self.appender).append_batch(batch)));
+            }
+            commit_time = self.get_commit_time().filter(|_| commit.is_terminated());
+            if commit_time
+                .take_if(|time| *time <= Instant::now())
+                .is_some()
                 && let Some(advance) = self.get_length_advance()
             {
-                last_commit_time = Instant::now();
+                self.last_commit_time = Instant::now();
                 self.unproposed_range.start = advance.length;
                 committing_count = self.durable_chunks.len();
                 commit.set(committer.commit_length(advance).fuse());
@@ -177,27 +193,42 @@ impl VolumeTask {
         }
     }
 
-    /// Takes `first` and the chunks queued behind it, until they amount to a full chunk.
-    fn collect_batch(&mut self, first: (PositionedChunk, Reply)) -> Vec<PositionedChunk> {
-        let mut batch = Vec::new();
-        let mut batch_length = 0;
-        let queued = std::iter::from_fn(|| self.queue.try_recv().ok());
-        for (chunk, reply) in std::iter::once(first).chain(queued) {
-            let length = chunk.data.bytes.len();
-            batch_length += length;
-            self.unproposed_range.end += get_record_length(&self.context.profile, length) as u64;
-            batch.push(chunk);
-            self.replies.push_back(reply);
-            if batch_length >= self.context.profile.chunk_size() {
-                break;
-            }
+    fn start_encoding(
+        &mut self,
+        chunk: PositionedChunk,
+        reply: Reply,
+    ) -> impl Future<Output = Batch> + use<> {
+        let record_length = get_record_length(&self.context.profile, chunk.data.bytes.len());
+        self.unproposed_range.end = chunk.offset + record_length as u64;
+        self.replies.push_back((reply, chunk.data.is_awaited));
+        let appender = Arc::clone(&self.appender);
+        start_task(run_job(move || appender.encode_chunk(chunk)))
+    }
+
+    fn add_durable_chunks(&mut self, chunks: Vec<ChunkRef>) {
+        let now = Instant::now();
+        (self.durable_chunks).extend(chunks.into_iter().map(|chunk| (chunk, now)));
+    }
+
+    /// Returns when `durable_chunks` should be committed, if there are any. A commit costs every
+    /// voter a sync, and together more CPU time than a full chunk, so chunks share as few as possible.
+    fn get_commit_time(&self) -> Option<Instant> {
+        let &(_, durable_time) = self.durable_chunks.front()?;
+        let mut replies = self.replies.iter().take(self.durable_chunks.len());
+        if !replies.any(|&(_, is_awaited)| is_awaited) && !self.queue.is_closed() {
+            return Some(durable_time + MAX_COMMIT_DELAY);
         }
-        batch
+        let profile = &self.context.profile;
+        let in_flight_length = self.unproposed_range.end - self.get_length_advance()?.length;
+        if in_flight_length >= 2 * get_record_length(profile, profile.chunk_size()) as u64 {
+            return Some(self.last_commit_time + BULK_COMMIT_INTERVAL);
+        }
+        Some(durable_time)
     }
 
     /// Returns the command that commits `durable_chunks`, if there are any.
     fn get_length_advance(&self) -> Option<LengthAdvance> {
-        let address = self.durable_chunks.back()?.address;
+        let address = self.durable_chunks.back()?.0.address;
         let record_length = get_record_length(&self.context.profile, address.length as usize);
         Some(LengthAdvance {
             volume: address.volume,
@@ -215,7 +246,7 @@ impl VolumeTask {
         match verdict {
             Ok(true) => {
                 let chunks = self.durable_chunks.drain(..chunk_count);
-                for (chunk, reply) in chunks.zip(self.replies.drain(..chunk_count)) {
+                for ((chunk, _), (reply, _)) in chunks.zip(self.replies.drain(..chunk_count)) {
                     let _ = reply.send(Ok(self.context.abandoned_chunks.track_chunk(chunk)));
                 }
                 Ok(())
@@ -223,7 +254,7 @@ impl VolumeTask {
             Ok(false) => Err(VolumeError::Sealed),
             Err(error) => {
                 // Without a quorum no other volume could commit these chunks either.
-                for reply in self.replies.drain(..) {
+                for (reply, _) in self.replies.drain(..) {
                     let _ = reply.send(Err(error.clone()));
                 }
                 Err(VolumeError::Commit(error))

@@ -1,6 +1,8 @@
 //! The write path under failures and races. The clients do not retry, so every error is visible.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::PROGRAM;
+use crate::slot_files::get_slot_path;
 
 const BUCKET: &str = "writes";
 const MEBIBYTE: usize = 1 << 20;
@@ -217,7 +220,7 @@ async fn restarted_gateway_reopens_its_volumes() {
     let client = cluster.create_client(0);
     client.create_bucket(BUCKET).await.unwrap();
     put_indexed_object(&client, 1).await.unwrap();
-    wait_until("both active volumes exist", async || {
+    wait_until("both open volumes exist", async || {
         cluster
             .get_report::<Vec<VolumeReport>>("volumes", &[])
             .await
@@ -233,6 +236,45 @@ async fn restarted_gateway_reopens_its_volumes() {
     let volume = &get_object_volumes(&cluster, "0").await[0];
     assert!(volume.epoch > 1, "volume {} is new", volume.id);
     assert_listed_and_readable(&client, &[0, 1]).await;
+}
+
+#[tokio::test]
+async fn loss_in_every_volume_adds_one_volume_per_writing_gateway() {
+    let cluster = TestCluster::start_small(PROGRAM, &DELAYED_REPAIR);
+    let clients = prepare_clients(&cluster).await;
+    let list_volumes = async || {
+        cluster
+            .get_report::<Vec<VolumeReport>>("volumes", &[])
+            .await
+    };
+    wait_until("each gateway has two volumes", async || {
+        list_volumes().await.len() == 4
+    })
+    .await;
+    // One node of each site, so that a new volume can still be placed.
+    let (volumes, mut nodes) = (list_volumes().await, cluster.load_cluster_file().nodes);
+    nodes.sort_by_key(|node| node.site.clone());
+    let lost_nodes = (0..64)
+        .map(|index| [index % 4, 4 + index / 4 % 4, 8 + index / 16].map(|node| &nodes[node].name))
+        .find(|names| {
+            (volumes.iter())
+                .all(|volume| volume.slots.iter().any(|slot| names.contains(&&slot.node)))
+        });
+    cluster.run_dev("kill", &lost_nodes.unwrap());
+    put_indexed_object(&clients[0], 5).await.unwrap();
+
+    let has_only_header = |path: PathBuf| path.metadata().map_or(0, |file| file.blocks()) <= 8;
+    wait_until("the old volumes are sealed and empty", async || {
+        list_volumes().await[..4].iter().all(|volume| {
+            let mut paths =
+                (0..volume.slots.len()).map(|slot| get_slot_path(&cluster, volume, slot));
+            volume.owner.is_none() && paths.all(has_only_header)
+        })
+    })
+    .await;
+    put_indexed_object(&clients[0], 6).await.unwrap();
+    assert_listed_and_readable(&clients[1], &[5, 6]).await;
+    assert_eq!(list_volumes().await.len(), 5);
 }
 
 #[tokio::test]

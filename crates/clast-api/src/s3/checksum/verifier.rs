@@ -22,7 +22,6 @@ pub(crate) struct BodyDigests {
 
 /// Hashes a body on the threads of the write pipeline, and then checks what the client declared.
 pub(crate) struct ChecksumVerifier {
-    md5_hasher: Hasher,
     checksum_hasher: Option<(Algorithm, Hasher)>,
     expected_md5: Option<Vec<u8>>,
     header_checksum: Option<(Algorithm, String)>,
@@ -46,7 +45,6 @@ impl ChecksumVerifier {
                 .transpose()?,
         ])?;
         Ok(Self {
-            md5_hasher: Algorithm::Md5.create_hasher(),
             checksum_hasher: algorithm.map(|algorithm| (algorithm, algorithm.create_hasher())),
             expected_md5: parse_content_md5(headers)?,
             header_checksum,
@@ -54,8 +52,18 @@ impl ChecksumVerifier {
         })
     }
 
-    pub(crate) fn verify(self, trailers: &HeaderMap) -> S3Result<BodyDigests> {
-        let md5 = self.md5_hasher.finish();
+    /// Returns the checksum of the observed bytes, if an algorithm was chosen.
+    pub(crate) fn take_checksum(&mut self) -> Option<Checksum> {
+        let (algorithm, hasher) = self.checksum_hasher.take()?;
+        Some(encode_checksum(algorithm, &hasher.finish()))
+    }
+
+    pub(crate) fn verify(
+        mut self,
+        md5: [u8; MD5_LENGTH],
+        trailers: &HeaderMap,
+    ) -> S3Result<BodyDigests> {
+        let checksum = self.take_checksum();
         if let Some(expected) = self.expected_md5.filter(|expected| *expected != md5) {
             let computed = encode_checksum(Algorithm::Md5, &md5);
             return Err(create_mismatch_error(
@@ -70,9 +78,6 @@ impl ChecksumVerifier {
                 "the trailer that x-amz-trailer declares is missing"
             ));
         }
-        let checksum = self
-            .checksum_hasher
-            .map(|(algorithm, hasher)| encode_checksum(algorithm, &hasher.finish()));
         for (algorithm, expected) in self.header_checksum.into_iter().chain(trailer_checksum) {
             let name = algorithm.name();
             let Some(computed) = checksum
@@ -97,7 +102,6 @@ impl ChecksumVerifier {
 
 impl ContentObserver for ChecksumVerifier {
     fn observe(&mut self, bytes: &[u8]) {
-        self.md5_hasher.update(bytes);
         if let Some((_, hasher)) = &mut self.checksum_hasher {
             hasher.update(bytes);
         }

@@ -1,0 +1,177 @@
+//! Computes the MD5 of concurrent bodies on shared threads.
+//!
+//! A thread hashes two bodies in the time of one (see [`Md5`]), so another thread starts only when
+//! every lane is taken.
+
+use std::collections::VecDeque;
+use std::num::NonZero;
+use std::sync::Arc;
+
+use clast_codec::Md5;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::memory::ChunkData;
+
+/// A free lane is refilled after this many bytes of the other lanes.
+const SLICE_LENGTH: usize = 64 << 10;
+
+/// The chunks of one body that await hashing.
+struct Stream {
+    md5: Md5,
+    chunks: mpsc::Receiver<ChunkData>,
+}
+
+/// A stream in a lane. It returns to its request when it has no further chunk.
+struct Job {
+    stream: Stream,
+    data: ChunkData,
+    hashed_length: usize,
+    reply: oneshot::Sender<Stream>,
+}
+
+impl Job {
+    fn take_slice(&mut self) -> (&mut Md5, &[u8]) {
+        let start = self.hashed_length;
+        self.hashed_length = self.data.bytes.len().min(start + SLICE_LENGTH);
+        (
+            &mut self.stream.md5,
+            &self.data.bytes[start..self.hashed_length],
+        )
+    }
+
+    /// Moves to the next chunk if the current one is hashed, and returns whether bytes remain.
+    fn advance_chunk(&mut self) -> bool {
+        if self.hashed_length == self.data.bytes.len()
+            && let Ok(data) = self.stream.chunks.try_recv()
+        {
+            (self.data, self.hashed_length) = (data, 0);
+        }
+        self.hashed_length < self.data.bytes.len()
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting_jobs: VecDeque<Job>,
+    /// The jobs that are waiting or in a lane.
+    job_count: usize,
+    thread_count: usize,
+}
+
+/// Assigns bodies to lanes.
+pub(super) struct Md5Scheduler {
+    queue: Mutex<Queue>,
+    max_thread_count: usize,
+}
+
+impl Md5Scheduler {
+    pub(super) fn new() -> Arc<Self> {
+        Arc::new(Self {
+            queue: Mutex::default(),
+            max_thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
+        })
+    }
+
+    /// Returns the digest of the concatenated `chunks`.
+    pub(super) async fn hash_chunks(
+        self: &Arc<Self>,
+        chunks: mpsc::Receiver<ChunkData>,
+    ) -> [u8; 16] {
+        let md5 = Md5::default();
+        let mut stream = Stream { md5, chunks };
+        while let Some(data) = stream.chunks.recv().await {
+            let (reply, response) = oneshot::channel();
+            self.submit_job(Job {
+                stream,
+                data,
+                hashed_length: 0,
+                reply,
+            });
+            stream = response.await.expect("a job leaves its lane only to reply");
+        }
+        stream.md5.finish()
+    }
+
+    fn submit_job(self: &Arc<Self>, job: Job) {
+        let mut queue = self.queue.lock();
+        queue.waiting_jobs.push_back(job);
+        queue.job_count += 1;
+        if queue.thread_count < self.count_required_threads(&queue) {
+            queue.thread_count += 1;
+            drop(queue);
+            let scheduler = Arc::clone(self);
+            tokio::task::spawn_blocking(move || scheduler.run_lanes());
+        }
+    }
+
+    fn count_required_threads(&self, queue: &Queue) -> usize {
+        (queue.job_count.div_ceil(Md5::MAX_LANE_COUNT)).min(self.max_thread_count)
+    }
+
+    /// Jobs return to the queue after each slice, so they take turns when all lanes are busy, and
+    /// move to fewer threads when others end.
+    fn run_lanes(&self) {
+        let mut jobs: Vec<Job> = Vec::new();
+        loop {
+            let mut queue = self.queue.lock();
+            for mut job in jobs.drain(..) {
+                if job.advance_chunk() {
+                    queue.waiting_jobs.push_back(job);
+                } else {
+                    queue.job_count -= 1;
+                    // The request may have been cancelled.
+                    let _ = job.reply.send(job.stream);
+                }
+            }
+            if queue.thread_count > self.count_required_threads(&queue) {
+                queue.thread_count -= 1;
+                return;
+            }
+            let lane_count = queue.waiting_jobs.len().min(Md5::MAX_LANE_COUNT);
+            jobs.extend(queue.waiting_jobs.drain(..lane_count));
+            drop(queue);
+            Md5::update_lanes(jobs.iter_mut().map(Job::take_slice));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::Profile;
+    use futures::future::join_all;
+
+    use super::super::memory::MemoryBudget;
+    use super::*;
+
+    #[tokio::test]
+    async fn more_bodies_than_lanes_get_their_own_digests() {
+        let scheduler = Arc::new(Md5Scheduler {
+            queue: Mutex::default(),
+            max_thread_count: 2,
+        });
+        let memory = MemoryBudget::new(Profile::SMALL, 64 << 20);
+        let hash_body = async |index: u8| {
+            let body = Vec::from_iter(
+                (0..=250)
+                    .cycle()
+                    .skip(index.into())
+                    .take(usize::from(index) * 50_001),
+            );
+            let (sender, receiver) = mpsc::channel(2);
+            let send_chunks = async {
+                for bytes in body.chunks(100_003) {
+                    let reservation = memory.open_account("key").reserve(bytes.len()).await;
+                    let data = reservation.unwrap().attach_bytes(bytes.to_vec().into());
+                    assert!(sender.send(data).await.is_ok());
+                }
+                drop(sender);
+            };
+            let (digest, ()) = tokio::join!(scheduler.hash_chunks(receiver), send_chunks);
+            let mut expected = Md5::default();
+            Md5::update_lanes([(&mut expected, &body[..])]);
+            assert_eq!(digest, expected.finish());
+        };
+        join_all((0..12).map(hash_body)).await;
+    }
+}
