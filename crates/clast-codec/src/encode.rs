@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 
 use crate::buffer::fill_buffers;
-use crate::kernel::{Product, SparseRow};
+use crate::kernel::Product;
 use crate::{Kernel, Matrix, Profile, solve_weights};
 
 /// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
@@ -49,8 +49,9 @@ enum Source {
 pub struct Encoder {
     sources: Vec<Source>,
     dense_rows: Matrix,
-    /// The rows that are computed from unit and dense rows of their group.
-    local_rows: Vec<SparseRow>,
+    /// The rows that are computed from unit and dense rows of their group, as weights of the
+    /// symbols and then of the dense rows.
+    local_rows: Matrix,
 }
 
 impl Encoder {
@@ -65,7 +66,7 @@ impl Encoder {
             "expected one row per slot"
         );
         let symbol_count = matrix.column_count();
-        let (mut sources, mut dense_slots, mut local_rows) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut sources, mut dense_slots, mut local_terms) = (Vec::new(), Vec::new(), Vec::new());
         for group in 0..profile.group_count() {
             let (mut input_rows, mut input_indices) = (Vec::new(), Vec::new());
             for slot in profile.group_slots(group) {
@@ -74,9 +75,8 @@ impl Encoder {
                     sources.push(Source::Symbol(symbol));
                     input_indices.push(symbol);
                 } else if let Some(weights) = solve_weights(&input_rows, row) {
-                    sources.push(Source::LocalRow(local_rows.len()));
-                    let terms = weights.into_iter().zip(input_indices.clone()).collect();
-                    local_rows.push(SparseRow { terms });
+                    sources.push(Source::LocalRow(local_terms.len()));
+                    local_terms.push(weights.into_iter().zip(input_indices.clone()));
                     continue;
                 } else {
                     sources.push(Source::DenseRow(dense_slots.len()));
@@ -84,6 +84,12 @@ impl Encoder {
                     dense_slots.push(slot);
                 }
                 input_rows.push(row);
+            }
+        }
+        let mut local_rows = Matrix::zero(local_terms.len(), symbol_count + dense_slots.len());
+        for (row, terms) in local_terms.into_iter().enumerate() {
+            for (weight, column) in terms {
+                local_rows.row_mut(row)[column] ^= weight;
             }
         }
         Self {
@@ -106,11 +112,12 @@ impl Encoder {
         );
         let inputs: Vec<&[u8]> = symbols.iter().map(AsRef::as_ref).collect();
         let dense_count = self.dense_rows.row_count();
-        let coded_count = dense_count + self.local_rows.len();
+        let coded_count = dense_count + self.local_rows.row_count();
         let coded = fill_buffers(coded_count, symbols[0].len(), |outputs| {
             let (dense, local) = outputs.split_at_mut(dense_count);
-            let product = Product::new(self.dense_rows.as_bytes(), &inputs, dense);
-            Kernel::selected().execute(product.with_sparse_rows(&self.local_rows, local));
+            let (dense_rows, local_rows) = (self.dense_rows.as_bytes(), self.local_rows.as_bytes());
+            let product = Product::with_sparse_rows(dense_rows, local_rows, &inputs, dense, local);
+            Kernel::selected().execute(product);
         });
         self.sources
             .iter()

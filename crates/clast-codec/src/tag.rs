@@ -32,13 +32,12 @@
 //! tables by key bytes, so the argument excludes an adversary who can observe the key holder's CPU
 //! cache.
 
-use std::borrow::Cow;
 use std::fmt;
 
 use subtle::ConstantTimeEq;
 
-use crate::kernel::{Aligned, Product};
-use crate::{Kernel, Matrix, Profile, field, multiply};
+use crate::kernel::{Aligned, Compression};
+use crate::{Kernel, Matrix, Profile, field};
 
 const FIRST_ROW_LENGTH: usize = 256;
 const SECOND_ROW_LENGTH: usize = 64;
@@ -206,14 +205,15 @@ impl TagKey {
     /// Multiplies `vector` by the stage 3 matrix. Quarter `i` of `vector` weights the key columns in
     /// lane `i`; the products in the other lanes are discarded.
     fn apply_third_key(&self, vector: &[u8]) -> Tag {
-        let key_rows: Vec<&[u8]> = self.third_key.chunks(THIRD_ROW_LENGTH).collect();
-        let mut products = [[[0; Tag::LENGTH]; LANE_COUNT]; LANE_COUNT];
-        multiply(
-            vector,
-            &key_rows,
-            &mut products.each_mut().map(|lanes| lanes.as_flattened_mut()),
-        );
-        let diagonal: [Tag; LANE_COUNT] = std::array::from_fn(|lane| Tag(products[lane][lane]));
+        let mut products = [[0; THIRD_ROW_LENGTH]; LANE_COUNT];
+        Kernel::selected().execute(Compression {
+            weights: vector,
+            stride: vector.len() / LANE_COUNT,
+            inputs: self.third_key.as_chunks().0,
+            outputs: &mut products,
+        });
+        let diagonal: [Tag; LANE_COUNT] =
+            std::array::from_fn(|lane| Tag(products[lane].as_chunks().0[lane]));
         combine_tags(&[1; LANE_COUNT], &diagonal)
     }
 }
@@ -231,20 +231,18 @@ fn compress_block<const ROW_LENGTH: usize>(
     output: &mut [[u8; ROW_LENGTH]; Tag::LENGTH],
 ) {
     let (full_rows, remainder) = block.as_chunks::<ROW_LENGTH>();
-    let mut partial_row = [0; ROW_LENGTH];
-    partial_row[..remainder.len()].copy_from_slice(remainder);
-    let rows: [&[u8]; BLOCK_ROW_COUNT] =
-        std::array::from_fn(|index| &full_rows.get(index).unwrap_or(&partial_row)[..]);
-    let row_count = block.len().div_ceil(ROW_LENGTH);
-    let coefficients = match row_count {
-        BLOCK_ROW_COUNT => Cow::Borrowed(key.as_flattened()),
-        _ => Cow::Owned(key.each_ref().map(|row| &row[..row_count]).concat()),
+    let mut add_rows = |first_column: usize, inputs: &[[u8; ROW_LENGTH]]| {
+        Kernel::selected().execute(Compression {
+            weights: &key.as_flattened()[first_column..],
+            stride: BLOCK_ROW_COUNT,
+            inputs,
+            outputs: output,
+        });
     };
-    let mut outputs = output.each_mut().map(|row| &mut row[..]);
-    let product = Product::new(&coefficients, &rows[..row_count], &mut outputs);
-    Kernel::selected().execute(
-        product
-            .with_accumulation()
-            .with_prefetch_distance(block.len()),
-    );
+    add_rows(0, full_rows);
+    if !remainder.is_empty() {
+        let mut partial_row = [0; ROW_LENGTH];
+        partial_row[..remainder.len()].copy_from_slice(remainder);
+        add_rows(full_rows.len(), &[partial_row]);
+    }
 }

@@ -28,8 +28,7 @@ impl Simd for Avx2 {
     type Factor = [__m256i; 2];
 
     const WIDTH: usize = 32;
-    const BLOCK_ROW_COUNT: usize = 4;
-    const BLOCK_VECTOR_COUNT: usize = 2;
+    const PASS_INPUT_COUNT: usize = 6;
 
     #[inline(always)]
     fn execute(self, operation: impl Operation) {

@@ -30,9 +30,7 @@ impl Simd for Gfni {
     type Factor = __m512i;
 
     const WIDTH: usize = 64;
-    const BLOCK_ROW_COUNT: usize = 5;
-    const BLOCK_VECTOR_COUNT: usize = 4;
-    const HAS_TERNARY_XOR: bool = true;
+    const PASS_INPUT_COUNT: usize = 6;
 
     #[inline(always)]
     fn execute(self, operation: impl Operation) {

@@ -8,27 +8,27 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
-mod block;
+mod compression;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod nibble;
+mod pass;
 mod portable;
 mod product;
 mod rows;
 mod simd;
-mod sparse;
 #[cfg(test)]
 mod tests;
 
 use std::sync::LazyLock;
 
+pub(crate) use compression::Compression;
 pub(crate) use product::Product;
 pub(crate) use rows::{Elimination, LINE_LENGTH, Line, Ratios, flatten_lines};
 use simd::{Operation, Simd};
-pub(crate) use sparse::SparseRow;
 
 const OVERRIDE_VARIABLE: &str = "CLAST_KERNEL";
 

@@ -28,8 +28,7 @@ impl Simd for Neon {
     type Factor = [uint8x16_t; 2];
 
     const WIDTH: usize = 16;
-    const BLOCK_ROW_COUNT: usize = 4;
-    const BLOCK_VECTOR_COUNT: usize = 4;
+    const PASS_INPUT_COUNT: usize = 3;
 
     #[inline(always)]
     fn execute(self, operation: impl Operation) {

@@ -12,8 +12,7 @@ impl Simd for Portable {
     type Factor = u8;
 
     const WIDTH: usize = 1;
-    const BLOCK_ROW_COUNT: usize = 4;
-    const BLOCK_VECTOR_COUNT: usize = 2;
+    const PASS_INPUT_COUNT: usize = 4;
 
     #[inline(never)]
     fn execute(self, operation: impl Operation) {

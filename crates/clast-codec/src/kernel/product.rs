@@ -1,72 +1,119 @@
 //! The product of a small coefficient matrix and long rows of bytes.
 //!
-//! The loops are those of a blocked matrix multiplication. The outer loop takes a *tile*: 256 bytes
-//! of every row. Within a tile, a *block* of a few outputs stays in registers while all inputs are
-//! read, so each load and each coefficient serves several products.
-//!
-//! The symbols of a chunk are a power of two apart, so the same tile of all of them maps to the same
-//! cache sets, and the hardware prefetcher cannot follow that many streams. A tile that several
-//! blocks read is therefore first copied to a contiguous buffer, and each block prefetches its share
-//! of a later tile, which spreads the memory traffic evenly over the arithmetic.
+//! The symbols of a chunk are a power of two apart, so they map to the same cache sets, and the
+//! hardware prefetcher cannot follow that many streams. The loops therefore read few rows at a time.
+//! The outer loop takes a *strip* of every row, and the next a *block* of outputs, whose partial sums
+//! fit the L1 cache. Each [`Pass`] adds a few inputs to all those sums, and prefetches its share of
+//! the next strip, which spreads the memory traffic evenly over the arithmetic.
 
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use super::block::Block;
-use super::portable::Portable;
-use super::simd::{Operation, Simd};
-use super::{Aligned, LINE_LENGTH, SparseRow};
+use arrayvec::ArrayVec;
 
-const TILE_LENGTH: usize = 256;
-const PREFETCH_DISTANCE: usize = 2 * TILE_LENGTH;
-/// Inputs are packed if their count exceeds the associativity of an L1 cache and fits the buffer.
-const PACKED_INPUT_COUNTS: Range<usize> = 9..65;
+use super::Aligned;
+use super::pass::{Pass, RowUpdate, STEP_VECTOR_COUNT};
+use super::portable::Portable;
+use super::simd::{MAX_PASS_INPUT_COUNT, Operation, Simd};
+
+const STRIP_LENGTH: usize = 2048;
+const BLOCK_ROW_COUNT: usize = 11;
+/// The number of sparse rows that can join the updates of one pass.
+const MAX_SPARSE_ROW_COUNT: usize = 64;
+/// The number of dense outputs in a pass that adds them to sparse rows.
+const SPARSE_PASS_INPUT_COUNT: usize = 2;
+
+static ZERO_STRIP: Aligned<[u8; STRIP_LENGTH]> = Aligned([0; STRIP_LENGTH]);
+
+type Updates = ArrayVec<RowUpdate, { BLOCK_ROW_COUNT + MAX_SPARSE_ROW_COUNT }>;
 
 /// A matrix product whose shapes have been checked.
-pub(crate) struct Product<'a, 'b> {
+pub(crate) struct Product<'a> {
     coefficients: &'a [u8],
-    inputs: &'a [&'a [u8]],
-    outputs: &'a mut [&'b mut [u8]],
-    sparse_rows: &'a [SparseRow],
-    sparse_outputs: &'a mut [&'b mut [u8]],
-    /// The length of every input and output.
+    /// Row-major, with one column for each input and then for each dense output.
+    sparse_coefficients: &'a [u8],
+    /// The inputs, the dense outputs and the sparse outputs. Outputs are borrowed exclusively.
+    rows: Vec<*const u8>,
+    borrowed_rows: PhantomData<&'a mut [u8]>,
+    input_count: usize,
+    dense_count: usize,
+    /// The length of every row.
     length: usize,
     accumulate: bool,
-    prefetch_distance: usize,
 }
 
-impl<'a, 'b> Product<'a, 'b> {
+/// A sparse row that has a nonzero weight for an input of a pass.
+struct SparseUpdate {
+    first_column: usize,
+    row: usize,
+    /// Whether no earlier pass writes the row.
+    is_first: bool,
+}
+
+impl<'a> Product<'a> {
     pub(crate) fn new(
         coefficients: &'a [u8],
-        inputs: &'a [&'a [u8]],
-        outputs: &'a mut [&'b mut [u8]],
+        inputs: &'a [&[u8]],
+        outputs: &'a mut [&mut [u8]],
     ) -> Self {
-        assert_eq!(
-            Some(coefficients.len()),
-            outputs.len().checked_mul(inputs.len()),
+        Self::with_sparse_rows(coefficients, &[], inputs, outputs, &mut [])
+    }
+
+    /// Also overwrites `sparse_outputs` with combinations of `inputs` and `outputs`, of which
+    /// passes with only zero weights cost nothing.
+    pub(crate) fn with_sparse_rows(
+        coefficients: &'a [u8],
+        sparse_coefficients: &'a [u8],
+        inputs: &'a [&[u8]],
+        outputs: &'a mut [&mut [u8]],
+        sparse_outputs: &'a mut [&mut [u8]],
+    ) -> Self {
+        let (input_count, dense_count, sparse_count) =
+            (inputs.len(), outputs.len(), sparse_outputs.len());
+        assert!(sparse_count <= MAX_SPARSE_ROW_COUNT);
+        assert!(
+            Some(coefficients.len()) == dense_count.checked_mul(input_count)
+                && Some(sparse_coefficients.len())
+                    == sparse_count.checked_mul(input_count + dense_count),
             "expected one coefficient per output and input"
         );
-        let mut lengths = inputs
-            .iter()
-            .map(|input| input.len())
-            .chain(outputs.iter().map(|output| output.len()));
-        let length = lengths.next().unwrap_or(0);
-        assert!(
-            lengths.all(|other| other == length),
-            "every input and output must have length {length}"
+        let (mut rows, mut length) = (
+            Vec::with_capacity(input_count + dense_count + sparse_count),
+            None,
+        );
+        let mut check_row = |row: *const [u8]| {
+            let length = *length.get_or_insert(row.len());
+            assert!(
+                row.len() == length,
+                "every input and output must have length {length}"
+            );
+            row.cast::<u8>()
+        };
+        rows.extend(inputs.iter().map(|&input| check_row(input)));
+        rows.extend(
+            outputs
+                .iter_mut()
+                .map(|output| check_row(&raw mut **output)),
+        );
+        rows.extend(
+            sparse_outputs
+                .iter_mut()
+                .map(|output| check_row(&raw mut **output)),
         );
         Self {
             coefficients,
-            inputs,
-            outputs,
-            length,
-            sparse_rows: &[],
-            sparse_outputs: &mut [],
+            sparse_coefficients,
+            rows,
+            borrowed_rows: PhantomData,
+            input_count,
+            dense_count,
+            length: length.unwrap_or(0),
             accumulate: false,
-            prefetch_distance: PREFETCH_DISTANCE,
         }
     }
 
-    /// Adds the product to the outputs instead of overwriting them.
+    /// Adds the product to the dense outputs instead of overwriting them.
     pub(crate) fn with_accumulation(self) -> Self {
         Self {
             accumulate: true,
@@ -74,199 +121,201 @@ impl<'a, 'b> Product<'a, 'b> {
         }
     }
 
-    /// Also overwrites each of `sparse_outputs` with the combination that its row gives.
-    pub(crate) fn with_sparse_rows(
-        self,
-        sparse_rows: &'a [SparseRow],
-        sparse_outputs: &'a mut [&'b mut [u8]],
-    ) -> Self {
-        Self {
-            sparse_rows,
-            sparse_outputs,
-            ..self
-        }
-    }
-
-    /// Sets the number of bytes from a tile of an input to the tile that is prefetched with it.
-    pub(crate) fn with_prefetch_distance(self, prefetch_distance: usize) -> Self {
-        Self {
-            prefetch_distance,
-            ..self
-        }
-    }
-
-    /// Computes all whole tiles, and returns the offset at which they end.
-    #[inline(always)]
-    fn multiply_tiles<S: Simd, const VECTORS: usize>(&mut self, simd: S) -> usize {
-        let end = self.length - self.length % TILE_LENGTH;
-        let inputs = self.inputs;
-        let blocking = Blocking::new::<S>(self);
-        let offsets = (0..end).step_by(TILE_LENGTH);
-        if PACKED_INPUT_COUNTS.contains(&inputs.len())
-            && self.outputs.len() > S::BLOCK_ROW_COUNT
-            && end > TILE_LENGTH
-        {
-            let mut buffer = Aligned([[0; TILE_LENGTH]; PACKED_INPUT_COUNTS.end - 1]);
-            let packed = &mut buffer.0[..inputs.len()];
-            for offset in offsets {
-                for (tile, input) in packed.iter_mut().zip(inputs) {
-                    tile.copy_from_slice(&input[offset..][..TILE_LENGTH]);
+    /// Lists the updates of sparse rows in the order of their passes.
+    fn plan_sparse_updates(&self, pass_input_count: usize) -> Vec<SparseUpdate> {
+        let column_count = self.input_count + self.dense_count;
+        let mut updates = Vec::new();
+        for (row, weights) in self.sparse_coefficients.chunks(column_count).enumerate() {
+            let mut is_first = true;
+            for columns in split_evenly(0..self.input_count, pass_input_count).chain(split_evenly(
+                self.input_count..column_count,
+                SPARSE_PASS_INPUT_COUNT,
+            )) {
+                let is_zero_row = is_first && columns.end == column_count;
+                let first_column = columns.start;
+                if is_zero_row || weights[columns].iter().any(|&weight| weight != 0) {
+                    updates.push(SparseUpdate {
+                        first_column,
+                        row,
+                        is_first,
+                    });
+                    is_first = false;
                 }
-                // SAFETY: the tile is within the outputs, and each packed input is one tile long.
-                unsafe {
-                    self.multiply_range::<S, VECTORS>(
-                        simd,
-                        blocking,
-                        packed,
-                        0,
-                        offset..offset + TILE_LENGTH,
-                    )
-                };
-            }
-        } else {
-            for offset in offsets {
-                // SAFETY: the tile is within the inputs and outputs.
-                unsafe {
-                    self.multiply_range::<S, VECTORS>(
-                        simd,
-                        blocking,
-                        inputs,
-                        offset,
-                        offset..offset + TILE_LENGTH,
-                    )
-                };
             }
         }
-        end
+        updates.sort_by_key(|update| update.first_column);
+        updates
     }
 
-    /// Computes all whole vectors after `start`, and returns the offset at which they end.
+    /// Computes all whole steps of `VECTORS` vectors after `start`, and returns their end.
     #[inline(always)]
-    fn multiply_vectors<S: Simd>(&mut self, simd: S, start: usize) -> usize {
-        let end = self.length - (self.length - start) % S::WIDTH;
+    fn multiply_steps<S: Simd, const VECTORS: usize>(&self, simd: S, start: usize) -> usize {
+        let end = self.length - (self.length - start) % (VECTORS * S::WIDTH);
         if start < end {
-            // SAFETY: the range is a whole number of vectors within the inputs and outputs.
-            unsafe {
-                self.multiply_range::<S, 1>(
-                    simd,
-                    Blocking::new::<S>(self),
-                    self.inputs,
-                    start,
-                    start..end,
-                )
-            };
+            let sparse_updates = self.plan_sparse_updates(S::PASS_INPUT_COUNT);
+            for offset in (start..end).step_by(STRIP_LENGTH) {
+                let strip = offset..end.min(offset + STRIP_LENGTH);
+                // SAFETY: the strip is within the rows, and a step divides `STRIP_LENGTH`.
+                unsafe { self.multiply_strip::<S, VECTORS>(simd, strip, &sparse_updates) };
+            }
         }
         end
     }
 
-    /// Computes `range` of every output from the bytes of `sources` that start at `source_start`.
-    ///
     /// # Safety
-    /// `range` must be within `self.length`, and its length a multiple of `VECTORS` vectors. Every
-    /// source must have that many bytes after `source_start`.
+    /// `strip` must be within `self.length`, at most `STRIP_LENGTH` long, and a multiple of
+    /// `VECTORS` vectors.
     #[inline(always)]
-    unsafe fn multiply_range<S: Simd, const VECTORS: usize>(
-        &mut self,
+    unsafe fn multiply_strip<S: Simd, const VECTORS: usize>(
+        &self,
         simd: S,
-        blocking: Blocking,
-        sources: &[impl AsRef<[u8]>],
-        source_start: usize,
-        range: Range<usize>,
+        strip: Range<usize>,
+        mut sparse_updates: &[SparseUpdate],
     ) {
-        let mut prefetch_shares = self.inputs.chunks(blocking.prefetch_count);
-        let mut coefficients = self.coefficients;
-        for outputs in self.outputs.chunks_mut(blocking.row_count) {
-            if VECTORS > 1 {
-                for input in prefetch_shares.next().unwrap_or_default() {
-                    prefetch_tile(simd, input, range.start + self.prefetch_distance);
+        let mut scratch = MaybeUninit::<Aligned<[[u8; STRIP_LENGTH]; BLOCK_ROW_COUNT]>>::uninit();
+        let scratch = scratch.as_mut_ptr().cast::<u8>();
+        let (input_count, offset) = (self.input_count, strip.start);
+        let mut updates = Updates::new();
+        let blocks = split_evenly(0..self.dense_count, BLOCK_ROW_COUNT);
+        let passes = split_evenly(0..input_count, S::PASS_INPUT_COUNT);
+        let mut prefetched_inputs =
+            self.rows[..input_count].chunks(input_count.div_ceil(blocks.len() * passes.len()));
+        for block in blocks {
+            let outputs = &self.rows[input_count..][block.clone()];
+            let get_output = |index: usize| outputs[index].cast_mut().wrapping_add(offset);
+            let mut prefetched_outputs = outputs.chunks(BLOCK_ROW_COUNT.div_ceil(passes.len()));
+            updates.clear();
+            updates.extend(block.clone().enumerate().map(|(index, row)| RowUpdate {
+                weights: self.coefficients[row * input_count..].as_ptr(),
+                addend: if self.accumulate {
+                    get_output(index)
+                } else {
+                    ZERO_STRIP.0.as_ptr()
+                },
+                sum: scratch.wrapping_add(index * strip.len()),
+            }));
+            for (pass_index, columns) in passes.clone().enumerate() {
+                updates.truncate(block.len());
+                if pass_index == 1 {
+                    updates
+                        .iter_mut()
+                        .for_each(|update| update.addend = update.sum);
                 }
-                for output in outputs.iter() {
-                    prefetch_tile(simd, output, range.start + PREFETCH_DISTANCE);
-                }
-            }
-            for step in (0..range.len()).step_by(VECTORS * S::WIDTH) {
-                let block = Block {
-                    coefficients,
-                    sources,
-                    source_offset: source_start + step,
-                    outputs,
-                    output_offset: range.start + step,
-                    accumulate: self.accumulate,
-                };
-                // SAFETY: the caller guarantees `VECTORS` vectors after each step in the sources.
-                unsafe {
-                    match block.outputs.len() {
-                        1 => block.multiply::<S, 1, VECTORS>(simd),
-                        2 => block.multiply::<S, 2, VECTORS>(simd),
-                        3 => block.multiply::<S, 3, VECTORS>(simd),
-                        4 => block.multiply::<S, 4, VECTORS>(simd),
-                        5 => block.multiply::<S, 5, VECTORS>(simd),
-                        _ => unreachable!("BLOCK_ROW_COUNT is at most 5"),
+                if columns.end == input_count {
+                    for (index, update) in updates.iter_mut().enumerate() {
+                        update.sum = get_output(index);
                     }
                 }
+                if block.start == 0 {
+                    self.take_sparse_updates(
+                        &mut sparse_updates,
+                        columns.start,
+                        offset,
+                        &mut updates,
+                    );
+                }
+                let mut prefetches =
+                    ArrayVec::<_, { MAX_PASS_INPUT_COUNT + BLOCK_ROW_COUNT }>::new();
+                for input in prefetched_inputs.next().unwrap_or_default() {
+                    prefetches.push(input.wrapping_add(strip.end));
+                }
+                for output in prefetched_outputs.next().unwrap_or_default() {
+                    prefetches.push(output.wrapping_add(strip.end));
+                }
+                let pass = self.build_pass(columns, &strip, &updates, &prefetches);
+                // SAFETY: the caller guarantees the strip, the constructor has checked the weights,
+                // and the first pass initializes the partial sums in `scratch`.
+                unsafe { pass.apply_updates::<S, VECTORS>(simd) };
             }
-            coefficients = &coefficients[outputs.len() * sources.len()..];
         }
-        self.multiply_sparse_rows::<S, VECTORS>(simd, sources, source_start, range);
+        if sparse_updates.is_empty() {
+            return;
+        }
+        for columns in split_evenly(
+            input_count..input_count + self.dense_count,
+            SPARSE_PASS_INPUT_COUNT,
+        ) {
+            updates.clear();
+            self.take_sparse_updates(&mut sparse_updates, columns.start, offset, &mut updates);
+            let pass = self.build_pass(columns, &strip, &updates, &[]);
+            // SAFETY: the caller guarantees the strip, and the constructor has checked the weights.
+            unsafe { pass.apply_updates::<S, VECTORS>(simd) };
+        }
     }
 
+    /// Moves the updates of the pass that starts at `first_column` from `planned` to `updates`.
     #[inline(always)]
-    fn multiply_sparse_rows<S: Simd, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        sources: &[impl AsRef<[u8]>],
-        source_start: usize,
-        range: Range<usize>,
+    fn take_sparse_updates(
+        &self,
+        planned: &mut &[SparseUpdate],
+        first_column: usize,
+        offset: usize,
+        updates: &mut Updates,
     ) {
-        let dense_outputs = &*self.outputs;
-        for (row, output) in self.sparse_rows.iter().zip(&mut *self.sparse_outputs) {
-            prefetch_tile(simd, output, range.start + PREFETCH_DISTANCE);
-            for step in (0..range.len()).step_by(VECTORS * S::WIDTH) {
-                let get_source = |index: usize| match sources.get(index) {
-                    Some(source) => &source.as_ref()[source_start + step..],
-                    None => &dense_outputs[index - sources.len()][range.start + step..],
-                };
-                row.multiply::<S, VECTORS>(simd, get_source, &mut output[range.start + step..]);
-            }
+        let column_count = self.input_count + self.dense_count;
+        while let [update, remaining @ ..] = planned
+            && update.first_column == first_column
+        {
+            let sum = self.rows[column_count + update.row]
+                .cast_mut()
+                .wrapping_add(offset);
+            updates.push(RowUpdate {
+                weights: self.sparse_coefficients[update.row * column_count..].as_ptr(),
+                addend: if update.is_first {
+                    ZERO_STRIP.0.as_ptr()
+                } else {
+                    sum
+                },
+                sum,
+            });
+            *planned = remaining;
         }
     }
-}
 
-impl Operation for Product<'_, '_> {
     #[inline(always)]
-    fn run<S: Simd>(mut self, simd: S) {
-        let offset = match S::BLOCK_VECTOR_COUNT {
-            4 => self.multiply_tiles::<S, 4>(simd),
-            _ => self.multiply_tiles::<S, 2>(simd),
-        };
-        let offset = self.multiply_vectors(simd, offset);
-        self.multiply_vectors(Portable, offset);
-    }
-}
-
-/// An even division of the work on a tile into blocks.
-#[derive(Clone, Copy)]
-struct Blocking {
-    /// Outputs per block.
-    row_count: usize,
-    /// Prefetched inputs per block.
-    prefetch_count: usize,
-}
-
-impl Blocking {
-    fn new<S: Simd>(product: &Product) -> Self {
-        let output_count = product.outputs.len().max(1);
-        let block_count = output_count.div_ceil(S::BLOCK_ROW_COUNT);
-        Self {
-            row_count: output_count.div_ceil(block_count),
-            prefetch_count: product.inputs.len().max(1).div_ceil(block_count),
+    fn build_pass<'b>(
+        &'b self,
+        columns: Range<usize>,
+        strip: &Range<usize>,
+        updates: &'b [RowUpdate],
+        prefetches: &'b [*const u8],
+    ) -> Pass<'b> {
+        Pass {
+            first_column: columns.start,
+            inputs: &self.rows[columns],
+            offset: strip.start,
+            length: strip.len(),
+            updates,
+            prefetches,
         }
     }
 }
 
-#[inline(always)]
-fn prefetch_tile(simd: impl Simd, row: &[u8], offset: usize) {
-    for line in (0..TILE_LENGTH).step_by(LINE_LENGTH) {
-        simd.prefetch(row.as_ptr().wrapping_add(offset + line));
+impl Operation for Product<'_> {
+    #[inline(always)]
+    fn run<S: Simd>(self, simd: S) {
+        if self.input_count == 0 {
+            for output in self.rows.iter().filter(|_| !self.accumulate) {
+                // SAFETY: every row is an output of `length` bytes.
+                unsafe { output.cast_mut().write_bytes(0, self.length) };
+            }
+            return;
+        }
+        let offset = self.multiply_steps::<S, STEP_VECTOR_COUNT>(simd, 0);
+        let offset = self.multiply_steps::<S, 1>(simd, offset);
+        self.multiply_steps::<Portable, 1>(Portable, offset);
     }
+}
+
+/// Splits `range` into the fewest parts of at most `max_length`, longer parts first. An empty range
+/// has one part. Groups divide the symbols in the same way, so that each usually takes one pass.
+#[inline(always)]
+fn split_evenly(
+    range: Range<usize>,
+    max_length: usize,
+) -> impl ExactSizeIterator<Item = Range<usize>> + Clone {
+    let part_count = range.len().div_ceil(max_length).max(1);
+    let (length, longer_count) = (range.len() / part_count, range.len() % part_count);
+    let get_start = move |index: usize| range.start + index * length + index.min(longer_count);
+    (0..part_count).map(move |index| get_start(index)..get_start(index + 1))
 }

@@ -4,6 +4,8 @@ use crate::field;
 
 /// The largest [`Simd::WIDTH`].
 const MAX_WIDTH: usize = 64;
+/// The largest [`Simd::PASS_INPUT_COUNT`].
+pub(super) const MAX_PASS_INPUT_COUNT: usize = 6;
 
 /// A computation that is generic over the instruction set.
 pub(crate) trait Operation {
@@ -23,12 +25,8 @@ pub(crate) trait Simd: Copy {
 
     /// The number of bytes in a vector. It divides 64.
     const WIDTH: usize;
-    /// The number of outputs whose sums fit in registers together, at most 5.
-    const BLOCK_ROW_COUNT: usize;
-    /// The number of vectors of each such output: 2 or 4.
-    const BLOCK_VECTOR_COUNT: usize;
-    /// Whether the compiler can fuse two additions into one instruction.
-    const HAS_TERNARY_XOR: bool = false;
+    /// The number of inputs in a pass, from 2 to [`MAX_PASS_INPUT_COUNT`].
+    const PASS_INPUT_COUNT: usize;
 
     /// Runs `operation` in a function that has this instruction set enabled.
     fn execute(self, operation: impl Operation);

@@ -88,12 +88,90 @@ fn every_pair_of_elements_matches_the_oracle() {
 #[test]
 fn products_of_every_block_shape_match_the_oracle() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for input_count in [0, 1, 2, 7, 8, 9, 32, 33, 64, 65] {
+    for input_count in [0, 1, 2, 3, 6, 7, 8, 9, 32, 33, 64, 65] {
         for output_count in (0..=13).chain([16, 17, 21, 32]) {
             for length in [0, 1, 15, 16, 63, 64, 255, 256, 257, 512, 1023] {
                 check_product(input_count, output_count, length, &mut rng);
             }
         }
+        // Several strips and blocks, and a remainder for every step length.
+        check_product(input_count, 13, 4096 + 256 + 64 + 1, &mut rng);
+    }
+}
+
+fn combine_bitwise(weights: &[u8], rows: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut sums = vec![0; rows[0].as_ref().len()];
+    for (&weight, row) in weights.iter().zip(rows) {
+        for (sum, &element) in sums.iter_mut().zip(row.as_ref()) {
+            *sum ^= multiply_bitwise(weight, element);
+        }
+    }
+    sums
+}
+
+#[test]
+fn sparse_rows_match_the_oracle() {
+    const LENGTH: usize = 2048 + 256 + 64 + 1;
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for (input_count, dense_count) in [(1, 0), (7, 0), (4, 2), (32, 10), (13, 23)] {
+        let column_count = input_count + dense_count;
+        let coefficients = draw_bytes(input_count * dense_count, &mut rng);
+        let mut sparse_coefficients = vec![0; 4 * column_count];
+        for (row, term_count) in sparse_coefficients
+            .chunks_mut(column_count)
+            .zip([0, 1, 7, 99])
+        {
+            (0..term_count).for_each(|_| row[rng.random_range(0..column_count)] = rng.random());
+        }
+        let mut rows = Vec::from_iter((0..input_count).map(|_| draw_bytes(LENGTH, &mut rng)));
+        for weights in coefficients
+            .chunks(input_count)
+            .chain(sparse_coefficients.chunks(column_count))
+        {
+            rows.push(combine_bitwise(weights, &rows));
+        }
+        let (inputs, expected) = rows.split_at(input_count);
+        let inputs = Vec::from_iter(inputs.iter().map(Vec::as_slice));
+        for kernel in Kernel::detect_supported() {
+            let mut actual = vec![vec![0xA5; LENGTH]; expected.len()];
+            let mut outputs = Vec::from_iter(actual.iter_mut().map(Vec::as_mut_slice));
+            let (dense, sparse) = outputs.split_at_mut(dense_count);
+            kernel.execute(Product::with_sparse_rows(
+                &coefficients,
+                &sparse_coefficients,
+                &inputs,
+                dense,
+                sparse,
+            ));
+            assert!(actual == expected, "{kernel:?}: {input_count} inputs");
+        }
+    }
+}
+
+#[test]
+fn compressions_match_the_oracle() {
+    fn check_compression<const LENGTH: usize>(input_count: usize, rng: &mut impl Rng) {
+        const STRIDE: usize = 64;
+        let weights = draw_bytes(16 * STRIDE, rng);
+        let inputs: Vec<[u8; LENGTH]> = (0..input_count).map(|_| rng.random()).collect();
+        for kernel in Kernel::detect_supported() {
+            let mut outputs = [[0xA5; LENGTH]; 16];
+            kernel.execute(Compression {
+                weights: &weights,
+                stride: STRIDE,
+                inputs: &inputs,
+                outputs: &mut outputs,
+            });
+            for (output, weights) in outputs.iter().zip(weights.chunks(STRIDE)) {
+                let expected = combine_bitwise(weights, &inputs);
+                assert_eq!(output.map(|sum| sum ^ 0xA5)[..], expected, "{kernel:?}");
+            }
+        }
+    }
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for input_count in (1..=7).chain([64]) {
+        check_compression::<64>(input_count, &mut rng);
+        check_compression::<256>(input_count, &mut rng);
     }
 }
 
