@@ -4,7 +4,7 @@
 //! many forgeries have been injected into repairs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clast_gateway::integrity::FindingKind;
 use clast_gateway::status::{SlotReport, VolumeReport};
@@ -13,6 +13,7 @@ use clast_node::forgery::{Behavior, Forgery};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tokio::time::timeout;
 
 use super::fixture::Fixture;
 use crate::slot_files::overwrite_records;
@@ -36,6 +37,14 @@ const FORGERIES: [Forgery; 5] = [
     Forgery::SubstituteRow,
     Forgery::AlterHeader,
 ];
+
+/// Without the audit, pollution can make a volume unrepairable, so it is measured after this time.
+const UNAUDITED_REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// With this variable set, `colluders_neither_pollute_nor_frame_nor_stall` must fail.
+fn is_audit_skipped() -> bool {
+    std::env::var_os("CLAST_TEST_SKIP_AUDIT").is_some()
+}
 
 /// Chooses up to two slots of a group with a colluder. Losses and colluders together stay within
 /// the volume's tolerance.
@@ -72,12 +81,23 @@ async fn run_round(fixture: &Fixture, colluders: &[String], rng: &mut StdRng) ->
             .iter()
             .flat_map(|volume| choose_losses(fixture, volume, colluders, rng)),
     );
-    tokio::join!(fixture.lose_slots(&losses), fixture.verify_objects());
+    if !is_audit_skipped() {
+        tokio::join!(fixture.lose_slots(&losses), fixture.verify_objects());
+    } else if timeout(UNAUDITED_REPAIR_TIMEOUT, fixture.lose_slots(&losses))
+        .await
+        .is_err()
+    {
+        println!("the unaudited repair did not finish within {UNAUDITED_REPAIR_TIMEOUT:?}");
+    }
     let mut polluted_holders = fixture.find_polluted_holders().await;
     polluted_holders.retain(|node| !colluders.contains(node));
     assert!(
         polluted_holders.is_empty(),
-        "honest nodes have polluted active slots: {polluted_holders:?}"
+        "after the loss of {} of {} slots, {} slots on {} honest nodes are polluted: {polluted_holders:?}",
+        losses.len(),
+        volumes.len() * fixture.profile.slot_count(),
+        polluted_holders.len(),
+        BTreeSet::from_iter(&polluted_holders).len()
     );
     fixture.verify_objects().await;
     fixture.run_scrub();
@@ -124,11 +144,7 @@ async fn colluders_neither_pollute_nor_frame_nor_stall() {
         ),
         Err(_) => (Fixture::start_small(6).await, 30),
     };
-    // With this variable set, the test must fail.
-    set_audit_skipped(
-        &fixture,
-        std::env::var_os("CLAST_TEST_SKIP_AUDIT").is_some(),
-    );
+    set_audit_skipped(&fixture, is_audit_skipped());
     let (cluster, mut nodes, mut rng) = (
         &fixture.cluster,
         fixture.list_nodes(),
