@@ -12,8 +12,10 @@ use tokio::time::Instant;
 
 use crate::read::{FragmentLatency, ReadLoad};
 
-const MIN_SPAN_LENGTH: u64 = 1 << 20;
-const MIN_WINDOW: u64 = MIN_SPAN_LENGTH / 4;
+/// Each span costs every target a sync and a proof of 1 MiB, and every helper a signature check.
+const MIN_SPAN_LENGTH: u64 = 4 << 20;
+/// Also the initial window, because even one span occupies a node in every site.
+const MIN_WINDOW: u64 = MIN_SPAN_LENGTH / 16;
 const MAX_WINDOW: u64 = 4 << 30;
 /// The first span in the queue starts after this time in any case, so that neither lasting
 /// congestion nor a stalled chain stops repair.
@@ -45,7 +47,7 @@ pub(super) struct SpanPermit<'a> {
 impl Pacer {
     pub fn new() -> Self {
         let state = State {
-            window: MIN_SPAN_LENGTH,
+            window: MIN_WINDOW,
             running_length: 0,
             resume_time: Instant::now(),
         };
@@ -79,7 +81,7 @@ impl Pacer {
     fn try_reserve(&self, load: ReadLoad, max_length: u64, deadline: Instant) -> Option<u64> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if state.running_length == 0 && now > state.resume_time + WINDOW_LIFETIME {
-            state.window = MIN_SPAN_LENGTH;
+            state.window = MIN_WINDOW;
         }
         let min_length = MIN_SPAN_LENGTH.min(max_length);
         let free_length = state
