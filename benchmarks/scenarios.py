@@ -242,9 +242,11 @@ def has_live_voters(clast: Clast) -> bool:
 
 
 def run_clast_refill(run: Run) -> None:
-    with start_clast() as clast:
-        store_dataset(clast)
+    """With the default 16 GiB, a node holds about as much as one of MinIO's drives."""
+    with start_clast("--volume-size 2GiB") as clast:
+        clast.run_command("cluster", "set", "--rebalance", "off")
         remove_repair_limits(clast)
+        clast.run_bench(f"--workload put --object-count {16 * run.put_gibibytes}")
         nodes = clast.load_cluster_file()["nodes"]
         directories = [
             Path(node["data_directory"], "volumes")
@@ -262,13 +264,18 @@ def run_clast_refill(run: Run) -> None:
 
 
 def measure_refill(run: Run, system: System, size: int, get_progress: Callable[[], int]) -> None:
-    """Time the restoration of `size` bytes from 1% to 95%, which excludes detection delays."""
+    """Time the restoration of `size` bytes from 1%, which excludes detection delays.
 
-    def take_sample(fraction: float) -> tuple[float, float, float]:
+    MinIO is timed to 95%, and Clast until its last slot is synced, audited and committed.
+    """
+
+    def take_sample(fraction: float, is_last: bool) -> tuple[float, float, float]:
         wait_until(f"{fraction:.0%} is restored", lambda: get_progress() >= fraction * size)
+        if is_last and isinstance(system, Clast):
+            wait_until("repair commits", lambda: not system.get_status()["degraded_volume_count"])
         return get_progress(), time.monotonic(), system.measure_cpu_seconds()
 
-    first, last = take_sample(0.01), take_sample(0.95)
+    first, last = take_sample(0.01, False), take_sample(0.95, True)
     length, seconds, cpu_seconds = (end - start for start, end in zip(first, last, strict=True))
     run.record_result(
         system,
