@@ -183,7 +183,35 @@ pub(crate) fn intercept_read(
     if is_fault_set("log_rows") {
         record_event("served_read", &payload.len());
     }
-    inject_fault(Behavior::ForgeReads, |forgery| {
+    forge_file_range(Behavior::ForgeReads, profile, file, offset, payload)
+}
+
+/// A source is never traced and computes nothing, so all three ways to forge an output are alike.
+pub(crate) fn intercept_source(
+    profile: Profile,
+    file: &File,
+    offset: u64,
+    payload: Payload,
+) -> Payload {
+    [
+        Behavior::ForgeSentOutput,
+        Behavior::ForgeComputedOutput,
+        Behavior::ForgeUntracedOutput,
+    ]
+    .into_iter()
+    .fold(payload, |payload, behavior| {
+        forge_file_range(behavior, profile, file, offset, payload)
+    })
+}
+
+fn forge_file_range(
+    behavior: Behavior,
+    profile: Profile,
+    file: &File,
+    offset: u64,
+    payload: Payload,
+) -> Payload {
+    inject_fault(behavior, |forgery| {
         let mut records = vec![0; payload.len()];
         file.read_exact_at(&mut records, HEADER_LENGTH + offset)
             .ok()?;

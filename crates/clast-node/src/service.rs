@@ -132,8 +132,7 @@ impl StorageNode {
             add_empty_payload(chain::drive_chain(node, request).await)
         });
         self.register_method(router, async |node, caller, request: Recode, _| {
-            let (traffic, outputs) = chain::serve_batch(node, &caller, request).await?;
-            Ok((traffic, outputs.into()))
+            chain::serve_batch(node, &caller, request).await
         });
         self.register_method(router, async |node, caller, request: Deliver, records| {
             #[cfg(feature = "fault-injection")]

@@ -92,15 +92,8 @@ struct FragmentCounts {
 impl FragmentCounts {
     fn new(topology: &Topology, chains: &[Chain]) -> Self {
         let mut counts = Self::default();
-        for chain in chains {
-            for pair in chain.hops.windows(2) {
-                counts.add_edge(topology, pair[0].node, pair[1].node, pair[0].weights.len());
-            }
-            if let Some(last) = chain.hops.last() {
-                for target in &chain.targets {
-                    counts.add_edge(topology, last.node, target.node, 1);
-                }
-            }
+        for (sender, receiver, count) in chains.iter().flat_map(Chain::iter_edges) {
+            counts.add_edge(topology, sender, receiver, count);
         }
         counts
     }

@@ -6,6 +6,8 @@
 //!
 //! A span that fails for no visible reason is repeated in short traced spans. They fill the targets
 //! like any other, so a liar must either let the transfer advance or expose one of its edges.
+//! Those spans have no sources, so a trace has one path upstream, and helpers of a version that
+//! refuses sources can take part.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -139,8 +141,9 @@ impl<'a> GroupTransfer<'a> {
             .unwrap_or(self.volume);
         let targets: Vec<_> = self.transfers.iter().copied().map(Target::from).collect();
         let length = volume.committed_length;
+        let is_traced = offset < self.trace_end;
         let plan = match volume.released.find_gaps(offset..length).into_iter().next() {
-            Some(range) => self.plan_chains(&view, volume, &targets, range)?,
+            Some(range) => self.plan_chains(&view, volume, &targets, range, is_traced)?,
             None => RangePlan {
                 range: length..length,
                 chains: vec![Chain {
@@ -149,7 +152,7 @@ impl<'a> GroupTransfer<'a> {
                 }],
             },
         };
-        let traced_chains = plan.chains.iter().filter(|_| offset < self.trace_end);
+        let traced_chains = plan.chains.iter().filter(|_| is_traced);
         Ok(Span {
             coordinator: self.coordinator,
             traces: traced_chains.map(|_| TraceId(rand::random())).collect(),
@@ -165,6 +168,7 @@ impl<'a> GroupTransfer<'a> {
         volume: &Volume,
         targets: &[Target],
         range: Range<u64>,
+        is_traced: bool,
     ) -> Result<RangePlan, RepairError> {
         let plan_range = |exclusions| {
             let planner = ChainPlanner {
@@ -176,6 +180,7 @@ impl<'a> GroupTransfer<'a> {
             planner.plan_range(targets, range.clone())
         };
         let mut exclusions = self.exclusions.clone();
+        exclusions.excludes_sources |= is_traced;
         for node in volume.iter_nodes() {
             let peers = view
                 .get_findings(node)
@@ -253,7 +258,10 @@ impl<'a> GroupTransfer<'a> {
             Diagnosis::Suspect(suspect) => {
                 exclude_suspect(&mut self.exclusions, suspect, profile.tolerance())
             }
-            Diagnosis::Unknown => self.trace_end = offset + get_batch_length(profile),
+            Diagnosis::Unknown => {
+                self.trace_end = offset + get_batch_length(profile);
+                self.exclusions.excludes_sources = true;
+            }
         }
         if let Some(node) = self.find_newcomer(|node| self.exclusions.helpers.contains(&node)) {
             return Err(RepairError::NewcomerFailed { node });

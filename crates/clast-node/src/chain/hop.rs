@@ -1,80 +1,96 @@
 //! One hop's work on one batch: read, fetch, verify and combine.
 
-use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use clast_codec::Buffer;
 use clast_planner::{SiteId, Timestamp};
 use clast_rpc::{Payload, Peer, Ticket};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
 
+use super::tickets::{VerifiedTicket, refuse_request};
 use super::trace::Trace;
 use crate::protocol::{
     ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
 };
 use crate::record::{Record, parse_records, recode_records};
+use crate::run_blocking;
 use crate::service::StorageNode;
-use crate::store::{RecordScanner, ScanEntry};
+use crate::store::{HEADER_LENGTH, RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;
+
+/// The unverified responses of a hop's senders, for one batch.
+pub struct Inputs<'a> {
+    pub traffic: RepairTraffic,
+    pub payloads: Vec<Bytes>,
+    _permit: SemaphorePermit<'a>,
+}
+
+/// One output of one sender, for one batch.
+struct InputRow {
+    sender: usize,
+    validator: RecordValidator,
+    records: Vec<Record>,
+    /// The bytes after `records`.
+    unverified: Bytes,
+}
+
+impl InputRow {
+    /// Verifies that the next record is valid, and of the same chunk as `stored`.
+    fn verify_next_record(&mut self, stored: &Record) -> Result<&Record, String> {
+        let offset = stored.identity().address.offset;
+        let record = self
+            .validator
+            .verify_record(&self.unverified, offset)
+            .map_err(|error| format!("at offset {offset}: {error}"))?;
+        if record.identity() != stored.identity() {
+            return Err(format!(
+                "record at offset {offset} differs from the stored header"
+            ));
+        }
+        self.unverified.advance(record.length());
+        Ok(self.records.push_mut(record))
+    }
+}
 
 /// This node's part in one chain run, under a verified ticket.
 pub struct Hop {
     pub node: Arc<StorageNode>,
-    pub claims: ChainClaims,
-    pub index: usize,
-    ticket: Ticket<ChainClaims>,
-    /// The coefficient vectors that the previous hop must send.
-    input_rows: Vec<Vec<u8>>,
+    pub ticket: Arc<VerifiedTicket>,
     trace: Option<Arc<Mutex<Trace>>>,
 }
 
-/// Returns the error for a request that its ticket does not authorize.
-pub fn refuse_request(reason: impl Display) -> ChainError {
-    ChainError::InvalidPlan {
-        message: reason.to_string(),
-    }
-}
-
-fn has_name(peer: &Peer, name: &str) -> bool {
-    peer.name.as_deref() == Some(name)
-}
-
 impl Hop {
-    /// Verifies that `ticket` has this node directly before the node named `successor`, or last if
+    /// Verifies that `ticket` has this node send to the node named `receiver`, or to the targets if
     /// that is `None`.
     pub fn verify_ticket(
         node: Arc<StorageNode>,
         ticket: Ticket<ChainClaims>,
-        successor: Option<&str>,
+        receiver: Option<&str>,
     ) -> Result<Arc<Self>, ChainError> {
-        let claims = node.bundle.verify_ticket(&ticket).map_err(refuse_request)?;
-        let hops = &claims.plan.hops;
-        let name = &node.bundle.identity().name;
-        let is_requested_hop = |&index: &usize| {
-            let next_name = hops.get(index + 1).map(|hop| hop.peer.name.as_deref());
-            has_name(&hops[index].peer, name) && next_name == successor.map(Some)
-        };
-        let index = (0..hops.len()).find(is_requested_hop).ok_or_else(|| {
-            let receiver = successor.unwrap_or("the targets");
-            refuse_request(format!("ticket does not let {name} send to {receiver}"))
-        })?;
-        // Also checks the shape of this hop's own weights.
-        claims.plan.compute_rows(index + 1)?;
-        let trace = claims.plan.trace.map(|id| node.traces.get_trace(id));
+        let ticket = node.tickets.lock().verify_ticket(&node.bundle, ticket)?;
+        let plan = &ticket.claims.plan;
+        let planned_receiver = plan.get_receiver(ticket.index);
+        if planned_receiver.map(|hop| hop.peer.name.as_deref()) != receiver.map(Some) {
+            return Err(refuse_request(format!(
+                "ticket does not let {} send to {}",
+                node.bundle.identity().name,
+                receiver.unwrap_or("the targets")
+            )));
+        }
+        let trace = plan.trace.map(|id| node.traces.get_trace(id));
         Ok(Arc::new(Self {
             trace: trace.transpose().map_err(refuse_request)?,
-            input_rows: claims.plan.compute_rows(index)?,
             node,
-            claims,
-            index,
             ticket,
         }))
     }
 
     pub fn plan(&self) -> &ChainPlan {
-        &self.claims.plan
+        &self.ticket.claims.plan
     }
 
     /// Uses up `range` of the ticket.
@@ -86,7 +102,7 @@ impl Hop {
         }
         let mut tickets = self.node.tickets.lock();
         tickets
-            .record_use(&self.claims, range, Timestamp::now())
+            .record_use(&self.ticket.claims, range, Timestamp::now())
             .map_err(refuse_request)
     }
 
@@ -112,7 +128,7 @@ impl Hop {
             match entry {
                 ScanEntry::Record(record) => records.push(record),
                 ScanEntry::Damaged(range) => {
-                    let hop = self.index;
+                    let hop = self.ticket.index;
                     return Err(ChainError::HopDamaged { hop, range });
                 }
             }
@@ -120,16 +136,61 @@ impl Hop {
         Ok(records)
     }
 
-    /// Returns the traffic so far and the previous hop's unverified outputs for `range`.
-    pub async fn fetch_inputs(
+    /// Returns a source's output: `range` of its slot file, which only the receiver verifies.
+    pub async fn share_stored_range(&self, range: Range<u64>) -> Result<Payload, ChainError> {
+        let (node, slot_file) = (Arc::clone(&self.node), self.get_entry().slot_file);
+        let reading = run_blocking(move || {
+            let slot = node.get_slot(slot_file)?;
+            if range.end > slot.length() {
+                let length = slot.length();
+                return Err(SlotError::OutOfRange { length });
+            }
+            let (file, length) = (slot.open_file()?, (range.end - range.start) as usize);
+            let (file, mut payload) = (file.as_reader(), Payload::empty());
+            match slot.read_uncached(range.start, length) {
+                Some(bytes) => payload.push_bytes(bytes),
+                None => {
+                    payload.push_file_range(Arc::clone(file), HEADER_LENGTH + range.start, length)
+                }
+            }
+            #[cfg(feature = "fault-injection")]
+            let payload =
+                crate::forgery::intercept_source(node.get_profile(), file, range.start, payload);
+            Ok(payload)
+        });
+        reading.await.map_err(|error| self.wrap_error(error))
+    }
+
+    /// Requests `range` from the previous hop that combines, and then from the sources, whose
+    /// fragments would otherwise wait in memory for the rest of the chain.
+    pub async fn fetch_inputs(&self, range: Range<u64>) -> Result<Inputs<'_>, ChainError> {
+        let plan = self.plan();
+        let mut senders = plan.get_senders(self.ticket.index).peekable();
+        let mut responses = Vec::new();
+        if let Some(sender) = senders.next_if(|&sender| !plan.hops[sender].is_source()) {
+            responses.push(self.call_sender(sender, range.clone()).await?);
+        }
+        let permit = self.ticket.batch_permits.acquire().await;
+        let calls = senders.map(|sender| self.call_sender(sender, range.clone()));
+        responses.extend(try_join_all(calls).await?);
+        let mut inputs = Inputs {
+            traffic: RepairTraffic::default(),
+            payloads: Vec::with_capacity(responses.len()),
+            _permit: permit.expect("semaphore is never closed"),
+        };
+        for (traffic, payload) in responses {
+            inputs.traffic += traffic;
+            inputs.payloads.push(payload);
+        }
+        Ok(inputs)
+    }
+
+    async fn call_sender(
         &self,
+        sender: usize,
         range: Range<u64>,
     ) -> Result<(RepairTraffic, Bytes), ChainError> {
-        let Some(sender) = self.index.checked_sub(1) else {
-            return Ok(Default::default());
-        };
-        let plan = self.plan();
-        let ticket = self.ticket.clone();
+        let (plan, ticket) = (self.plan(), self.ticket.signed.clone());
         let (peer, timeout) = (&plan.hops[sender].peer, plan.get_batch_timeout(sender));
         self.node
             .client
@@ -141,21 +202,27 @@ impl Hop {
 
     /// Verifies `inputs` and combines them with `stored`, which is not empty. Returns the outputs
     /// one after another. Computes for too long to run on the runtime's threads.
-    pub fn combine_batch(&self, inputs: Bytes, stored: &[Record]) -> Result<Bytes, ChainError> {
+    pub fn combine_batch(
+        &self,
+        inputs: Vec<Bytes>,
+        stored: &[Record],
+    ) -> Result<Bytes, ChainError> {
         let batch_length: usize = stored.iter().map(Record::length).sum();
         let profile = self.node.get_profile();
-        #[cfg(feature = "fault-injection")]
-        let inputs = crate::forgery::intercept_input(profile, inputs);
-        let input_records = self
-            .verify_inputs(inputs, stored, batch_length)
-            .inspect_err(|_| self.record_input_fault(InputFault::Invalid))?;
+        let mut input_rows = self.split_inputs(inputs, batch_length)?;
         let weight_rows = &self.get_entry().weights;
         let weights = weight_rows.concat();
         let mut buffer = Buffer::acquire(weight_rows.len() * batch_length);
         let mut start = 0;
-        for (index, record) in stored.iter().enumerate() {
-            let inputs = input_records.iter().map(|row| &row[index]);
-            let inputs: Vec<&Record> = inputs.chain([record]).collect();
+        // One chunk at a time, so that the CRCs and the product read the same cached bytes.
+        for record in stored {
+            let mut inputs = Vec::with_capacity(input_rows.len() + 1);
+            for row in &mut input_rows {
+                let sender = row.sender;
+                let input = row.verify_next_record(record);
+                inputs.push(input.map_err(|message| self.reject_edge(sender, message))?);
+            }
+            inputs.push(record);
             let mut outputs: Vec<&mut [u8]> = buffer
                 .chunks_exact_mut(batch_length)
                 .map(|output| &mut output[start..start + record.length()])
@@ -173,6 +240,7 @@ impl Hop {
                     .collect()
             };
             let output_records = outputs.chunks(batch_length).map(parse_row).collect();
+            let input_records = input_rows.into_iter().map(|row| row.records).collect();
             trace.lock().retain_batch(input_records, output_records);
         }
         #[cfg(feature = "fault-injection")]
@@ -199,41 +267,42 @@ impl Hop {
         traffic
     }
 
-    /// Returns the records of each input row. They must describe the same chunks as `stored`.
-    fn verify_inputs(
+    /// Divides each sender's outputs into rows of `batch_length` bytes.
+    fn split_inputs(
         &self,
-        mut inputs: Bytes,
-        stored: &[Record],
+        inputs: Vec<Bytes>,
         batch_length: usize,
-    ) -> Result<Vec<Vec<Record>>, ChainError> {
-        let reject_edge = |message| ChainError::BadEdge {
-            sender: self.index - 1,
-            message,
-        };
-        let (length, expected_length) = (inputs.len(), self.input_rows.len() * batch_length);
-        if length != expected_length {
-            return Err(reject_edge(format!(
-                "batch has {length} bytes, expected {expected_length}"
-            )));
-        }
-        let offset = stored[0].identity().address.offset;
-        let verify_row = |row: &Vec<u8>| {
-            let records = self
-                .create_validator(row)
-                .verify_records(inputs.split_to(batch_length), offset)
-                .map_err(|error| reject_edge(error.to_string()))?;
-            let identities = records.iter().map(Record::identity);
-            if !identities.eq(stored.iter().map(Record::identity)) {
-                let message = format!("batch at offset {offset} differs from the stored headers");
-                return Err(reject_edge(message));
+    ) -> Result<Vec<InputRow>, ChainError> {
+        let plan = self.plan();
+        let mut rows = Vec::with_capacity(self.ticket.input_rows.len());
+        for (sender, outputs) in plan.get_senders(self.ticket.index).zip(inputs) {
+            #[cfg(feature = "fault-injection")]
+            let outputs = crate::forgery::intercept_input(self.node.get_profile(), outputs);
+            let length = outputs.len();
+            let expected_length = plan.hops[sender].weights.len().max(1) * batch_length;
+            if length != expected_length {
+                let message = format!("batch has {length} bytes, expected {expected_length}");
+                return Err(self.reject_edge(sender, message));
             }
-            Ok(records)
-        };
-        self.input_rows.iter().map(verify_row).collect()
+            for output in outputs.chunks(batch_length) {
+                rows.push(InputRow {
+                    sender,
+                    validator: self.create_validator(&self.ticket.input_rows[rows.len()]),
+                    unverified: outputs.slice_ref(output),
+                    records: Vec::new(),
+                });
+            }
+        }
+        Ok(rows)
     }
 
-    fn get_entry(&self) -> &ChainHop {
-        &self.plan().hops[self.index]
+    fn reject_edge(&self, sender: usize, message: String) -> ChainError {
+        self.record_input_fault(InputFault::Invalid);
+        ChainError::BadEdge { sender, message }
+    }
+
+    pub fn get_entry(&self) -> &ChainHop {
+        &self.plan().hops[self.ticket.index]
     }
 
     fn create_validator(&self, row: &[u8]) -> RecordValidator {
@@ -242,7 +311,7 @@ impl Hop {
     }
 
     fn wrap_error(&self, error: SlotError) -> ChainError {
-        let hop = self.index;
+        let hop = self.ticket.index;
         ChainError::HopFailed { hop, error }
     }
 }

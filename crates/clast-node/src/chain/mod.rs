@@ -1,6 +1,6 @@
 //! A helper's side of a recode chain. [`crate::protocol::ChainPlan`] describes the chain.
 //!
-//! Except for a trace, hops keep no state between batches. The last hop has several batches in
+//! Except for a trace, hops keep no records between batches. The last hop has several batches in
 //! flight, so all hops read, compute and send at the same time.
 
 mod hop;
@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use clast_rpc::Identity;
+use clast_rpc::{Identity, Payload};
 use futures::future::{self, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
-use self::hop::{Hop, refuse_request};
+use self::hop::{Hop, Inputs};
 pub use self::tickets::TicketLog;
+use self::tickets::refuse_request;
 pub use self::trace::TraceTable;
 use crate::protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
 use crate::record::{Record, get_record_length};
@@ -25,8 +26,10 @@ use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::store::RecordScanner;
 
-/// A batch ends with the record that takes all its output rows together past this length.
+/// A batch ends with the record that takes one row past this length, or all output rows together
+/// past [`BATCH_OUTPUT_LENGTH`].
 const BATCH_LENGTH: u64 = 1 << 20;
+const BATCH_OUTPUT_LENGTH: u64 = 2 << 20;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 
 /// The last hop's stored records of one batch.
@@ -40,7 +43,7 @@ pub async fn serve_batch(
     node: Arc<StorageNode>,
     caller: &Identity,
     Recode { ticket, range }: Recode,
-) -> Result<(RepairTraffic, Bytes), ChainError> {
+) -> Result<(RepairTraffic, Payload), ChainError> {
     let profile = node.get_profile();
     let hop = Hop::verify_ticket(node, ticket, Some(&caller.name))?;
     let max_length = BATCH_LENGTH + get_record_length(&profile, profile.chunk_size()) as u64;
@@ -51,19 +54,35 @@ pub async fn serve_batch(
     }
     hop.claim_range(range.clone())?;
 
+    let (mut traffic, outputs) = if hop.get_entry().is_source() {
+        (
+            RepairTraffic::default(),
+            hop.share_stored_range(range).await?,
+        )
+    } else {
+        recode_range(&hop, range).await?
+    };
+    if let Some(receiver) = hop.plan().get_receiver(hop.ticket.index) {
+        traffic += hop.count_traffic(&receiver.peer, receiver.site, outputs.len());
+    }
+    Ok((traffic, outputs))
+}
+
+async fn recode_range(
+    hop: &Arc<Hop>,
+    range: Range<u64>,
+) -> Result<(RepairTraffic, Payload), ChainError> {
     let reading = run_blocking({
-        let (hop, range) = (Arc::clone(&hop), range.clone());
+        let (hop, range) = (Arc::clone(hop), range.clone());
         move || hop.read_records(&mut hop.open_scanner(range.clone())?, range.end)
     });
-    let (records, (mut traffic, inputs)) = match hop.plan().trace {
+    let (records, inputs) = match hop.plan().trace {
         // Forwarding a range that is not on record boundaries would make an honest hop fail too.
         Some(_) => (reading.await?, hop.fetch_inputs(range).await?),
         None => tokio::try_join!(reading, hop.fetch_inputs(range))?,
     };
-    let outputs = compute_outputs(&hop, inputs, records).await?;
-    let successor = &hop.plan().hops[hop.index + 1];
-    traffic += hop.count_traffic(&successor.peer, successor.site, outputs.len());
-    Ok((traffic, outputs))
+    let (traffic, outputs) = compute_outputs(hop, inputs, records).await?;
+    Ok((traffic, outputs.into()))
 }
 
 /// Implements [`RunChain`].
@@ -106,7 +125,7 @@ fn read_batches(
 ) -> impl Stream<Item = Result<Batch, ChainError>> {
     let plan = hop.plan();
     let deadline = Instant::now() + plan.hop_timeout / 2;
-    let batch_length = BATCH_LENGTH.div_ceil(plan.targets.len() as u64);
+    let batch_length = BATCH_LENGTH.min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64);
     stream::try_unfold(scanner, move |mut scanner| async move {
         let start = scanner.position();
         let stop_offset = plan
@@ -128,8 +147,8 @@ fn read_batches(
 
 async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, ChainError> {
     let Batch { range, records } = batch;
-    let (mut traffic, inputs) = hop.fetch_inputs(range.clone()).await?;
-    let mut outputs = compute_outputs(hop, inputs, records).await?;
+    let inputs = hop.fetch_inputs(range.clone()).await?;
+    let (mut traffic, mut outputs) = compute_outputs(hop, inputs, records).await?;
     let plan = hop.plan();
     let mut deliveries = Vec::with_capacity(plan.targets.len());
     for (index, target) in plan.targets.iter().enumerate() {
@@ -137,7 +156,7 @@ async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, Cha
         traffic += hop.count_traffic(&target.peer, target.site, records.len());
         let request = Deliver {
             slot_file: target.slot_file,
-            transfer: hop.claims.transfer,
+            transfer: hop.ticket.claims.transfer,
             offset: range.start,
         };
         deliveries.push(async move {
@@ -153,11 +172,13 @@ async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, Cha
     Ok(ChainReport { end, traffic })
 }
 
+/// Returns the traffic of the senders, and this hop's outputs.
 async fn compute_outputs(
     hop: &Arc<Hop>,
-    inputs: Bytes,
+    inputs: Inputs<'_>,
     records: Vec<Record>,
-) -> Result<Bytes, ChainError> {
-    let hop = Arc::clone(hop);
-    run_blocking(move || hop.combine_batch(inputs, &records)).await
+) -> Result<(RepairTraffic, Bytes), ChainError> {
+    let (hop, payloads) = (Arc::clone(hop), inputs.payloads);
+    let outputs = run_blocking(move || hop.combine_batch(payloads, &records)).await?;
+    Ok((inputs.traffic, outputs))
 }

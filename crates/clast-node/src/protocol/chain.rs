@@ -7,6 +7,9 @@
 //!                                        +----- gateway -----+
 //! ```
 //!
+//! A hop with no weights is a *source*. It answers [`Recode`] with its stored records, and the next
+//! hop that has weights combines them with those of its other senders.
+//!
 //! The last hop drives the chain: its own slot file gives it the record boundaries, and it is the
 //! one node that has every target's row. A target accepts data only between [`BeginTransfer`] and
 //! [`FinishTransfer`], so nothing can change a range after the gateway has audited it (I5).
@@ -21,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RecordSpan, RepairTraffic, SlotError, TraceId};
 
-/// A helper: it combines the previous hop's outputs with its own stored fragment.
+/// A helper: it combines the outputs of its senders with its own stored fragment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHop {
     pub peer: Peer,
@@ -30,8 +33,15 @@ pub struct ChainHop {
     /// The row of `slot_file` in the volume table.
     #[serde(with = "serde_bytes")]
     pub row: Vec<u8>,
-    /// One row per output. The columns are the previous hop's outputs, then the stored fragment.
+    /// One row per output. The columns are the senders' outputs, then the stored fragment.
     pub weights: Vec<Vec<u8>>,
+}
+
+impl ChainHop {
+    /// Returns whether the hop has no senders, and its stored fragment as its only output.
+    pub fn is_source(&self) -> bool {
+        self.weights.is_empty()
+    }
 }
 
 /// A newcomer: it stores one output of the last hop.
@@ -62,13 +72,27 @@ pub struct ChainPlan {
 }
 
 impl ChainPlan {
-    /// Returns the coefficient vectors that the first `hop_count` hops produce.
+    /// Returns the hops that send to hop `index`: the previous one that combines, and the sources
+    /// after that.
+    pub fn get_senders(&self, index: usize) -> Range<usize> {
+        if self.hops[index].is_source() {
+            return index..index;
+        }
+        let previous = self.hops[..index].iter().rposition(|hop| !hop.is_source());
+        previous.unwrap_or(0)..index
+    }
+
+    /// Returns the hop to which hop `index` sends, or `None` for the last hop.
+    pub fn get_receiver(&self, index: usize) -> Option<&ChainHop> {
+        self.hops[index + 1..].iter().find(|hop| !hop.is_source())
+    }
+
+    /// Returns the coefficient vectors that the first `hop_count` hops send to later ones.
     pub fn compute_rows(&self, hop_count: usize) -> Result<Vec<Vec<u8>>, ChainError> {
         let mut rows: Vec<Vec<u8>> = Vec::new();
         for (index, hop) in self.hops.iter().enumerate().take(hop_count) {
             let inputs: Vec<&[u8]> = rows.iter().chain([&hop.row]).map(Vec::as_slice).collect();
-            if hop.weights.is_empty()
-                || hop.weights.iter().any(|row| row.len() != inputs.len())
+            if hop.weights.iter().any(|row| row.len() != inputs.len())
                 || hop.row.len() != inputs[0].len()
             {
                 return Err(ChainError::InvalidPlan {
@@ -79,8 +103,12 @@ impl ChainPlan {
                     ),
                 });
             }
-            let outputs = hop.weights.iter().map(|row| combine_rows(row, &inputs));
-            rows = outputs.collect();
+            if hop.is_source() {
+                rows.push(hop.row.clone());
+            } else {
+                let outputs = hop.weights.iter().map(|row| combine_rows(row, &inputs));
+                rows = outputs.collect();
+            }
         }
         Ok(rows)
     }
@@ -89,7 +117,7 @@ impl ChainPlan {
     pub fn check_target_rows(&self) -> Result<(), ChainError> {
         let rows = self.compute_rows(self.hops.len())?;
         let target_rows = self.targets.iter().map(|target| &target.row);
-        if rows.is_empty() || !target_rows.eq(&rows) {
+        if self.hops.last().is_none_or(ChainHop::is_source) || !target_rows.eq(&rows) {
             return Err(ChainError::InvalidPlan {
                 message: "the hops' weights do not produce the targets' rows".to_owned(),
             });
@@ -126,7 +154,7 @@ pub enum ChainError {
     HopFailed { hop: usize, error: SlotError },
     #[error("hop {hop} has damaged records in {range:?}")]
     HopDamaged { hop: usize, range: Range<u64> },
-    /// Hop `sender + 1` rejected what hop `sender` sent.
+    /// The receiver of hop `sender` rejected what it sent.
     #[error("hop {sender} sent invalid data to its successor: {message}")]
     BadEdge { sender: usize, message: String },
     #[error("target {target} received invalid data from the last hop: {message}")]
@@ -180,13 +208,16 @@ impl ChainError {
     }
 
     fn is_observable_by(&self, plan: &ChainPlan, reporter: usize) -> bool {
+        let is_source = plan.hops[reporter].is_source();
+        let is_upstream = |hop: usize| hop < reporter && !is_source;
+        let is_visible = |hop: usize| hop == reporter || is_upstream(hop);
         match self {
             Self::InvalidPlan { .. }
             | Self::TargetUnreachable { .. }
             | Self::TargetFailed { .. } => false,
-            Self::HopUnreachable { hop, .. } | Self::HopFailed { hop, .. } => *hop <= reporter,
-            Self::HopDamaged { hop, range } => *hop <= reporter && plan.span.contains_range(range),
-            Self::BadEdge { sender, .. } => *sender < reporter,
+            Self::HopUnreachable { hop, .. } | Self::HopFailed { hop, .. } => is_visible(*hop),
+            Self::HopDamaged { hop, range } => is_visible(*hop) && plan.span.contains_range(range),
+            Self::BadEdge { sender, .. } => is_upstream(*sender),
             Self::BadDelivery { target, .. } | Self::DeliveryFailed { target, .. } => {
                 reporter + 1 == plan.hops.len() && *target < plan.targets.len()
             }
@@ -202,7 +233,7 @@ pub struct TransferId {
 }
 
 /// What a gateway signs to authorize one chain run. Each hop serves each range of it once.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainClaims {
     pub plan: ChainPlan,
     pub transfer: TransferId,
@@ -234,7 +265,7 @@ pub struct RunChain {
 define_method!(RunChain => Result<ChainReport, ChainError>,
     id: 311, lane: Control, caller: Gateway, cancellable: true);
 
-/// Asks the previous hop for one batch. The response's payload has the records of `range` for the
+/// Asks a sender for one batch. The response's payload has the records of `range` for the
 /// first output, then for the second, and so on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recode {

@@ -11,6 +11,7 @@ pub mod header;
 mod scanner;
 mod slot_file;
 mod transfer;
+mod uncached;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};

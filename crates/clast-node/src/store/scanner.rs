@@ -111,6 +111,10 @@ impl RecordScanner {
     }
 
     fn fill_buffer(&mut self, length: usize) -> Result<(), SlotError> {
+        if let Some(bytes) = self.slot.read_uncached(self.position(), length) {
+            self.buffered = bytes;
+            return Ok(());
+        }
         let mut buffer = Buffer::acquire(length);
         let stored_length = self.slot.length().saturating_sub(self.position());
         let (stored, missing) = buffer.split_at_mut(stored_length.min(length as u64) as usize);

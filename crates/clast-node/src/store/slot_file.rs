@@ -265,7 +265,7 @@ impl SlotFile {
         }
     }
 
-    fn get_path(&self) -> PathBuf {
+    pub(super) fn get_path(&self) -> PathBuf {
         self.directory.get_slot_path(self.id)
     }
 

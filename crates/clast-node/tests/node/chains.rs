@@ -77,6 +77,15 @@ impl TestChain {
         chain
     }
 
+    /// Makes hop `index` a source, and gives its weights to the next hop, which must combine.
+    fn convert_to_source(&mut self, index: usize) {
+        let weights = std::mem::take(&mut self.plan.hops[index].weights);
+        for (row, mut merged) in self.plan.hops[index + 1].weights.iter_mut().zip(weights) {
+            merged.extend(row.last());
+            *row = merged;
+        }
+    }
+
     async fn add_target(&mut self, row: Vec<u8>) {
         let slot = self.newcomers.len();
         let node = self
@@ -201,6 +210,34 @@ async fn one_chain_restores_a_whole_group_from_two_rows() {
     chain.assert_restored().await;
     assert_eq!(traffic.transferred_bytes, (3 * 2 + 3) * length);
     assert_eq!(traffic.cross_site_bytes, (2 + 3) * length);
+}
+
+#[tokio::test]
+async fn sources_send_one_row_and_their_receiver_checks_it() {
+    for (sources, fragment_count) in [([0, 2], 1 + 2 + 1 + 2), ([1, 2], 2 + 1 + 1 + 2)] {
+        let volume = TestVolume::new(&[262_144, 100].repeat(12));
+        let (length, offset) = (volume.get_length(), volume.offsets[20]);
+        let rows = [0, 1].map(|slot| volume.matrix.row(slot).to_vec());
+        let mut chain = TestChain::start(volume, 4..8, &rows).await;
+        sources
+            .into_iter()
+            .for_each(|index| chain.convert_to_source(index));
+        let traffic = chain.run_plan().await.unwrap().traffic;
+        chain.assert_restored().await;
+        assert_eq!(traffic.transferred_bytes, fragment_count * length);
+
+        let source = sources[0];
+        chain.helpers[source].overwrite_bytes(
+            chain.plan.hops[source].slot_file,
+            offset + 900,
+            b"bit rot",
+        );
+        let result = chain.run_plan().await;
+        assert!(
+            matches!(result, Err(ChainError::BadEdge { sender, .. }) if sender == source),
+            "{result:?}"
+        );
+    }
 }
 
 #[tokio::test]

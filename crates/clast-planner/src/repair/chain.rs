@@ -4,30 +4,19 @@
 //! every target's partial sum over the first `j` helpers, but only a basis of those partial sums
 //! is sent. When a group has lost `m` slots, its survivors span all but `m - 1` of its dimensions,
 //! so the partial sums over helpers outside the group have rank `m - 1`. That is all that crosses
-//! sites, and no process receives more than `m` rows of a chunk from one chain (I4).
+//! sites. Within a site, `hops` avoids sending those rows from helper to helper.
 
 use std::ops::Range;
 
-use clast_codec::{Profile, RankTracker, solve_weights};
+use clast_codec::{Profile, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
+use super::hops::{Hop, build_hops, rotate_sites};
 use super::{Exclusions, Target, get_site};
 use crate::{Membership, NodeId, RangeSet, SlotIndex, SlotState, Topology, Volume, VolumeId};
 
 /// Bounds the search for a set of helpers that can be ordered without an excluded edge.
 const MAX_HELPER_SET_COUNT: usize = 256;
-
-/// One helper's part in a chain.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hop {
-    /// The slot that the helper reads.
-    pub slot: SlotIndex,
-    /// Its holder.
-    pub node: NodeId,
-    /// One weight vector per output row, over the previous hop's outputs followed by this hop's
-    /// own fragment.
-    pub weights: Vec<Vec<u8>>,
-}
 
 /// A sequence of helpers. The last one sends its output `i` to target `i`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,20 +40,24 @@ impl Chain {
         })
     }
 
-    fn count_fragments(&self, is_counted: impl Fn(NodeId, NodeId) -> bool) -> usize {
-        let relayed_count: usize = self
-            .hops
-            .windows(2)
-            .filter(|pair| is_counted(pair[0].node, pair[1].node))
-            .map(|pair| pair[0].weights.len())
-            .sum();
-        let delivered_count = self.hops.last().map_or(0, |last| {
-            self.targets
-                .iter()
-                .filter(|target| is_counted(last.node, target.node))
-                .count()
+    /// Iterates over each sender, its receiver, and the number of fragments sent for each chunk.
+    pub fn iter_edges(&self) -> impl Iterator<Item = (NodeId, NodeId, usize)> {
+        let relays = self.hops.iter().enumerate().filter_map(|(index, hop)| {
+            let receiver = self.hops[index + 1..].iter().find(|hop| !hop.is_source())?;
+            Some((hop.node, receiver.node, hop.weights.len().max(1)))
         });
-        relayed_count + delivered_count
+        let deliveries = self
+            .targets
+            .iter()
+            .filter_map(|target| Some((self.hops.last()?.node, target.node, 1)));
+        relays.chain(deliveries)
+    }
+
+    fn count_fragments(&self, is_counted: impl Fn(NodeId, NodeId) -> bool) -> usize {
+        self.iter_edges()
+            .filter(|&(sender, receiver, _)| is_counted(sender, receiver))
+            .map(|(_, _, fragment_count)| fragment_count)
+            .sum()
     }
 }
 
@@ -197,7 +190,7 @@ impl ChainPlanner<'_> {
             .find(|helper| helper.slot == target.slot && !helper.is_quarantined)?;
         let is_same_row = self.volume.matrix.row(target.slot.as_usize()) == target.row;
         (is_same_row && self.exclusions.allows_edge(holder.node, target.node)).then(|| Chain {
-            hops: build_hops(&[*holder], &[vec![1]]),
+            hops: build_hops(&[*holder], &[vec![1]], 0),
             targets: vec![target.clone()],
         })
     }
@@ -237,10 +230,20 @@ impl ChainPlanner<'_> {
                 .map(|index| candidates[index])
                 .collect();
             if let Some(path) = find_path(self.topology, &helpers, targets, self.exclusions) {
-                return Ok(Chain {
-                    hops: build_hops(&path, &solve_targets(&path)?),
-                    targets: targets.iter().copied().cloned().collect(),
-                });
+                let build_chain = |path: &[Helper], max_input_count| {
+                    Ok(Chain {
+                        hops: build_hops(path, &solve_targets(path)?, max_input_count),
+                        targets: targets.iter().copied().cloned().collect(),
+                    })
+                };
+                // Sources give no hop more than half of the rows that decoding needs (I4).
+                let max_input_count = self.profile.symbol_count() / 2;
+                let chain = build_chain(&rotate_sites(&path, range.start), max_input_count)?;
+                return if self.allows_sources(&chain) {
+                    Ok(chain)
+                } else {
+                    build_chain(&path, 0)
+                };
             }
             helpers.retain(|helper| self.exclusions.count_edges(helper.node) > 0);
             helpers.sort_by_cached_key(|helper| self.exclusions.count_edges(helper.node));
@@ -253,6 +256,11 @@ impl ChainPlanner<'_> {
             }));
         }
         Err(error)
+    }
+
+    fn allows_sources(&self, chain: &Chain) -> bool {
+        let is_allowed = |(sender, receiver, _)| self.exclusions.allows_edge(sender, receiver);
+        !self.exclusions.excludes_sources && chain.iter_edges().all(is_allowed)
     }
 
     fn solve_row(
@@ -273,34 +281,4 @@ impl ChainPlanner<'_> {
             helper_count: helpers.len(),
         })
     }
-}
-
-/// Factors `target_weights`, one vector per target over the helpers of `path`, into one matrix per
-/// hop such that each hop sends the fewest rows possible.
-fn build_hops(path: &[Helper], target_weights: &[Vec<u8>]) -> Vec<Hop> {
-    // A row in transit is represented by its weights over the helpers before it.
-    let mut inputs: Vec<&[u8]> = Vec::new();
-    let mut hops = Vec::with_capacity(path.len());
-    for (position, helper) in path.iter().enumerate() {
-        let is_last = position + 1 == path.len();
-        let mut basis = RankTracker::new(position + 1);
-        let outputs: Vec<&[u8]> = target_weights
-            .iter()
-            .map(|weights| &weights[..=position])
-            .filter(|partial_sum| is_last || basis.insert(partial_sum))
-            .collect();
-        let weights = outputs.iter().map(|output| {
-            let mut weights = solve_weights(&inputs, &output[..position])
-                .expect("the previous hop's outputs span all partial sums");
-            weights.push(output[position]);
-            weights
-        });
-        hops.push(Hop {
-            slot: helper.slot,
-            node: helper.node,
-            weights: weights.collect(),
-        });
-        inputs = outputs;
-    }
-    hops
 }

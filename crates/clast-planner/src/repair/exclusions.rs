@@ -13,6 +13,8 @@ pub struct Exclusions {
     pub edges: BTreeSet<(NodeId, NodeId)>,
     /// Damaged ranges in addition to those in the volume table.
     pub ranges: BTreeMap<SlotIndex, RangeSet>,
+    /// Whether every hop must combine, so that each has one sender.
+    pub excludes_sources: bool,
 }
 
 impl Exclusions {

@@ -14,6 +14,7 @@ mod chain;
 mod evacuation;
 mod exclusions;
 mod helper_order;
+mod hops;
 #[cfg(test)]
 mod move_tests;
 mod moves;
@@ -23,9 +24,10 @@ mod targets;
 #[cfg(test)]
 mod tests;
 
-pub use chain::{Chain, ChainPlanner, Hop, RangePlan, UnrepairableRange};
+pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
 pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
 pub use exclusions::Exclusions;
+pub use hops::Hop;
 pub use moves::{MovePlanner, list_draining_slots};
 pub use newcomers::{Newcomer, choose_newcomers};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};

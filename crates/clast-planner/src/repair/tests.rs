@@ -149,6 +149,9 @@ impl Cluster {
                     rank < self.profile.symbol_count(),
                     "I4: a helper can decode"
                 );
+                if hop.is_source() {
+                    continue;
+                }
                 let inputs: Vec<_> = rows.iter().map(Vec::as_slice).collect();
                 rows = hop
                     .weights
@@ -234,7 +237,41 @@ fn several_losses_share_one_chain_that_visits_each_site_once() {
         // With no survivor in the site, all 8 rows are delivered from outside instead of 7.
         let limit = 5 * (loss_count - 1) + usize::from(loss_count == 8);
         assert!(chain.count_cross_site_fragments(&cluster.topology) <= limit);
+        // Within sites, each helper sends one fragment, and the last one the targets' rows.
+        assert!(chain.count_transferred_fragments() <= limit + 32 + loss_count);
     }
+}
+
+#[test]
+fn an_exclusion_of_sources_or_of_their_edge_makes_every_hop_combine() {
+    let mut cluster = Cluster::new(4);
+    cluster.fail_holders(0..4);
+    let chain = cluster.plan_single_chain();
+    let index = chain
+        .hops
+        .windows(2)
+        .position(|pair| pair.iter().all(Hop::is_source));
+    let (source, receiver, _) = chain.iter_edges().nth(index.unwrap()).unwrap();
+    for (excludes_sources, edges) in [(true, [].into()), (false, [(source, receiver)].into())] {
+        cluster.exclusions = Exclusions {
+            excludes_sources,
+            edges,
+            ..Exclusions::default()
+        };
+        assert!(!cluster.plan_single_chain().hops.iter().any(Hop::is_source));
+    }
+}
+
+#[test]
+fn every_helper_combines_in_some_spans() {
+    let mut cluster = Cluster::new(1);
+    cluster.fail_holders([0]);
+    let targets = cluster.draw_due_targets(None, 0);
+    let last_nodes = BTreeSet::from_iter((0..64).map(|index| {
+        let plan = cluster.plan_and_verify(&targets, index << 27..u64::MAX);
+        plan.chains[0].hops[6].node
+    }));
+    assert_eq!(last_nodes.len(), 7);
 }
 
 #[test]
@@ -313,10 +350,9 @@ fn an_excluded_edge_reorders_the_chain() {
     let mut cluster = Cluster::new(1);
     cluster.fail_holders([0]);
     let list_edges = |chain: &Chain| -> Vec<_> {
-        let nodes = chain.hops.iter().map(|hop| hop.node);
-        nodes
-            .clone()
-            .zip(nodes.skip(1).chain([chain.targets[0].node]))
+        let edges = chain.iter_edges();
+        edges
+            .map(|(sender, receiver, _)| (sender, receiver))
             .collect()
     };
     let edges = list_edges(&cluster.plan_single_chain());

@@ -83,7 +83,7 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
     );
     cluster.wait_until_repaired().await;
 
-    let (mut max_rank, mut receiver_count) = (0, 0);
+    let (mut max_rank, mut row_counts) = (0, BTreeMap::<u64, usize>::new());
     for (node, previous_count) in nodes.iter().zip(previous_counts) {
         // A gateway can obtain a fragment only by a read request.
         assert!(cluster.read_events::<usize>(node, "served_read").is_empty());
@@ -94,8 +94,8 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
             .filter(|event| event.0 == volume.id)
         {
             rows_by_offset.entry(offset).or_default().push(row);
+            *row_counts.entry(offset).or_default() += 1;
         }
-        receiver_count += usize::from(rows_by_offset.len() == fixture.get_records(volume).len());
         let stored_slot = volume.slots.iter().find(|slot| slot.node == *node);
         for mut rows in rows_by_offset.into_values() {
             rows.extend(stored_slot.map(|slot| hex::decode(&slot.coefficients).unwrap()));
@@ -103,10 +103,12 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
             max_rank = max_rank.max(rows.iter().filter(|row| tracker.insert(row)).count());
         }
     }
+    let row_count = *row_counts.values().min().unwrap();
     println!(
-        "lost slots {indices:?}: {receiver_count} nodes received rows, and the highest rank is {max_rank}"
+        "lost slots {indices:?}: nodes received {row_count} rows of each chunk, and the highest rank is {max_rank}"
     );
-    assert!(receiver_count >= fixture.profile.group_size() - 1);
+    assert_eq!(row_counts.len(), fixture.get_records(volume).len());
+    assert!(row_count >= indices.len() * (fixture.profile.group_size() - 1));
     max_rank
 }
 
