@@ -17,7 +17,9 @@ use super::pass::{Pass, RowUpdate, STEP_VECTOR_COUNT};
 use super::portable::Portable;
 use super::simd::{MAX_PASS_INPUT_COUNT, Operation, Simd};
 
-const STRIP_LENGTH: usize = 2048;
+const STRIP_LENGTH: usize = 1024;
+/// Gives the partial sums of a block different offsets within a page.
+const SCRATCH_STRIDE: usize = STRIP_LENGTH + 320;
 const BLOCK_ROW_COUNT: usize = 11;
 /// The number of sparse rows that can join the updates of one pass.
 const MAX_SPARSE_ROW_COUNT: usize = 64;
@@ -172,7 +174,7 @@ impl<'a> Product<'a> {
         strip: Range<usize>,
         mut sparse_updates: &[SparseUpdate],
     ) {
-        let mut scratch = MaybeUninit::<Aligned<[[u8; STRIP_LENGTH]; BLOCK_ROW_COUNT]>>::uninit();
+        let mut scratch = MaybeUninit::<Aligned<[[u8; SCRATCH_STRIDE]; BLOCK_ROW_COUNT]>>::uninit();
         let scratch = scratch.as_mut_ptr().cast::<u8>();
         let (input_count, offset) = (self.input_count, strip.start);
         let mut updates = Updates::new();
@@ -192,7 +194,7 @@ impl<'a> Product<'a> {
                 } else {
                     ZERO_STRIP.0.as_ptr()
                 },
-                sum: scratch.wrapping_add(index * strip.len()),
+                sum: scratch.wrapping_add(index * SCRATCH_STRIDE),
             }));
             for (pass_index, columns) in passes.clone().enumerate() {
                 updates.truncate(block.len());
