@@ -118,10 +118,7 @@ impl SlotFile {
         transfer.deferred.insert(range.start, records);
         transfer.received.insert(range);
         while let Some(records) = transfer.deferred.remove(&transfer.written_end) {
-            transfer
-                .file
-                .write_all_at(&records, HEADER_LENGTH + transfer.written_end)
-                .map_err(|error| self.handle_error(error))?;
+            self.write_records(&transfer.file, &[&records], transfer.written_end)?;
             transfer.written_end += records.len() as u64;
         }
         Ok(())
