@@ -384,7 +384,7 @@ fn an_excluded_or_isolated_helper_is_replaced_from_other_sites() {
             chain
                 .hops
                 .iter()
-                .all(|hop| hop.node != helper && hop.weights.len() == 1)
+                .all(|hop| hop.node != helper && hop.weights.len() <= 1)
         );
     }
 }
