@@ -248,9 +248,12 @@ impl RepairTask<'_> {
 impl Chain {
     /// Executes the chain on the rows of `matrix`, and returns what each target receives.
     fn compute_rows(&self, matrix: &Matrix) -> Vec<Vec<u8>> {
-        self.hops.iter().fold(Vec::new(), |received, hop| {
-            let mut inputs = Vec::from_iter(received.iter().map(Vec::as_slice));
-            inputs.push(matrix.row(hop.slot.as_usize()));
+        self.hops.iter().fold(Vec::new(), |mut rows, hop| {
+            rows.push(matrix.row(hop.slot.as_usize()).to_vec());
+            if hop.is_source() {
+                return rows;
+            }
+            let inputs = Vec::from_iter(rows.iter().map(Vec::as_slice));
             let outputs = hop.weights.iter();
             outputs
                 .map(|weights| combine_rows(weights, &inputs))
