@@ -202,7 +202,7 @@ mod tests {
         let slice = buffer.into_bytes().slice(10..20);
         assert_eq!(Buffer::acquire(7_100_000)[0], 0);
         drop(slice);
-        assert!(Buffer::acquire(7_000_000).iter().all(|&byte| byte == 7));
+        assert!(Buffer::acquire(7_090_000).iter().all(|&byte| byte == 7));
     }
 
     #[test]
