@@ -1,5 +1,7 @@
 //! The allocator, and when memory returns to the operating system.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
@@ -11,6 +13,8 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
+static TRIM_COUNT: AtomicU64 = AtomicU64::new(0);
+
 /// Chooses whether new memory may be in huge pages. They make a gateway's reads 5% cheaper, and add
 /// 9 MiB to an idle node.
 pub fn allow_huge_pages(is_allowed: bool) {
@@ -18,11 +22,20 @@ pub fn allow_huge_pages(is_allowed: bool) {
     disable_transparent_huge_pages(!is_allowed).ok();
 }
 
-/// Frees unused buffers, and makes the allocator release free pages even if the process is idle.
+/// Frees unused buffers, and asks each thread to trim its heap.
 pub async fn trim_periodically() {
     loop {
         tokio::time::sleep(TRIM_INTERVAL).await;
         clast_codec::trim_buffer_pool();
-        mimalloc::collect(false);
+        TRIM_COUNT.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Releases the calling thread's free pages, once per [`TRIM_INTERVAL`]. No other thread can.
+pub fn trim_thread_heap() {
+    thread_local!(static LAST_TRIM_COUNT: Cell<u64> = const { Cell::new(0) });
+    let trim_count = TRIM_COUNT.load(Ordering::Relaxed);
+    if LAST_TRIM_COUNT.replace(trim_count) != trim_count {
+        mimalloc::collect(true);
     }
 }

@@ -90,17 +90,19 @@ impl ServerArguments {
             LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
-        let runtime = match self
+        let thread_count = self
             .threads
             .map_or_else(std::thread::available_parallelism, Ok)?
-            .get()
-        {
-            1 => Builder::new_current_thread().enable_all().build()?,
-            thread_count => Builder::new_multi_thread()
-                .worker_threads(thread_count)
-                .enable_all()
-                .build()?,
+            .get();
+        let mut builder = match thread_count {
+            1 => Builder::new_current_thread(),
+            _ => Builder::new_multi_thread(),
         };
+        let runtime = builder
+            .worker_threads(thread_count)
+            .on_thread_park(crate::memory::trim_thread_heap)
+            .enable_all()
+            .build()?;
         let result = runtime.block_on(async {
             let shutdown = crate::runtime::create_shutdown_token()?;
             tokio::spawn(warn_before_expiry(bundle));
