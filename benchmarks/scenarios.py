@@ -22,8 +22,12 @@ READ_SCENARIOS = {
 }
 UNCACHED = "--cache-size 0 --repair-delay 1h --site-outage-delay 1h"
 SLOT_FILES = "data/*/volumes/*"
-OUTAGE = "--kill 10 --pause 10 --outage-at 20s"
-CACHE_LOAD_SECONDS = 6
+# The default dataset is at least eight times the caches of all gateways.
+OUTAGE_CLUSTERS = {
+    "main": "--nodes 180",
+    "main-600": "--nodes 600 --gateways 6 --cache-size 85MiB",
+}
+CACHE_LOAD_SECONDS = 8
 EVICTION_INTERVAL_SECONDS = 0.1
 ONE_WAY_DELAY_MS = 15
 SLOW_NODE_DELAY_MS = 300
@@ -108,7 +112,7 @@ def store_dataset(system: System) -> None:
 
 
 def cache_dataset(system: System, options: str = "") -> None:
-    """Store the dataset of `options`, and read it for long enough to load the page cache."""
+    """Store the dataset of `options`, and read it until the page cache has it."""
     system.run_bench(f"{options} --duration {CACHE_LOAD_SECONDS}s --warmup 0s")
 
 
@@ -166,19 +170,12 @@ def run_clast_many_nodes(run: Run) -> None:
 
 
 def run_clast_main(run: Run) -> None:
-    options = f"{run.get_main_options(2)} {OUTAGE}"
-    with start_clast("--nodes 180 --site-outage-delay 5s") as clast:
-        cache_dataset(clast)
-        run.measure_load(clast, "main", options, False)
-
-
-def run_clast_main_600(run: Run) -> None:
-    """Use a dataset of eight times the caches of the six gateways."""
-    dataset = "--object-count 192"
-    options = f"{dataset} {run.get_main_options(2)} --writers 32 {OUTAGE}"
-    with start_clast("--nodes 600 --gateways 6 --site-outage-delay 5s") as clast:
-        cache_dataset(clast, dataset)
-        run.measure_load(clast, "main-600", options, False)
+    outage = f"--kill 10 --pause 10 --outage-at {run.main_seconds // 5}s"
+    for name, cluster_options in OUTAGE_CLUSTERS.items():
+        if name in run.selected_names:
+            with start_clast(f"{cluster_options} --site-outage-delay 5s") as clast:
+                cache_dataset(clast)
+                run.measure_load(clast, name, f"{run.get_main_options(2)} {outage}", False)
 
 
 def run_put(run: Run, system: System) -> None:
@@ -352,11 +349,10 @@ SETUPS: list[tuple[str, Callable[[Run], None], set[str]]] = [
     ("minio", run_minio_reads, {*READ_SCENARIOS, "refill", "main"}),
     ("clast", run_clast_reads, {*READ_SCENARIOS, "cold", "site-down"}),
     ("clast", run_clast_crowd, {"crowd"}),
-    ("clast", run_clast_main, {"main"}),
+    ("clast", run_clast_main, {*OUTAGE_CLUSTERS}),
     ("clast", run_clast_refill, {"refill"}),
     ("clast", run_clast_tls, {"tls", "tls-cold"}),
     ("clast", run_clast_many_nodes, {"nodes-600", "nodes-1000"}),
-    ("clast", run_clast_main_600, {"main-600"}),
     ("clast", run_clast_dense, {"dense", "dense-avx2"}),
     ("clast", run_clast_wan, {"wan-64kib", "wan-get-2gb", "wan-slow-nodes"}),
     ("minio", run_minio_put, {"put"}),
