@@ -56,6 +56,10 @@ pub(super) async fn join_cluster(host: Arc<Host>) {
 /// Runs on the cluster group's leader.
 pub(super) async fn announce_to_seeds(host: &Host) {
     join_all(host.peers.list_seeds().into_iter().map(|seed| async move {
+        // A seed without a seat would otherwise have to find a voter among all its contacts.
+        while host.peers.announce_leadership(seed.clone()).await.is_none() {
+            sleep(ANNOUNCEMENT_INTERVAL).await;
+        }
         loop {
             host.peers
                 .inspect_peer(seed.clone(), GroupId::Cluster, &[])
