@@ -74,3 +74,52 @@ because it gains 14% on AVX2, where arithmetic is the limit.
 - GFNI, AVX2 and portable kernels passed the bitwise oracle natively. NEON passed under qemu-user
   (Rust 1.94); its speed is unmeasured, and it has no prefetch.
 - Not tried: non-temporal stores, huge pages, and 256-bit GFNI for CPUs without AVX-512.
+
+## Second design: inputs stay in registers
+
+The sections above describe the first kernel, which kept *outputs* in registers. Loops of single
+instructions gave the roofline at 3.14 GHz: 6.3 multiplications and 12.5 XORs of 64 bytes per
+nanosecond. That is 35 GB/s for the 362 products of an encode, 25 for tags and 12.5 for a dense decode.
+Streaming 4 MiB in and 2 MiB out ran at 55 warm and 21 cold. So the first encoder was at 40% of either
+limit, and the guess was that its 48 concurrent streams were the cause.
+
+A throwaway C++ harness compared about 40 variants. The host shares each core with other work, which halves
+a median at random, so these are the best of 96 calls:
+
+| Encode | Warm | Cold |
+|---|---|---|
+| 10 outputs x 2 vectors in registers, no packing | 17.2 | 11.9 |
+| ... packing the next strip between the products | 19.3 | 13.7 |
+| One group's inputs in registers, sums of a 2 KiB strip in a scratch buffer | 24.3 | 7.4 |
+| ... prefetching with the loads of the inputs (1 KiB strips) | 18.2 | 10.4 |
+| ... **prefetching between the rows** | 23.0 | 15.1 |
+| ... with the sums in the page-aligned outputs (1 KiB strips) | 16.1 | 12.2 |
+
+In Rust, as best warm / median cold of nine alternating runs of `cargo bench` (three for tags):
+
+| | First kernel | 2 KiB strips | **1 KiB strips, padded sums** |
+|---|---|---|---|
+| Encode, GFNI | 20.1 / 6.2 | 25.6 / 10.8 | 25.4 / 10.1 |
+| Dense decode, GFNI | 10.5 / 4.2 | 10.1 / 5.5 | 10.4 / 6.6 |
+| Tags, GFNI | 17.8 / 8.0 | 22.0 / 16.0 | The same code |
+| Encode, AVX2 | 5.5 / 3.1 | 5.8 / 4.4 | 5.8 / 4.4 |
+| Dense decode, AVX2 | 2.3 / 1.7 | 2.1 / 1.4 | **2.0 / 1.6** |
+| Tags, AVX2 | 4.6 / 2.8 | **4.0** / 3.0 | The same code |
+
+The two AVX2 figures in bold are losses. Padding the sums changed nothing by itself. Tags first fell
+from 15.7 to 12.2, because their rows are only 256 bytes long and each pass prepared its pointers anew;
+`Compression` prepares them once.
+
+### What did not help
+
+| Attempt | Result |
+|---|---|
+| Winograd's inner product, which replaces one multiplication in two by two XORs, on 1, 2 or 3 of a pass's pairs | 25.4, 22.8 and 23.0 against 25.6, even without its correction terms |
+| AVX2 with 3 inputs x 2 vectors, 6 x 4 (kept), or 6 x 8 | Encode 5.3, 5.6 and 4.6 |
+| AVX2 updating two rows for each load of an operand, unrolled or not | 5.3 and 5.2 against 5.3; tags 3.1 and 2.5 against 4.0 |
+
+AVX2 needs two shuffles and two XORs for each product. Those alone allow 7.9 GB/s for an encode, of
+which the kernel reaches 73%. Three ideas were only counted, not built. Karatsuba over GF(16) saves a
+quarter of the shuffles, but the changes of basis cost as much for 10 outputs. One level of Strassen
+saves an eighth before its additions. Sparser rows, or weights from a subfield, would weaken the code
+beyond the 10 certified losses.

@@ -37,4 +37,4 @@ increase. A ticket alone would not do, because a helper could replay it after th
 
 With 1 MiB batches and 8 in flight, a two-helper chain restored a 34 MB slot at 357, 568 and
 545 MB/s including the sync (small profile, one process, dev profile, a busy 8-core machine). Neither
-constant has been tuned.
+constant was tuned then; [repair-speed.md](repair-speed.md) has the later changes.
