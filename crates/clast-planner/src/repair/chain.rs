@@ -176,6 +176,7 @@ impl ChainPlanner<'_> {
                 let node = self.topology.get_node(slot.node)?;
                 (node.is_up() && node.membership != Membership::Removed).then_some(Helper {
                     slot: index,
+                    group: self.profile.group_of(index.as_usize()),
                     node: node.id,
                     site: node.site,
                     is_quarantined: node.quarantined,

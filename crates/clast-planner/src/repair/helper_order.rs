@@ -14,6 +14,7 @@ const MAX_SEARCH_STEP_COUNT: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Helper {
     pub slot: SlotIndex,
+    pub group: usize,
     pub node: NodeId,
     pub site: SiteId,
     pub is_quarantined: bool,
@@ -32,9 +33,7 @@ pub(super) fn sort_by_cost(
     let sites: Vec<_> = helpers.iter().map(|helper| helper.site).collect();
     helpers.sort_by_cached_key(|helper| {
         // Ties go to the groups that follow this one, which spreads the load over the sites.
-        let group_distance = (profile.group_of(helper.slot.as_usize()) + profile.group_count()
-            - group)
-            % profile.group_count();
+        let group_distance = (helper.group + profile.group_count() - group) % profile.group_count();
         (
             helper.is_quarantined,
             group_distance != 0,

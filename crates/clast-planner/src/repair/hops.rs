@@ -2,6 +2,7 @@
 //!
 //! A hop that combines sends every row in transit. A *source* instead sends only its stored
 //! fragment, to the next hop that combines, so the rows in transit pass one node of each site.
+//! That hop is in the source's group, so no number of chains shows it the fragments of another (I4).
 
 use clast_codec::{RankTracker, solve_weights};
 use rand::{Rng, SeedableRng};
@@ -37,7 +38,7 @@ impl Hop {
 pub(super) fn rotate_sites(path: &[Helper], offset: u64) -> Vec<Helper> {
     let mut rng = ChaCha8Rng::seed_from_u64(offset / ROTATION_LENGTH);
     let mut path = path.to_vec();
-    let get_class = |helper: &Helper| (helper.site, helper.is_quarantined);
+    let get_class = |helper: &Helper| (helper.site, helper.group, helper.is_quarantined);
     for helpers in path.chunk_by_mut(|left, right| get_class(left) == get_class(right)) {
         helpers.rotate_left(rng.random_range(0..helpers.len()));
     }
@@ -57,7 +58,8 @@ pub(super) fn build_hops(
     let mut hops = Vec::with_capacity(path.len());
     for (position, helper) in path.iter().enumerate() {
         let next_helper = path.get(position + 1);
-        let is_source = next_helper.is_some_and(|next| next.site == helper.site)
+        let is_source = next_helper
+            .is_some_and(|next| (next.site, next.group) == (helper.site, helper.group))
             && inputs.len() + position + 1 - combined_count < max_input_count;
         let mut weights = Vec::new();
         if !is_source {

@@ -263,6 +263,20 @@ fn an_exclusion_of_sources_or_of_their_edge_makes_every_hop_combine() {
 }
 
 #[test]
+fn sources_send_within_their_group_when_one_site_has_all_groups() {
+    let mut cluster = Cluster::new(1);
+    let move_node = |node: &Node| Node::new(node.id, node.name.clone(), SiteId(0));
+    cluster.topology = cluster.topology.nodes().map(move_node).collect();
+    cluster.fail_holders(0..3);
+    let chain = cluster.plan_single_chain();
+    assert!(chain.hops.iter().any(Hop::is_source));
+    let get_group = |hop: &Hop| cluster.profile.group_of(hop.slot.as_usize());
+    for pair in chain.hops.windows(2).filter(|pair| pair[0].is_source()) {
+        assert_eq!(get_group(&pair[0]), get_group(&pair[1]));
+    }
+}
+
+#[test]
 fn every_helper_combines_in_some_spans() {
     let mut cluster = Cluster::new(1);
     cluster.fail_holders([0]);
