@@ -34,11 +34,8 @@ const EAGER_APPEND_COUNT: usize = 2;
 /// A batch with this many bytes per holder is sent regardless of the appends in flight.
 const FULL_APPEND_LENGTH: usize = 1 << 20;
 
-/// The time between length commits while two or more full chunks are in flight.
-const BULK_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
-
 /// The time for which durable chunks wait for an awaited one, whose commit they then share.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 
 /// Lets the holders of a failed volume finish the appends that they have received.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
@@ -109,7 +106,6 @@ pub(super) struct VolumeTask {
     replies: VecDeque<(Reply, bool)>,
     /// The uncommitted chunks that all holders have acknowledged, and when. Aligned with `replies`.
     durable_chunks: VecDeque<(ChunkRef, Instant)>,
-    last_commit_time: Instant,
     /// The offsets that may have reached a holder, but that no proposed length covers.
     unproposed_range: Range<u64>,
 }
@@ -130,7 +126,6 @@ impl VolumeTask {
             queue: receiver,
             replies: VecDeque::new(),
             durable_chunks: VecDeque::new(),
-            last_commit_time: Instant::now(),
         };
         (handle, task)
     }
@@ -173,7 +168,6 @@ impl VolumeTask {
                 .is_some()
                 && let Some(advance) = self.get_length_advance()
             {
-                self.last_commit_time = Instant::now();
                 self.unproposed_range.start = advance.length;
                 committing_count = self.durable_chunks.len();
                 commit.set(committer.commit_length(advance).fuse());
@@ -215,15 +209,15 @@ impl VolumeTask {
     fn get_commit_time(&self) -> Option<Instant> {
         let &(_, durable_time) = self.durable_chunks.front()?;
         let mut replies = self.replies.iter().take(self.durable_chunks.len());
-        if !replies.any(|&(_, is_awaited)| is_awaited) && !self.queue.is_closed() {
-            return Some(durable_time + MAX_COMMIT_DELAY);
-        }
-        let profile = &self.context.profile;
-        let in_flight_length = self.unproposed_range.end - self.get_length_advance()?.length;
-        if in_flight_length >= 2 * get_record_length(profile, profile.chunk_size()) as u64 {
-            return Some(self.last_commit_time + BULK_COMMIT_INTERVAL);
-        }
-        Some(durable_time)
+        let is_urgent = replies.any(|&(_, is_awaited)| is_awaited) || self.queue.is_closed();
+        Some(
+            durable_time
+                + if is_urgent {
+                    Duration::ZERO
+                } else {
+                    MAX_COMMIT_DELAY
+                },
+        )
     }
 
     /// Returns the command that commits `durable_chunks`, if there are any.
