@@ -138,7 +138,8 @@ impl TestNetwork {
             client: create_client(&gateway),
             gateway,
             authority,
-            directory: TempDir::new().unwrap(),
+            // The system's temporary directory may be a tmpfs, where nothing is read directly.
+            directory: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         }
     }
 
