@@ -34,7 +34,9 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="*", help=", ".join(sorted(known_names)))
     parser.add_argument("--system", choices=["clast", "minio"], help="run only this system")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each 10 s scenario")
-    parser.add_argument("--put-gibibytes", type=int, default=16, help="data size of `put`")
+    parser.add_argument(
+        "--put-gibibytes", type=int, default=16, help="data size of `put` and `refill`"
+    )
     parser.add_argument(
         "--rate",
         type=float,
