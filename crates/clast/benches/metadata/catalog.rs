@@ -3,7 +3,6 @@
 //! 9,000 stations each write a file of 48 MiB and three channels every 1,000 s, which is 39 TB a
 //! day. Keys start with the station, so inserts are scattered over the whole key range.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -11,18 +10,17 @@ use bytes::Bytes;
 use clast_codec::Hash;
 use clast_metadata::{
     Attachment, ChunkRef, ListRequest, MAX_PAGE_LENGTH, Manifest, ManifestInsert, MetadataClient,
-    ObjectAttributes, RowSelector, SecondaryRow, UniqueId,
+    ObjectAttributes, RowSelector, SecondaryRow,
 };
 use clast_planner::{ChunkAddress, Timestamp, VolumeId, WriteEpoch};
-use futures::future::try_join_all;
-use rand::{random, random_range};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng, random_range};
 
 use crate::PROFILE;
-use crate::hosts::retry_request;
 use crate::measurement::measure_latency;
 use crate::volumes::SLOT_LENGTH;
 
-const BUCKET: &str = "waveforms";
+pub const BUCKET: &str = "waveforms";
 const STATION_COUNT: u64 = 9000;
 const CHANNELS: [&str; 3] = ["HHE", "HHN", "HHZ"];
 const CHUNKS_PER_FILE: u64 = 12;
@@ -30,13 +28,12 @@ const RECORD_LENGTH: u64 = 132_224;
 const FILE_DURATION_NS: i64 = 1_000_000_000_000;
 const FIRST_SAMPLE_TIME_NS: i64 = 1_800_000_000_000_000_000;
 const FILES_PER_DAY: u64 = 86;
-const WRITERS_PER_SHARD: u64 = 64;
 
 fn format_station(index: u64) -> String {
     format!("S{:04}", index % STATION_COUNT)
 }
 
-fn format_key(index: u64) -> String {
+pub fn format_key(index: u64) -> String {
     let (station, period) = (format_station(index), index / STATION_COUNT);
     let (day, part) = (period / FILES_PER_DAY, period % FILES_PER_DAY);
     let (year, day) = (2027 + day / 365, 1 + day % 365);
@@ -53,6 +50,7 @@ fn list_names(index: u64, channel: &str) -> [String; 4] {
 
 /// Builds the manifest of the file `index`, whose chunks alternate between two volumes.
 pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
+    let mut rng = SmallRng::seed_from_u64(index);
     let chunks = Arc::<[_]>::from_iter((0..=CHUNKS_PER_FILE).map(|chunk_index| {
         let number = index * (CHUNKS_PER_FILE + 1) + chunk_index;
         let position = number / 2 * RECORD_LENGTH;
@@ -64,7 +62,7 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
         };
         ChunkRef {
             address,
-            hash: Hash(random()),
+            hash: Hash(rng.random()),
         }
     }));
     let size = CHUNKS_PER_FILE * PROFILE.chunk_size() as u64;
@@ -72,7 +70,7 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
     let build_row = |channel| {
         let value = serde_json::json!({"V1": {
             "quality": "Data",
-            "section": {"start": random::<u16>(), "end": random::<u16>()},
+            "section": {"start": rng.random::<u16>(), "end": rng.random::<u16>()},
             "sample_rate": 100.0,
         }});
         SecondaryRow {
@@ -81,18 +79,21 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
             value: clast_rpc::encoding::encode(&value).into(),
         }
     };
+    let secondary_rows = CHANNELS.map(build_row).into();
     ManifestInsert {
         manifest: Manifest {
             bucket: bucket.to_owned(),
             key: format_key(index),
             size,
-            content_hash: Hash(random()),
-            crc64: random(),
-            etag: hex::encode(random::<[u8; 16]>()),
+            content_hash: Hash(rng.random()),
+            crc64: rng.random(),
+            etag: hex::encode(rng.random::<[u8; 16]>()),
             part_sizes: vec![size],
             chunks: chunks[1..].into(),
-            created_at: Timestamp::now(),
-            write_id: UniqueId::generate(),
+            created_at: Timestamp(start_time as u64 / 1_000_000 + u64::from(rng.random::<u16>())),
+            write_id: hex::encode(rng.random::<[u8; 16]>())
+                .parse()
+                .expect("an ID is 16 bytes"),
             attributes: ObjectAttributes {
                 headers: [("content-type".into(), "application/vnd.fdsn.mseed".into())].into(),
                 ..ObjectAttributes::default()
@@ -102,26 +103,11 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
                 inline: Bytes::new(),
                 chunks: chunks[..1].into(),
             }],
-            mac: random(),
+            mac: rng.random(),
         },
         owned_chunks: chunks,
-        secondary_rows: CHANNELS.map(build_row).into(),
+        secondary_rows,
     }
-}
-
-pub async fn load_manifests(client: &MetadataClient, indices: Range<u64>) -> anyhow::Result<()> {
-    let writer_count = WRITERS_PER_SHARD * u64::from(client.raft().get_catalog_shard_count());
-    let writers = (0..writer_count).map(|offset| {
-        let (client, indices) = (client.clone(), indices.start + offset..indices.end);
-        tokio::spawn(async move {
-            for index in indices.step_by(writer_count as usize) {
-                let insert = build_insert(BUCKET, index);
-                retry_request(|| client.insert_manifest(insert.clone())).await?;
-            }
-            anyhow::Ok(())
-        })
-    });
-    try_join_all(writers).await?.into_iter().collect()
 }
 
 pub async fn measure_queries(client: &MetadataClient, file_count: u64) -> anyhow::Result<()> {

@@ -138,10 +138,7 @@ fn measure_planning(view: &ClusterView) {
     );
 }
 
-#[tokio::main(flavor = "current_thread")]
 pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
-    crate::memory::allow_huge_pages(true);
-    tokio::spawn(crate::memory::trim_periodically());
     let config = GatewayConfig {
         // There are no slot files to audit.
         scrub_interval: Duration::from_hours(24 * 365 * 100_000),

@@ -16,10 +16,13 @@ use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 use walkdir::WalkDir;
 
+use crate::bulk_load::BatchingMachine;
 use crate::measurement::wait_until;
 use crate::{Options, PROFILE};
 
 const NODE_CAPACITY: u64 = 400_000_000_000_000;
+/// Short enough that a new voter needs a snapshot although the log consists of batches.
+const RETAINED_ENTRY_COUNT: u64 = 100;
 
 /// Makes the probes of a node fail, or succeed again.
 #[derive(Serialize, Deserialize)]
@@ -73,12 +76,15 @@ impl Cluster {
                     seeds: vec![seed],
                     may_bootstrap: true,
                     voter_count: options.voters.into(),
-                    timing: Timing::default(),
+                    timing: Timing {
+                        retained_entry_count: RETAINED_ENTRY_COUNT,
+                        ..Timing::default()
+                    },
                 };
+                let mut machines = create_machines(PROFILE);
+                machines.catalog = Arc::new(BatchingMachine(machines.catalog));
                 let (rpc, mut router) = (Client::new(&bundle, transport), build_router());
-                let host =
-                    RaftHost::start(config, &bundle, rpc, create_machines(PROFILE), &mut router)
-                        .await?;
+                let host = RaftHost::start(config, &bundle, rpc, machines, &mut router).await?;
                 tokio::spawn(clast_rpc::serve(
                     listener,
                     bundle,

@@ -4,6 +4,7 @@
 //! gateway. Only the slot files are absent. Every figure is taken at a tenth of the requested size
 //! and at the full size. docs/metadata.md has the command and the results.
 
+mod bulk_load;
 mod catalog;
 mod gateway;
 mod hosts;
@@ -21,6 +22,7 @@ use clap::Parser;
 use clast_codec::Profile;
 use clast_raft::GroupId;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 
 use crate::hosts::Cluster;
 use crate::measurement::{print_result, read_anonymous_memory};
@@ -55,10 +57,7 @@ struct Options {
     gateway: Option<gateway::ChildOptions>,
 }
 
-#[tokio::main]
 async fn measure_cluster(options: &Options) -> anyhow::Result<()> {
-    memory::allow_huge_pages(false);
-    tokio::spawn(memory::trim_periodically());
     let cluster = Cluster::start(options).await?;
     let (mut volume_count, mut file_count) = (0, 0);
     for divisor in [10, 1] {
@@ -69,7 +68,7 @@ async fn measure_cluster(options: &Options) -> anyhow::Result<()> {
         let start = Instant::now();
         tokio::try_join!(
             volumes::load_volumes(&cluster, new_volume_count),
-            catalog::load_manifests(&cluster.client, new_files)
+            bulk_load::load_manifests(&cluster.client, new_files)
         )?;
         print_result("Loading", format!("{:.1?}", start.elapsed()));
         print_result("Memory of all nodes", read_anonymous_memory()?);
@@ -96,8 +95,18 @@ fn main() -> anyhow::Result<()> {
         .with_writer(std::io::stderr)
         .init();
     let options = Options::parse();
+    memory::allow_huge_pages(options.gateway.is_some());
+    let mut builder = match options.gateway {
+        Some(_) => Builder::new_current_thread(),
+        None => Builder::new_multi_thread(),
+    };
+    let runtime = builder
+        .enable_all()
+        .on_thread_park(memory::trim_thread_heap)
+        .build()?;
+    runtime.spawn(memory::trim_periodically());
     match &options.gateway {
-        Some(options) => gateway::measure_gateway(options),
-        None => measure_cluster(&options),
+        Some(options) => runtime.block_on(gateway::measure_gateway(options)),
+        None => runtime.block_on(measure_cluster(&options)),
     }
 }

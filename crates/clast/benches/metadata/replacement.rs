@@ -59,7 +59,10 @@ pub async fn measure_replacement(cluster: &Cluster, group: GroupId) -> anyhow::R
         .set_node_membership(node.id, Membership::Draining)
         .await?;
     wait_until("a learner exists", async || {
-        cluster.list_replicas(&prefix) != replicas
+        cluster
+            .list_replicas(&prefix)
+            .iter()
+            .any(|replica| !replicas.contains(replica))
     })
     .await?;
 

@@ -1,0 +1,100 @@
+//! Loads manifests in batches, because a request per manifest would take half an hour.
+//!
+//! A log entry lists file indices. Each replica generates their manifests and passes them to the
+//! real catalog machine as ordinary commands.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use clast_metadata::{Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection};
+use clast_raft::{GroupId, MachineError, ReadView, StateMachine, Transaction};
+use clast_rpc::Identity;
+use clast_rpc::encoding::{decode, encode};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use serde::Serialize;
+
+use crate::catalog::{BUCKET, build_insert, format_key};
+use crate::hosts::retry_request;
+
+/// No MessagePack value, and so no real command, starts with this byte.
+const BATCH_MARKER: u8 = 0xC1;
+const FILES_PER_ENTRY: u64 = 64;
+const CONCURRENCY: usize = 8;
+
+#[derive(Serialize)]
+enum CatalogCommand {
+    ManifestInsert(ManifestInsert),
+}
+
+/// The catalog machine, which also accepts batches.
+pub struct BatchingMachine(pub Arc<dyn StateMachine>);
+
+impl StateMachine for BatchingMachine {
+    fn authorize(&self, caller: &Identity, command: &[u8]) -> Result<(), MachineError> {
+        match command {
+            [BATCH_MARKER, ..] => Ok(()),
+            _ => self.0.authorize(caller, command),
+        }
+    }
+
+    fn apply(
+        &self,
+        command: &[u8],
+        transaction: &mut Transaction,
+    ) -> Result<Vec<u8>, MachineError> {
+        let [BATCH_MARKER, batch @ ..] = command else {
+            return self.0.apply(command, transaction);
+        };
+        for index in decode::<Vec<u64>>(batch).expect("a batch is a list of indices") {
+            let command = encode(&CatalogCommand::ManifestInsert(build_insert(BUCKET, index)));
+            let response =
+                decode::<Result<Manifest, Rejection>>(&self.0.apply(&command, transaction)?);
+            assert!(matches!(response, Ok(Ok(_))), "file {index}: {response:?}");
+        }
+        Ok(Vec::new())
+    }
+
+    fn query(
+        &self,
+        caller: &Identity,
+        query: &[u8],
+        view: &ReadView,
+    ) -> Result<Vec<u8>, MachineError> {
+        self.0.query(caller, query, view)
+    }
+}
+
+async fn load_range(client: MetadataClient, indices: Range<u64>) -> Result<(), MetadataError> {
+    let mut batches = vec![Vec::new(); client.raft().get_catalog_shard_count() as usize];
+    for index in indices {
+        batches[client.compute_shard(BUCKET, &format_key(index)) as usize].push(index);
+    }
+    let raft = client.raft();
+    let mut proposals = Vec::new();
+    for (shard, batch) in (0..).zip(&batches) {
+        proposals.push(retry_request(move || async move {
+            let command = [vec![BATCH_MARKER], encode(batch)].concat();
+            Ok(raft
+                .propose(GroupId::Catalog(shard), command.into())
+                .await?)
+        }));
+    }
+    try_join_all(proposals).await.map(drop)
+}
+
+pub async fn load_manifests(client: &MetadataClient, indices: Range<u64>) -> anyhow::Result<()> {
+    let length = FILES_PER_ENTRY * u64::from(client.raft().get_catalog_shard_count());
+    let mut tasks = stream::iter(indices.clone().step_by(length as usize))
+        .map(|start| {
+            tokio::spawn(load_range(
+                client.clone(),
+                start..indices.end.min(start + length),
+            ))
+        })
+        .buffer_unordered(CONCURRENCY);
+    while let Some(result) = tasks.next().await {
+        result??;
+    }
+    Ok(())
+}
