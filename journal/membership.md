@@ -76,7 +76,8 @@ asks whether it is retired, and registers again.
 ## Known gaps
 
 - One short churn run failed with 115 refused writes. The `cluster` group kept its leader but took 5 to 10 s per
-  membership change for about 40 s after each burst, at a load average of 126. CPU starvation is presumed, not shown.
+  membership change for about 40 s after each burst, at a load average of 126. CPU starvation is presumed;
+  [node-scale.md](node-scale.md) shows how it has that effect.
 - A repair that becomes due discards the progress of a move of the same volume.
 - A drain waits for a degraded volume's repair.
 - The gateways' shares of a rate are equal, whatever their demand.

@@ -41,6 +41,4 @@ went from 32 to 51 microseconds. Each figure is one run of the dev profile on a 
 
 ## Open problems
 
-- A view spends 40 bytes on each of a volume's 48 slots, most of it on an empty set of damaged ranges.
 - Each repair or release rewrites the whole volume entry, including its released ranges.
-- A listing reads a full page from every shard, so its cost grows with the shard count.
