@@ -13,6 +13,7 @@ from pathlib import Path
 READ_LENGTH = 128 << 10
 READ_SECONDS = 3
 READER_COUNT = 64
+READS_PER_FILE = 32
 WRITE_LENGTH = 4 << 20
 WRITER_COUNT = 8
 
@@ -37,19 +38,16 @@ def measure_rate(thread_count: int, transfer_bytes: Callable[[int], int]) -> flo
 
 def measure_read_limit(paths: list[Path]) -> float:
     """Return the bytes per second of fragment-sized reads at random offsets of `paths`."""
-    blocks = [
-        (path, index * READ_LENGTH)
-        for path in paths
-        for index in range(path.stat().st_size // READ_LENGTH)
-    ]
+    paths = [path for path in paths if path.stat().st_size >= READ_LENGTH]
     deadline = time.monotonic() + READ_SECONDS
 
     def read_blocks(_: int) -> int:
         buffer, byte_count = mmap.mmap(-1, READ_LENGTH), 0
         while time.monotonic() < deadline:
-            path, offset = random.choice(blocks)
-            with open(path, "rb", buffering=0, opener=open_direct) as file:
-                byte_count += os.preadv(file.fileno(), [buffer], offset)
+            with open(random.choice(paths), "rb", buffering=0, opener=open_direct) as file:
+                offsets = range(0, file.seek(0, os.SEEK_END), READ_LENGTH)
+                for offset in random.choices(offsets, k=READS_PER_FILE):
+                    byte_count += os.preadv(file.fileno(), [buffer], offset)
         return byte_count
 
     return measure_rate(READER_COUNT, read_blocks)

@@ -189,10 +189,10 @@ def run_minio_put(run: Run) -> None:
 
 
 def run_clast_put(run: Run) -> None:
-    disk_limit = measure_write_limit(run.put_gibibytes << 30)
-    print(json.dumps({"disk_write_limit_mb_per_second": round(disk_limit / 1e6)}), flush=True)
     with start_clast() as clast:
         run_put(run, clast)
+    disk_limit = measure_write_limit(run.put_gibibytes << 30)
+    print(json.dumps({"disk_write_limit_mb_per_second": round(disk_limit / 1e6)}), flush=True)
 
 
 def remove_repair_limits(clast: Clast) -> None:

@@ -49,6 +49,10 @@ async fn write_until_cancelled(
 
 pub async fn measure_replacement(cluster: &Cluster, group: GroupId) -> anyhow::Result<()> {
     let (client, prefix) = (&cluster.client, format!("{group}."));
+    wait_until("the group has no learner or former voter", async || {
+        describe_group(client, group).await.voters.len() == cluster.list_replicas(&prefix).len()
+    })
+    .await?;
     let leader = describe_group(client, group).await.leader;
     let node = (cluster.nodes.iter())
         .find(|node| Some(&node.name) == leader.as_ref())
@@ -58,13 +62,6 @@ pub async fn measure_replacement(cluster: &Cluster, group: GroupId) -> anyhow::R
     client
         .set_node_membership(node.id, Membership::Draining)
         .await?;
-    wait_until("a learner exists", async || {
-        cluster
-            .list_replicas(&prefix)
-            .iter()
-            .any(|replica| !replicas.contains(replica))
-    })
-    .await?;
 
     let (start, cancellation) = (Instant::now(), CancellationToken::new());
     let writer = tokio::spawn(write_until_cancelled(
