@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
+use mimalloc::sys::mi_option_arena_purge_min_size;
 use rustix::thread::disable_transparent_huge_pages;
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(5);
@@ -20,6 +21,9 @@ static TRIM_COUNT: AtomicU64 = AtomicU64::new(0);
 pub fn allow_huge_pages(is_allowed: bool) {
     // An emulator or a sandbox may refuse the call, which only costs memory.
     disable_transparent_huge_pages(!is_allowed).ok();
+    // With 0, the allocator releases only whole huge pages.
+    let min_purge_kibibytes = if is_allowed { 0 } else { 64 };
+    mimalloc::option_set(mi_option_arena_purge_min_size, min_purge_kibibytes);
 }
 
 /// Frees unused buffers, and asks each thread to trim its heap.
