@@ -47,6 +47,20 @@ The later build also has a new allocator and other changes to the read path. The
 
 In the profile of the alternating upload, `memcmp` of channel codes took 9% of the gateway and the allocator 18%.
 
+## 20 GB
+
+One run, while a build ran at the lowest priority. The source is sparse, and the cluster and the download share one disk.
+
+| Operation | Time |
+|---|---|
+| `put`; of content that is present | 34 s; 1.9 s |
+| `get`; of content that is present | 39 s; 13 s |
+| `verify` of the download | 9.3 s |
+| GetObject | 25 s |
+| `scrub --wait` | 5.5 s |
+| `cluster drain --wait` | 4.1 s |
+| CopyObject, `fragment export`, `stat`, ranges, reports, listings, metrics, status page | At most 0.2 s |
+
 ## What is still slow
 
 - At 1 GB, alternating channels cost 13.4 to 13.8 s of cluster CPU against 8.5 to 10.7 s. Each part stores a directory of

@@ -91,7 +91,7 @@ because 9 of its 12 nodes vote. Each new `cluster` leader now announces itself o
 which costs nothing while the leader stays.
 
 With that fix both modes completed 1,000 replacements, and no round took long enough to suggest
-another stall. Two of the expected results did not hold; docs/repair.md has the figures.
+another stall. Two of the expected results did not hold.
 
 - **Disk use ended at 1.558 and 1.565.** A burst degrades every volume, so writes during it need new
   ones: about 310 at the end, where 84 would hold the data. Each costs 48 file headers and partial
@@ -100,3 +100,14 @@ another stall. Two of the expected results did not hold; docs/repair.md has the 
   plans. Near the end, 251 of one gateway's 321 MiB were in 44 glibc arenas. A run with two arenas
   grew from 272 to 326 MB between 100 and 600 replacements, against 312 to 564 MB. Another allocator
   is the next thing to try. The nodes' growth was not examined.
+
+With fewer volumes and mimalloc, the long test passed at 1.541x, but the gateways still went from 455 to 634 MB and from 540 to
+739 MB, and kept nearly all of it when the load paused for 30 s. mimalloc can trim only the calling thread's heap, so each
+runtime thread now does so before it parks. That and half the threads lowered the level and left the slope.
+
+A run with constant data separated the causes: the gateways rose by 10% instead of 40%, and the nodes' sockets not at all
+(docs/repair.md). The remaining 25 kB per replacement and gateway is unexplained. Reading the gateway's collections found none
+without a bound; the caches of read plans and certifier verdicts were still filling, and may account for part of it.
+
+mimalloc also releases only whole huge pages by default, even when the process has them disabled. An idle node kept 17.8 MiB
+after 8 GB of transfers, and 5.5 MiB with a minimum of 64 KiB.

@@ -94,3 +94,14 @@ disk, and half of the CPU time was idle without TLS: the disk is the limit. An e
 asks for the whole range in one `RWF_NOWAIT` call, which also starts the disk read as one request.
 Direct I/O would save the page-cache work, about 4 of 18 ms, but a node could then not tell hits from misses:
 the `RWF_NOWAIT` probe itself starts a buffered read.
+
+## What is still missed
+
+The comparison gave 2.8x MinIO for 4 MiB reads; two runs 12 minutes later would be 3.1x against the same MinIO figures. Direct
+appends cost reads something: the page cache now fills by random reads, in 4 KiB pages instead of large folios, and
+`filemap_get_read_batch` rose from 1% to 2% of the profile. Scaling from 8 to 32 cores fell from 3.3-3.7x to 3.1x between
+builds that differ in that among other things, on different VMs.
+
+The outage at 2.0x leaves about 10% of the CPU time idle, and its p99 was 303 ms. On 8 cores of a 32-core VM it was 255 ms at
+760 reads/s. With 600 nodes on 32 cores, a run at 2,000 reads/s (p99 1.6 s) shared the VM with a churn run and is not
+listed in the docs, so the highest passing rate lies somewhere between 1,700 and 2,200.

@@ -28,7 +28,3 @@ to be above the capacity of the 8 cores even before the failure, so the backlog 
 3 s after 45 s. It had no step at the start of repair, which moved 2.4 GiB and did not complete.
 Pacing cannot create capacity: the main number at twice MinIO's rate needs cheaper reads and writes.
 docs/performance.md has the runs at lower rates.
-
-## More machines
-
-No run used more than one machine. The open question is CPU per request, which one machine shows.
