@@ -5,9 +5,9 @@ The amount of data is constant, unlike in the churn test, so any growth comes fr
 
 import random
 from collections import Counter
-from pathlib import Path
 from typing import Any
 
+from nodes import count_sockets
 from resources import read_memory_mib
 from scenarios import has_live_voters, wait_until_repaired
 from systems import Clast, start_clast, wait_until
@@ -34,8 +34,7 @@ def replace_nodes(clast: Clast) -> None:
 def describe_usage(processes: list[Any]) -> str:
     pids = [process["pid"] for process in processes]
     mebibytes = sum(read_memory_mib(pid, "status", "VmRSS") for pid in pids)
-    descriptors = (path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir())
-    return f"{mebibytes:.0f} MiB, {sum(map(Path.is_socket, descriptors))} sockets"
+    return f"{mebibytes:.0f} MiB, {sum(map(count_sockets, pids))} sockets"
 
 
 def main() -> None:

@@ -92,8 +92,8 @@ The first method evicted the files once and read for 0.5 s, which mixed hits and
 eviction, reads ran at 290 to 300/s with or without TLS, at 32 to 33 disk reads each and 1.4 GB/s from the
 disk, and half of the CPU time was idle without TLS: the disk is the limit. An encrypted connection now
 asks for the whole range in one `RWF_NOWAIT` call, which also starts the disk read as one request.
-Direct I/O would save the page-cache work, about 4 of 18 ms, but a node could then not tell hits from misses:
-the `RWF_NOWAIT` probe itself starts a buffered read.
+Direct I/O might save the page-cache work, about 4 of 18 ms, and was not tried. `store/uncached.rs` does it for
+repair, at the cost of one more disk read for its probe; client reads would then never fill the page cache.
 
 ## What is still missed
 

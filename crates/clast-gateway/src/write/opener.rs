@@ -219,7 +219,7 @@ impl Opener {
         })
     }
 
-    /// Returns whether `volume` can be reopened once its slots and holders are healthy.
+    /// Returns the volumes that can be reopened once their slots and holders are healthy.
     fn iter_reusable_volumes<'view>(
         &self,
         view: &'view ClusterView,
