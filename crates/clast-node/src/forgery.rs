@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::{ChainError, ChainPlan, ChainReport};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
-use crate::store::{HEADER_LENGTH, SlotFile, Store};
+use crate::store::header::HEADER_LENGTH;
+use crate::store::{SlotFile, Store};
 
 /// Where a node lies. It answers audits of its slot files honestly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -21,9 +21,7 @@ use crate::protocol::{
     NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
     SurveySlot,
 };
-use crate::store::{
-    DirectoryError, HEADER_LENGTH, RecordScanner, SlotFile, SlotRequirement, Store,
-};
+use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
 use crate::{audit, run_blocking};
 
@@ -251,20 +249,14 @@ impl StorageNode {
             return Err(SlotError::InvalidRequest { message });
         }
         let slot = self.get_slot(slot_file)?;
-        if offset.saturating_add(length) > slot.length() {
-            let length = slot.length();
-            return Err(SlotError::OutOfRange { length });
-        }
         let file = match slot.get_cached_file() {
             Some(file) => file,
-            None => run_blocking(move || slot.open_file()).await?,
+            None => {
+                let slot = Arc::clone(&slot);
+                run_blocking(move || slot.open_file()).await?
+            }
         };
-        let mut payload = Payload::empty();
-        payload.push_file_range(
-            Arc::clone(file.as_reader()),
-            HEADER_LENGTH + offset,
-            length as usize,
-        );
+        let payload = slot.share_range(&file, offset..offset.saturating_add(length))?;
         #[cfg(feature = "fault-injection")]
         let payload =
             crate::forgery::intercept_read(self.get_profile(), file.as_reader(), offset, payload);

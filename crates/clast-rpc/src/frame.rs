@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use clast_codec::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::Payload;
+use crate::payload::{Payload, Segment};
 
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
@@ -57,16 +57,13 @@ impl TryFrom<u8> for FrameKind {
 }
 
 #[derive(Debug)]
-pub struct Frame<P> {
+pub struct IncomingFrame {
     pub kind: FrameKind,
     pub method_id: u16,
     pub call_id: u64,
     pub message: Bytes,
-    pub payload: P,
+    pub payload: Bytes,
 }
-
-pub(crate) type IncomingFrame = Frame<Bytes>;
-pub(crate) type OutgoingFrame = Frame<Payload>;
 
 impl IncomingFrame {
     pub fn wire_length(&self) -> usize {
@@ -74,16 +71,41 @@ impl IncomingFrame {
     }
 }
 
+pub(crate) struct OutgoingFrame {
+    pub kind: FrameKind,
+    pub call_id: u64,
+    header: [u8; HEADER_LENGTH],
+    message: Vec<u8>,
+    payload: Payload,
+}
+
 impl OutgoingFrame {
-    /// Returns a frame with no method ID and no payload.
-    pub fn new(kind: FrameKind, call_id: u64, message: impl Into<Bytes>) -> Self {
+    pub fn new(
+        kind: FrameKind,
+        method_id: u16,
+        call_id: u64,
+        message: Vec<u8>,
+        payload: Payload,
+    ) -> Self {
+        let mut header = [0; HEADER_LENGTH];
+        let mut writer = &mut header[..];
+        writer.put_u8(kind as u8);
+        writer.put_u16(method_id);
+        writer.put_u64(call_id);
+        writer.put_u32(message.len() as u32);
+        writer.put_u32(payload.len() as u32);
         Self {
             kind,
-            method_id: 0,
             call_id,
-            message: message.into(),
-            payload: Payload::empty(),
+            header,
+            message,
+            payload,
         }
+    }
+
+    /// Returns a frame with no method ID and no payload.
+    pub fn from_message(kind: FrameKind, call_id: u64, message: impl Into<Vec<u8>>) -> Self {
+        Self::new(kind, 0, call_id, message.into(), Payload::empty())
     }
 
     pub fn wire_length(&self) -> usize {
@@ -97,14 +119,9 @@ impl OutgoingFrame {
         self.payload.load_file_ranges(can_send_files).await
     }
 
-    pub fn encode_header(&self) -> Bytes {
-        let mut header = Vec::with_capacity(HEADER_LENGTH);
-        header.put_u8(self.kind as u8);
-        header.put_u16(self.method_id);
-        header.put_u64(self.call_id);
-        header.put_u32(self.message.len() as u32);
-        header.put_u32(self.payload.len() as u32);
-        header.into()
+    /// Returns the header and the message, and the segments of the payload.
+    pub fn as_parts(&self) -> ([&[u8]; 2], &[Segment]) {
+        ([&self.header, &self.message], &self.payload.segments)
     }
 }
 
@@ -147,7 +164,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         check_lengths(message_length, payload_length)?;
         let message = self.read_bytes(message_length).await?;
         let payload = self.read_bytes(payload_length).await?;
-        Ok(Frame {
+        Ok(IncomingFrame {
             kind,
             method_id,
             call_id,
@@ -167,11 +184,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     async fn read_bytes(&mut self, length: usize) -> io::Result<Bytes> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
         if length < MIN_POOLED_LENGTH {
             self.fill_buffer(length).await?;
-            let bytes = Bytes::copy_from_slice(&self.buffered[..length]);
-            self.buffered.advance(length);
-            return Ok(bytes);
+            return Ok(self.buffered.split_to(length).freeze());
         }
         // Reading past the end either fetches the next header or ends in a short read, which
         // tells Tokio that the socket is drained. Both save a system call.
@@ -215,9 +233,8 @@ mod tests {
         ) {
             let mut wire = Vec::new();
             for (message, payload) in &bodies {
-                let mut frame = OutgoingFrame::new(FrameKind::Response, 7, message.clone());
-                frame.payload = payload.clone().into();
-                wire.extend([&frame.encode_header()[..], message, payload].concat());
+                let frame = OutgoingFrame::new(FrameKind::Response, 0, 7, message.clone(), payload.clone().into());
+                wire.extend([&frame.header[..], message, payload].concat());
             }
             let (first, second) = wire.split_at(boundary.index(wire.len()));
             let mut reader = FrameReader::new(AsyncReadExt::chain(first, second));
@@ -246,9 +263,7 @@ mod tests {
 
     #[test]
     fn oversized_length_is_refused_from_the_header_alone() {
-        let mut wire = OutgoingFrame::new(FrameKind::Request, 1, "")
-            .encode_header()
-            .to_vec();
+        let mut wire = OutgoingFrame::from_message(FrameKind::Request, 1, "").header;
         wire[HEADER_LENGTH - 4..].fill(0xff);
         let error = block_on(FrameReader::new(&wire[..]).read_frame()).unwrap_err();
         assert!(

@@ -7,6 +7,7 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's [`Authority`].
 
+mod byte_limit;
 mod client;
 mod credentials;
 pub mod encoding;

@@ -10,13 +10,14 @@ use std::{
 use bytes::Bytes;
 use clast_codec::Buffer;
 use rustix::io::{ReadWriteFlags, preadv2};
+use smallvec::SmallVec;
 
 const PAGE_SIZE: u64 = 4096;
 
 /// A list of buffers and file ranges. The receiver gets their concatenation.
 #[derive(Clone, Debug, Default)]
 pub struct Payload {
-    pub(crate) segments: Vec<Segment>,
+    pub(crate) segments: SmallVec<[Segment; 1]>,
     length: usize,
 }
 
@@ -115,7 +116,7 @@ impl Payload {
             if let Segment::File(range) = segment
                 && !(can_send_files && range.is_cached())
             {
-                *segment = Segment::Memory(range.read_bytes().await?);
+                *segment = Segment::Memory(Box::pin(range.read_bytes()).await?);
             }
         }
         Ok(())

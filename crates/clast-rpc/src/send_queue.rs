@@ -4,40 +4,12 @@
 //! bounded amount of memory. The writer takes everything that is queued at once, which coalesces
 //! frames under load and adds no delay otherwise.
 
-use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-
-use crate::frame::OutgoingFrame;
+use crate::{byte_limit::ByteLimit, frame::OutgoingFrame};
 
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MAX_BATCH_FRAMES: usize = 64;
-
-/// A bound on bytes in use. An item above the bound is admitted alone.
-#[derive(Clone)]
-pub(crate) struct ByteLimit {
-    semaphore: Arc<Semaphore>,
-    capacity: usize,
-}
-
-impl ByteLimit {
-    pub fn new(capacity: usize) -> Self {
-        Self {
-            semaphore: Arc::new(Semaphore::new(capacity)),
-            capacity,
-        }
-    }
-
-    pub async fn reserve_bytes(&self, byte_count: usize) -> OwnedSemaphorePermit {
-        let permit_count = byte_count.min(self.capacity) as u32;
-        let permit = self
-            .semaphore
-            .clone()
-            .acquire_many_owned(permit_count)
-            .await;
-        permit.expect("semaphore is never closed")
-    }
-}
 
 type QueuedFrame = (OutgoingFrame, Option<OwnedSemaphorePermit>);
 

@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
+use smallvec::SmallVec;
 use tokio::{
     io::{AsyncWriteExt, BufReader, Interest, ReadHalf, WriteHalf},
     net::{
@@ -97,20 +97,18 @@ impl SocketWriter {
     }
 
     /// Writes prepared `frames` in order, with one vectored write for each run of memory segments.
-    pub async fn write_frames(
-        &mut self,
-        frames: impl IntoIterator<Item = OutgoingFrame>,
-    ) -> io::Result<()> {
-        let mut buffers = Vec::new();
+    pub async fn write_frames(&mut self, frames: &[OutgoingFrame]) -> io::Result<()> {
+        let mut buffers = SmallVec::<[IoSlice; 4]>::new();
         for frame in frames {
-            buffers.extend([frame.encode_header(), frame.message]);
-            for segment in frame.payload.segments {
+            let (prefix, segments) = frame.as_parts();
+            buffers.extend(prefix.map(IoSlice::new));
+            for segment in segments {
                 match (segment, &*self) {
-                    (Segment::Memory(bytes), _) => buffers.push(bytes),
+                    (Segment::Memory(bytes), _) => buffers.push(IoSlice::new(bytes)),
                     (Segment::File(_), Self::Encrypted(_)) => unreachable!("the frame is prepared"),
                     (Segment::File(range), Self::Plain(writer)) => {
                         // MORE holds the header back for the file's bytes: the peer wakes once.
-                        send_buffers(writer.as_ref(), &buffers, SendFlags::MORE).await?;
+                        send_buffers(writer.as_ref(), &mut buffers, SendFlags::MORE).await?;
                         buffers.clear();
                         send_file_range(writer.as_ref(), &range).await?;
                     }
@@ -119,22 +117,17 @@ impl SocketWriter {
         }
         match self {
             Self::Plain(writer) => {
-                send_buffers(writer.as_ref(), &buffers, SendFlags::empty()).await
+                send_buffers(writer.as_ref(), &mut buffers, SendFlags::empty()).await
             }
-            Self::Encrypted(writer) => write_encrypted(writer, &buffers).await,
+            Self::Encrypted(writer) => write_encrypted(writer, &mut buffers).await,
         }
     }
 }
 
-fn to_io_slices(buffers: &[Bytes]) -> Vec<IoSlice<'_>> {
-    buffers.iter().map(|bytes| IoSlice::new(bytes)).collect()
-}
-
 async fn write_encrypted(
     writer: &mut WriteHalf<EncryptedStream>,
-    buffers: &[Bytes],
+    mut remaining: &mut [IoSlice<'_>],
 ) -> io::Result<()> {
-    let mut remaining = &mut to_io_slices(buffers)[..];
     while !remaining.is_empty() {
         match writer.write_vectored(remaining).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),
@@ -144,8 +137,11 @@ async fn write_encrypted(
     writer.flush().await
 }
 
-async fn send_buffers(stream: &TcpStream, buffers: &[Bytes], flags: SendFlags) -> io::Result<()> {
-    let mut remaining = &mut to_io_slices(buffers)[..];
+async fn send_buffers(
+    stream: &TcpStream,
+    mut remaining: &mut [IoSlice<'_>],
+    flags: SendFlags,
+) -> io::Result<()> {
     while !remaining.is_empty() {
         let send = || {
             Ok(sendmsg(

@@ -19,7 +19,7 @@ use crate::protocol::{
 use crate::record::{Record, parse_records, recode_records};
 use crate::run_blocking;
 use crate::service::StorageNode;
-use crate::store::{HEADER_LENGTH, RecordScanner, ScanEntry};
+use crate::store::{RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;
 
 /// The unverified responses of a hop's senders, for one batch.
@@ -141,21 +141,19 @@ impl Hop {
         let (node, slot_file) = (Arc::clone(&self.node), self.get_entry().slot_file);
         let reading = run_blocking(move || {
             let slot = node.get_slot(slot_file)?;
-            if range.end > slot.length() {
-                let length = slot.length();
-                return Err(SlotError::OutOfRange { length });
-            }
-            let (file, length) = (slot.open_file()?, (range.end - range.start) as usize);
-            let (file, mut payload) = (file.as_reader(), Payload::empty());
-            match slot.read_uncached(range.start, length) {
-                Some(bytes) => payload.push_bytes(bytes),
-                None => {
-                    payload.push_file_range(Arc::clone(file), HEADER_LENGTH + range.start, length)
-                }
-            }
+            let file = slot.open_file()?;
+            let payload = match slot.read_uncached(range.start, (range.end - range.start) as usize)
+            {
+                Some(bytes) => bytes.into(),
+                None => slot.share_range(&file, range.clone())?,
+            };
             #[cfg(feature = "fault-injection")]
-            let payload =
-                crate::forgery::intercept_source(node.get_profile(), file, range.start, payload);
+            let payload = crate::forgery::intercept_source(
+                node.get_profile(),
+                file.as_reader(),
+                range.start,
+                payload,
+            );
             Ok(payload)
         });
         reading.await.map_err(|error| self.wrap_error(error))

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rustix::fs::OFlags;
 
@@ -16,10 +16,24 @@ pub const TEMPORARY_EXTENSION: &str = "tmp";
 #[derive(Clone)]
 pub struct DiskFile(Arc<File>);
 
+/// A [`DiskFile`] that may have been closed.
+#[derive(Default)]
+pub struct WeakDiskFile(Weak<File>);
+
+impl WeakDiskFile {
+    pub fn upgrade(&self) -> Option<DiskFile> {
+        self.0.upgrade().map(DiskFile)
+    }
+}
+
 impl DiskFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         Ok(Self(Arc::new(file)))
+    }
+
+    pub fn downgrade(&self) -> WeakDiskFile {
+        WeakDiskFile(Arc::downgrade(&self.0))
     }
 
     /// Returns the descriptor, to be used for reading only.

@@ -13,12 +13,13 @@ mod slot_file;
 mod transfer;
 mod uncached;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_rpc::Bundle;
+use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
@@ -26,7 +27,6 @@ use rustix::process::{Resource, getrlimit};
 
 use self::directory::DataDirectory;
 pub use self::directory::DirectoryError;
-pub use self::header::HEADER_LENGTH;
 pub use self::scanner::{RecordScanner, ScanEntry};
 use self::slot_file::SlotContext;
 pub use self::slot_file::SlotFile;

@@ -4,19 +4,20 @@
 //! its I/O, so that lock is taken only on blocking threads.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use clast_planner::{SlotFileId, WriteEpoch};
-use clast_rpc::ClusterParameters;
+use clast_rpc::{ClusterParameters, Payload};
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
 
 use super::append::AppendQueue;
 use super::directory::{DataDirectory, DirectoryError};
-use super::disk::{self, DiskFile, FaultKind};
+use super::disk::{self, DiskFile, FaultKind, WeakDiskFile};
 use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
 use super::transfer::Transfer;
 use crate::protocol::SlotError;
@@ -66,6 +67,8 @@ pub struct SlotFile {
     directory: Arc<DataDirectory>,
     context: Arc<SlotContext>,
     descriptor_key: u64,
+    /// Saves a read the lookup in `descriptors`, which costs several CPU cache misses.
+    last_descriptor: Mutex<WeakDiskFile>,
     /// The durable length in record space.
     length: AtomicU64,
     lost: AtomicBool,
@@ -81,6 +84,7 @@ impl SlotFile {
             directory,
             descriptor_key: context.next_descriptor_key.fetch_add(1, Ordering::Relaxed),
             context,
+            last_descriptor: Mutex::default(),
             length: AtomicU64::new(0),
             lost: AtomicBool::new(false),
             writer: Mutex::new(Writer {
@@ -142,7 +146,19 @@ impl SlotFile {
 
     /// Returns the descriptor if that needs no disk access.
     pub fn get_cached_file(&self) -> Option<DiskFile> {
-        self.context.descriptors.get(&self.descriptor_key)
+        self.last_descriptor.lock().upgrade()
+    }
+
+    /// Returns `range` of the record space of `file`, for the transport to read.
+    pub fn share_range(&self, file: &DiskFile, range: Range<u64>) -> Result<Payload, SlotError> {
+        let length = self.length();
+        if range.end > length {
+            return Err(SlotError::OutOfRange { length });
+        }
+        let (mut payload, file) = (Payload::empty(), Arc::clone(file.as_reader()));
+        let byte_count = (range.end - range.start) as usize;
+        payload.push_file_range(file, HEADER_LENGTH + range.start, byte_count);
+        Ok(payload)
     }
 
     /// Returns the descriptor, from the cache if it is there. Blocks.
@@ -150,6 +166,7 @@ impl SlotFile {
         self.context
             .descriptors
             .get_or_insert_with(&self.descriptor_key, || DiskFile::open(&self.get_path()))
+            .inspect(|file| *self.last_descriptor.lock() = file.downgrade())
             .map_err(|error| self.handle_error(error))
     }
 

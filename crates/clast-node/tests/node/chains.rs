@@ -30,13 +30,21 @@ pub struct TestChain {
 impl TestChain {
     /// Replaces slot 0 by a fresh combination of its two neighbours.
     pub async fn start_local(volume: TestVolume) -> Self {
+        Self::start_local_in(TestNetwork::new(), volume).await
+    }
+
+    async fn start_local_in(network: TestNetwork, volume: TestVolume) -> Self {
         let row = combine_rows(&[17, 99], &[volume.matrix.row(1), volume.matrix.row(2)]);
-        Self::start(volume, 1..3, &[row]).await
+        Self::start(network, volume, 1..3, &[row]).await
     }
 
     /// Restores `rows` to the first slots. Each group is a site.
-    async fn start(volume: TestVolume, helper_slots: Range<usize>, rows: &[Vec<u8>]) -> Self {
-        let network = TestNetwork::new();
+    async fn start(
+        network: TestNetwork,
+        volume: TestVolume,
+        helper_slots: Range<usize>,
+        rows: &[Vec<u8>],
+    ) -> Self {
         let helper_rows: Vec<_> = helper_slots
             .clone()
             .map(|slot| volume.matrix.row(slot))
@@ -196,7 +204,7 @@ async fn one_chain_restores_a_whole_group_from_two_rows() {
     let rows: Vec<Vec<u8>> = (0..3)
         .map(|slot| volume.matrix.row(slot).to_vec())
         .collect();
-    let mut chain = TestChain::start(volume, 4..8, &rows[..2]).await;
+    let mut chain = TestChain::start(TestNetwork::new(), volume, 4..8, &rows[..2]).await;
     let group_weights = solve_weights(&[&rows[0], &rows[1]], &rows[2]).unwrap();
     let last_weights = &mut chain.plan.hops[3].weights;
     last_weights.push(combine_rows(
@@ -222,7 +230,7 @@ async fn sources_send_one_row_and_their_receiver_checks_it() {
         let volume = TestVolume::new(&[262_144, 100].repeat(12));
         let (length, offset) = (volume.get_length(), volume.offsets[20]);
         let rows = [0, 1].map(|slot| volume.matrix.row(slot).to_vec());
-        let mut chain = TestChain::start(volume, 4..8, &rows).await;
+        let mut chain = TestChain::start(TestNetwork::new(), volume, 4..8, &rows).await;
         sources
             .into_iter()
             .for_each(|index| chain.convert_to_source(index));
@@ -261,7 +269,9 @@ fn evict_file(file: &File) -> bool {
 
 #[tokio::test]
 async fn helpers_read_uncached_records_without_caching_them() {
-    let mut chain = TestChain::start_local(TestVolume::new(&[262_144; 24])).await;
+    // The system's temporary directory may be a tmpfs, where nothing is read directly.
+    let network = TestNetwork::new_in(env!("CARGO_TARGET_TMPDIR").as_ref());
+    let mut chain = TestChain::start_local_in(network, TestVolume::new(&[262_144; 24])).await;
     chain.convert_to_source(0);
     for (helper, hop) in chain.helpers.iter().zip(&chain.plan.hops) {
         let file = File::open(helper.get_slot_path(hop.slot_file)).unwrap();
@@ -296,7 +306,7 @@ async fn errors_name_the_hop_and_range_at_fault() {
     let volume = TestVolume::new(&[9000; 4]);
     let rows = [volume.matrix.row(0).to_vec()];
     let range = volume.offsets[2]..volume.offsets[3];
-    let mut chain = TestChain::start(volume, 4..8, &rows).await;
+    let mut chain = TestChain::start(TestNetwork::new(), volume, 4..8, &rows).await;
 
     let slot_file = chain.plan.hops[0].slot_file;
     chain.helpers[0].overwrite_bytes(slot_file, range.start + 900, b"bit rot");

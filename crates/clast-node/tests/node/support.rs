@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -132,14 +132,17 @@ pub struct TestNetwork {
 
 impl TestNetwork {
     pub fn new() -> Self {
+        Self::new_in(&std::env::temp_dir())
+    }
+
+    pub fn new_in(parent_directory: &Path) -> Self {
         let authority = Authority::generate(PROFILE, 1).unwrap();
         let gateway = authority.issue(Role::Gateway, "gateway", "site").unwrap();
         Self {
             client: create_client(&gateway),
             gateway,
             authority,
-            // The system's temporary directory may be a tmpfs, where nothing is read directly.
-            directory: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            directory: TempDir::new_in(parent_directory).unwrap(),
         }
     }
 

@@ -3,8 +3,7 @@
 //! The writer marks a call as sent, and a caller withdraws it, under the same lock. A call that is
 //! reported as not sent is therefore never written afterwards.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use tokio::sync::oneshot;
 
 use crate::{TransportError, frame::IncomingFrame};

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::task::AbortOnDropHandle;
@@ -137,7 +136,7 @@ impl Connection {
                 .fetch_add(byte_count as u64, Ordering::Relaxed);
             tokio::select! {
                 biased;
-                result = writer.write_frames(frames) => result?,
+                result = writer.write_frames(&frames) => result?,
                 () = self.wait_until_abandoned() => {
                     return Err(io::Error::other("the peer does not read, and no call is left"));
                 }
@@ -206,7 +205,7 @@ impl Call<'_> {
         let progress = self.connection.calls.lock().remove_call(self.id);
         if progress == CallProgress::AwaitingResponse {
             // At most one per written request, so a stalled peer cannot accumulate them.
-            let frame = OutgoingFrame::new(FrameKind::Cancel, self.id, Bytes::new());
+            let frame = OutgoingFrame::from_message(FrameKind::Cancel, self.id, []);
             self.connection.queue.push_frame_immediately(frame);
         }
         progress

@@ -4,7 +4,6 @@ mod call_table;
 mod connection;
 
 use std::{
-    collections::HashMap,
     fmt,
     net::SocketAddr,
     sync::{
@@ -15,6 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ use self::connection::Connection;
 use crate::{
     Bundle, CallError, Identity, Lane, Method, Payload, TransportConfig, TransportError,
     encoding::{DecodeError, decode, encode},
-    frame::{Frame, FrameKind, IncomingFrame},
+    frame::{FrameKind, IncomingFrame, OutgoingFrame},
 };
 
 /// A node to call.
@@ -136,13 +136,13 @@ impl Client {
     ) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
         let connection = self.get_connection(peer, M::LANE);
         let mut call = connection.register_call().map_err(CallError::NotSent)?;
-        let frame = Frame {
-            kind: FrameKind::Request,
-            method_id: M::ID,
-            call_id: call.id(),
-            message: encode(request).into(),
+        let frame = OutgoingFrame::new(
+            FrameKind::Request,
+            M::ID,
+            call.id(),
+            encode(request),
             payload,
-        };
+        );
         let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
         match result.unwrap_or(Err(TransportError::Timeout)) {
             Ok(frame) => {

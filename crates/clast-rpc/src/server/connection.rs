@@ -7,7 +7,6 @@
 use std::{
     collections::HashMap,
     io,
-    panic::AssertUnwindSafe,
     sync::{Arc, Weak},
 };
 
@@ -19,8 +18,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::Router;
 use crate::{
     Identity,
+    byte_limit::ByteLimit,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
-    send_queue::ByteLimit,
     socket::{Socket, SocketWriter},
 };
 
@@ -70,16 +69,15 @@ impl Dispatcher {
         let route = match self.router.find_route(request.method_id, &self.caller) {
             Ok(route) => route,
             Err(reason) => {
-                let rejection = OutgoingFrame::new(FrameKind::Rejected, call_id, reason);
-                return self.writer.lock().await.write_frames([rejection]).await;
+                let rejection = OutgoingFrame::from_message(FrameKind::Rejected, call_id, reason);
+                return self.writer.lock().await.write_frames(&[rejection]).await;
             }
         };
         let cost = request.wire_length().max(MIN_REQUEST_COST);
         let permit = self.request_limit.reserve_bytes(cost).await;
-        let handler = (route.handler)(self.caller.clone(), request);
-        let mut response = build_response(call_id, handler, self.can_send_files).boxed();
+        let mut response = (route.handler)(self.caller.clone(), request, self.can_send_files);
         if let Some(response) = response.as_mut().now_or_never() {
-            return self.writer.lock().await.write_frames([response]).await;
+            return self.writer.lock().await.write_frames(&[response]).await;
         }
 
         let cancellation = CancellationToken::new();
@@ -112,24 +110,9 @@ async fn send_response(
     else {
         return;
     };
-    if let Err(error) = writer.write_frames([response]).await {
+    if let Err(error) = writer.write_frames(&[response]).await {
         tracing::debug!(%error, "cannot write a response");
         // No frame may follow a partial one.
         let _ = writer.shut_down().await;
-    }
-}
-
-/// Runs `handler`. A panic or an unsendable response fails this call and spares the connection.
-async fn build_response(
-    call_id: u64,
-    handler: BoxFuture<'static, OutgoingFrame>,
-    can_send_files: bool,
-) -> OutgoingFrame {
-    let Ok(mut response) = AssertUnwindSafe(handler).catch_unwind().await else {
-        return OutgoingFrame::new(FrameKind::Failed, call_id, "handler panicked");
-    };
-    match response.prepare_for_sending(can_send_files).await {
-        Ok(()) => response,
-        Err(error) => OutgoingFrame::new(FrameKind::Failed, call_id, error.to_string()),
     }
 }

@@ -1,8 +1,9 @@
 //! Dispatch by method ID: authorization, decoding and the type-erased handler call.
 
-use std::{any::type_name, collections::HashMap, sync::Arc};
+use std::{any::type_name, panic::AssertUnwindSafe, sync::Arc};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
@@ -11,8 +12,10 @@ use crate::{
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
 };
 
-type ErasedHandler =
-    Box<dyn Fn(Arc<Identity>, IncomingFrame) -> BoxFuture<'static, OutgoingFrame> + Send + Sync>;
+/// Takes the caller, the request and whether the connection can send files.
+type ErasedHandler = Box<
+    dyn Fn(Arc<Identity>, IncomingFrame, bool) -> BoxFuture<'static, OutgoingFrame> + Send + Sync,
+>;
 
 /// The handlers of one server.
 #[derive(Default)]
@@ -54,8 +57,8 @@ impl Router {
             callers: M::CALLERS,
             is_for_voters: M::VOTERS_ONLY,
             is_cancellable: M::CANCELLABLE,
-            handler: Box::new(move |caller, frame| {
-                run_handler(handler.clone(), caller, frame).boxed()
+            handler: Box::new(move |caller, frame, can_send_files| {
+                build_response(handler.clone(), caller, frame, can_send_files).boxed()
             }),
         };
         if let Some(previous) = self.routes.insert(M::ID, route) {
@@ -82,6 +85,29 @@ impl Router {
     }
 }
 
+/// Runs `handler`. A panic or an unsendable response fails this call and spares the connection.
+async fn build_response<M: Method, F>(
+    handler: Arc<impl Fn(Arc<Identity>, M, Bytes) -> F>,
+    caller: Arc<Identity>,
+    frame: IncomingFrame,
+    can_send_files: bool,
+) -> OutgoingFrame
+where
+    F: Future<Output = Result<(M::Response, Payload), M::Error>>,
+{
+    let call_id = frame.call_id;
+    let Ok(mut response) = AssertUnwindSafe(run_handler(handler, caller, frame))
+        .catch_unwind()
+        .await
+    else {
+        return OutgoingFrame::from_message(FrameKind::Failed, call_id, "handler panicked");
+    };
+    match response.prepare_for_sending(can_send_files).await {
+        Ok(()) => response,
+        Err(error) => OutgoingFrame::from_message(FrameKind::Failed, call_id, error.to_string()),
+    }
+}
+
 async fn run_handler<M: Method, F>(
     handler: Arc<impl Fn(Arc<Identity>, M, Bytes) -> F>,
     caller: Arc<Identity>,
@@ -94,15 +120,20 @@ where
         Ok(request) => request,
         Err(error) => {
             let reason = format!("cannot decode {}: {error}", type_name::<M>());
-            return OutgoingFrame::new(FrameKind::Rejected, frame.call_id, reason);
+            return OutgoingFrame::from_message(FrameKind::Rejected, frame.call_id, reason);
         }
     };
     drop(frame.message);
     match handler(caller, request, frame.payload).await {
-        Ok((response, payload)) => OutgoingFrame {
+        Ok((response, payload)) => OutgoingFrame::new(
+            FrameKind::Response,
+            0,
+            frame.call_id,
+            encode(&response),
             payload,
-            ..OutgoingFrame::new(FrameKind::Response, frame.call_id, encode(&response))
-        },
-        Err(error) => OutgoingFrame::new(FrameKind::HandlerError, frame.call_id, encode(&error)),
+        ),
+        Err(error) => {
+            OutgoingFrame::from_message(FrameKind::HandlerError, frame.call_id, encode(&error))
+        }
     }
 }

@@ -45,6 +45,17 @@ async fn concurrent_calls_beyond_the_queue_limits_get_their_own_responses() {
 }
 
 #[tokio::test]
+async fn payload_may_have_more_buffers_than_one_system_call_takes() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let expected = generate_bytes(9000);
+    let payload = expected.chunks(3).map(Bytes::copy_from_slice).collect();
+    let call = fixture
+        .client
+        .call(&fixture.peer, &Request::Echo, payload, TIMEOUT);
+    assert_eq!(call.await.unwrap().1, expected);
+}
+
+#[tokio::test]
 async fn file_ranges_are_sent_from_the_page_cache_and_from_disk() {
     let content = generate_bytes(6 << 20);
     let mut file = tempfile::NamedTempFile::new().unwrap();
