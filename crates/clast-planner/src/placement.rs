@@ -4,8 +4,8 @@
 //! one group can fail without data loss, so each group gets a site of its own where possible.
 //! Slots that do not fit are spread over the least loaded sites, within the site limit (I3).
 //!
-//! Among equivalent nodes the choice falls on the fewest slots per free byte, so that nodes fill at
-//! about the same time and equal nodes serve equal shares of the reads.
+//! Among equivalent nodes the choice falls on the fewest slots per byte of capacity. Balancing has the
+//! same measure, so it need not move what was just written.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +20,8 @@ use crate::{Node, NodeId, SiteId, SlotIndex, Topology};
 const RESERVE_DIVISOR: u64 = 50;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
-/// Costs vary randomly by up to this factor, so that planners with one view choose differently.
-const MAX_COST_JITTER: f64 = 1.1;
+/// Costs vary randomly by up to this many slots, so that planners with one view choose differently.
+const MAX_COST_JITTER: f64 = 0.5;
 
 /// Too few nodes are usable to give every slot its own node within the site limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +47,11 @@ pub fn accepts_data(node: &Node) -> bool {
 pub fn can_store(node: &Node, length: u64) -> bool {
     let reserve_bytes = (node.capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
     node.is_writable() && node.free_bytes >= reserve_bytes.saturating_add(length)
+}
+
+/// Returns the weight by which slots are divided among the nodes.
+pub(crate) fn get_capacity(node: &Node) -> f64 {
+    node.capacity_bytes.max(1) as f64
 }
 
 /// Returns the holders of a new volume, in slot order.
@@ -176,8 +181,8 @@ fn collect_sites(
         if !accepts_data(node) || !is_usable(node) {
             continue;
         }
-        let load = (get_slot_count(node.id) as f64 + 1.0) / (node.free_bytes as f64 + 1.0);
-        let cost = load * rng.random_range(1.0..MAX_COST_JITTER);
+        let jitter = rng.random_range(0.0..MAX_COST_JITTER);
+        let cost = (get_slot_count(node.id) as f64 + 1.0 + jitter) / get_capacity(node);
         let site = sites.entry(node.site).or_insert(Site {
             candidates: Vec::new(),
             slot_count: 0,
@@ -316,16 +321,20 @@ mod tests {
     fn equal_nodes_get_equal_shares_across_unequal_sites() {
         let topology = build_topology(&[10, 10, 10, 10, 10, 10, 15, 15, 15, 15]);
         let counts = count_slots_by_node(&topology, 250);
-        let is_balanced = counts.values().all(|count| (90..=110).contains(count));
+        let is_balanced = counts.values().all(|count| (99..=101).contains(count));
         assert!(is_balanced, "{counts:?}");
     }
 
     #[test]
-    fn shares_follow_free_space() {
+    fn shares_follow_capacity_and_exclude_a_full_node() {
         let mut topology = build_topology(&[30; 6]);
-        for (id, free_bytes) in [(0, TERABYTE), (1, 1 << 20)] {
+        for (id, free_bytes) in [(0, TERABYTE / 2), (1, 1 << 20)] {
             let node = topology.get_node(NodeId(id)).unwrap().clone();
-            topology.insert_node(Node { free_bytes, ..node });
+            topology.insert_node(Node {
+                free_bytes,
+                capacity_bytes: 2 * TERABYTE,
+                ..node
+            });
         }
         let counts = count_slots_by_node(&topology, 300);
         assert_eq!(counts[&NodeId(1)], 0);

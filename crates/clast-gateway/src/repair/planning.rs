@@ -20,12 +20,16 @@ use crate::context::Context;
 const MAX_DRAW_COUNT: u64 = 16;
 /// How long a node that failed as a newcomer is not the destination of a move.
 const NEWCOMER_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+/// After a volume is created, another is expected for this long.
+const GROWTH_DURATION: Duration = Duration::from_secs(15);
 
 pub(super) struct TargetPlanner {
     context: Arc<Context>,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
+    /// The highest number of volumes, and when it was first seen.
+    growth: Mutex<(usize, Instant)>,
 }
 
 impl TargetPlanner {
@@ -33,6 +37,7 @@ impl TargetPlanner {
         Self {
             context,
             newcomer_failure_times: Mutex::default(),
+            growth: Mutex::new((0, Instant::now())),
         }
     }
 
@@ -46,13 +51,19 @@ impl TargetPlanner {
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
         let mut failure_times = self.newcomer_failure_times.lock();
         failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
-        MovePlanner::new(
+        let mut planner = MovePlanner::new(
             self.context.profile,
             view.topology(),
             view.count_planned_slots(),
             |node| !failure_times.contains_key(&node.id),
             view.settings().rebalance,
-        )
+        );
+        let (volume_count, growth_time) = &mut *self.growth.lock();
+        if view.volume_count() > *volume_count {
+            (*volume_count, *growth_time) = (view.volume_count(), Instant::now());
+        }
+        planner.expects_new_volumes = growth_time.elapsed() < GROWTH_DURATION;
+        planner
     }
 
     pub fn select_moves(

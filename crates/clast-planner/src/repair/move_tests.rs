@@ -145,6 +145,36 @@ fn count_largest_site(topology: &Topology, volume: &Volume) -> usize {
 }
 
 #[test]
+fn new_volumes_need_no_moves_although_free_space_differs() {
+    let mut cluster = Cluster::new(6, 10);
+    cluster.modify_nodes((0..60).step_by(3), |node| node.free_bytes /= 2);
+    for _ in 0..60 {
+        cluster.add_volumes(1);
+        assert_eq!(cluster.apply_moves(true), 0);
+    }
+}
+
+#[test]
+fn small_imbalance_is_left_to_expected_volumes() {
+    let mut cluster = Cluster::new(6, 10);
+    cluster.add_volumes(1);
+    let mut count_moves = |volume_count, expects_new_volumes| {
+        cluster
+            .volumes
+            .resize(volume_count, cluster.volumes[0].clone());
+        let counts = cluster.count_slots();
+        let mut planner = MovePlanner::new(PROFILE, &cluster.topology, counts, |_| true, true);
+        planner.expects_new_volumes = expects_new_volumes;
+        planner
+            .plan_moves(&cluster.volumes[0], &mut cluster.rng)
+            .len()
+    };
+    assert_eq!(count_moves(2, true), 0);
+    assert_eq!(count_moves(2, false), 6);
+    assert_eq!(count_moves(3, true), 6);
+}
+
+#[test]
 fn joining_nodes_get_their_share_by_capacity_and_nothing_else_moves() {
     let mut cluster = Cluster::new(6, 13);
     cluster.add_volumes(200);

@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{Newcomer, choose_newcomers, get_site};
-use crate::placement::can_store;
+use crate::placement::{can_store, get_capacity};
 use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
 
 /// A node is in balance within this fraction of its share, or within one slot if that is more.
@@ -49,6 +49,8 @@ pub struct MovePlanner<'a> {
     sites: BTreeMap<SiteId, Site<'a>>,
     slot_counts: BTreeMap<NodeId, usize>,
     may_rebalance: bool,
+    /// Whether new volumes are expected soon. Their placement corrects a small imbalance for free.
+    pub expects_new_volumes: bool,
 }
 
 impl<'a> MovePlanner<'a> {
@@ -84,6 +86,7 @@ impl<'a> MovePlanner<'a> {
             sites,
             slot_counts,
             may_rebalance,
+            expects_new_volumes: false,
         }
     }
 
@@ -202,7 +205,8 @@ impl<'a> MovePlanner<'a> {
     ) -> Option<Newcomer> {
         // Gateways that place volumes concurrently leave a small imbalance, which is no reason to
         // interrupt a writer.
-        let threshold = if volume.owner.is_some() { 2.0 } else { 1.0 };
+        let can_wait = volume.owner.is_some() || self.expects_new_volumes;
+        let threshold = if can_wait { 2.0 } else { 1.0 };
         let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
         if volume.committed_length == 0 || self.sites[&site].max_deviation <= threshold {
             return None;
@@ -266,10 +270,6 @@ impl<'a> MovePlanner<'a> {
     fn get_deviation(&self, node: &Node) -> f64 {
         self.sites[&node.site].compute_deviation(node, self.get_slot_count(node.id))
     }
-}
-
-fn get_capacity(node: &Node) -> f64 {
-    node.capacity_bytes.max(1) as f64
 }
 
 /// Returns the slots of `volume` whose holders are draining or being removed.
