@@ -8,6 +8,7 @@ mod admission;
 mod audit;
 mod buckets;
 pub mod certifier;
+mod compute;
 mod config;
 pub mod context;
 mod export;

@@ -10,7 +10,7 @@ use clast_metadata::Manifest;
 use clast_planner::split_range;
 
 use super::{ObjectError, Objects};
-use crate::write::run_job;
+use crate::compute::run_job;
 
 /// What identifies the bytes of a write.
 pub(super) struct Fingerprint {

@@ -9,10 +9,11 @@ use futures::TryStreamExt;
 
 use super::commit::{Draft, Origin};
 use super::{Committed, ObjectError, Objects, validate_key};
+use crate::compute::run_job;
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
 use crate::waveform::read_directory;
-use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, run_job};
+use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError};
 
 impl Objects {
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].

@@ -15,8 +15,9 @@ use crc_fast::{CrcAlgorithm, checksum_combine};
 use super::commit::{Draft, Origin};
 use super::comparison::Fingerprint;
 use super::{Committed, ObjectError, Objects, mac, validate_key};
+use crate::compute::run_job;
 use crate::waveform::ingest::{assemble_index, store_index};
-use crate::write::{Content, run_job};
+use crate::write::Content;
 
 /// The highest part number, as in S3.
 pub const MAX_PART_NUMBER: u32 = 10_000;

@@ -12,9 +12,9 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::INTERNAL_ACCESS_KEY;
+use crate::compute::run_job;
 use crate::object::ObjectError;
 use crate::read::{ReadError, Reader};
-use crate::write::run_job;
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
 

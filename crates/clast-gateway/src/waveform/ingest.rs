@@ -13,10 +13,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
 use crate::admission::INTERNAL_ACCESS_KEY;
+use crate::compute::run_job;
 use crate::object::ObjectError;
 use crate::read::Reader;
 use crate::release::PendingChunk;
-use crate::write::{WriteError, Writer, run_job};
+use crate::write::{WriteError, Writer};
 
 const MAX_CONCURRENT_READS: usize = 16;
 

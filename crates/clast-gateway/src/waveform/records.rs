@@ -16,8 +16,8 @@ use super::batch::{BlockRead, RangeRead, list_batches};
 use super::plan::PlannedBlock;
 use super::{RecordOptions, Search, WaveformError};
 use crate::Gateway;
+use crate::compute::start_task;
 use crate::object::ObjectError;
-use crate::write::start_task;
 
 const MAX_CONCURRENT_BATCHES: usize = 2;
 const MAX_CONCURRENT_READS: usize = 16;

@@ -14,9 +14,9 @@ use futures::Stream;
 use tokio::sync::mpsc;
 
 use super::body::Body;
-use super::compute::{run_job, start_task};
 use super::memory::ChunkData;
 use super::{WriteError, Writer};
+use crate::compute::{run_job, start_task};
 use crate::release::PendingChunk;
 use crate::waveform::ingest::{StoredIndex, store_index};
 

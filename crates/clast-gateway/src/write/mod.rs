@@ -11,7 +11,6 @@
 mod appender;
 mod body;
 mod committer;
-mod compute;
 mod content;
 mod md5;
 mod memory;
@@ -28,7 +27,6 @@ use clast_metadata::ChunkRef;
 use clast_node::record::ChunkKind;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use self::compute::{run_job, start_task};
 pub(crate) use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
 use self::md5::Md5Scheduler;

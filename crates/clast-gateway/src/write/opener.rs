@@ -19,7 +19,7 @@ use rand::seq::IteratorRandom;
 
 use super::appender::{Appender, HolderError};
 use super::probe::probe_nodes;
-use super::volume_task::has_room;
+use super::volume_task::can_append_chunk;
 use crate::context::Context;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
@@ -225,7 +225,7 @@ impl Opener {
         view: &'view ClusterView,
     ) -> impl Iterator<Item = &'view Arc<Volume>> {
         view.volumes_by_length()
-            .take_while(|volume| has_room(&self.context, volume.committed_length))
+            .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
             .filter(|volume| {
                 volume.owner.is_none() && view.security().has_current_tag_key(volume.id)
             })

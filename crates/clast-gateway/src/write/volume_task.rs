@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep_until};
 use super::WriteError;
 use super::appender::{Appender, Batch, HolderError, PositionedChunk};
 use super::committer::Committer;
-use super::compute::{run_job, start_task};
 use super::memory::ChunkData;
+use crate::compute::{run_job, start_task};
 use crate::context::Context;
 use crate::release::PendingChunk;
 
@@ -62,7 +62,7 @@ pub(super) enum VolumeError {
 }
 
 /// Returns whether a volume whose records end at `length` can take another full chunk.
-pub(super) fn has_room(context: &Context, length: u64) -> bool {
+pub(super) fn can_append_chunk(context: &Context, length: u64) -> bool {
     let chunk_size = context.profile.chunk_size();
     let chunk_count = (context.config.volume_size / chunk_size as u64).max(1);
     length <= (chunk_count - 1) * get_record_length(&context.profile, chunk_size) as u64
@@ -78,7 +78,7 @@ pub(super) struct VolumeHandle {
 
 impl VolumeHandle {
     pub(super) fn accepts_chunks(&self) -> bool {
-        !self.queue.is_closed() && has_room(&self.context, self.next_offset)
+        !self.queue.is_closed() && can_append_chunk(&self.context, self.next_offset)
     }
 
     pub(super) fn has_any_holder(&self, nodes: &[NodeId]) -> bool {

@@ -1,4 +1,4 @@
-//! Runs the stages of the write pipeline concurrently with their callers.
+//! Runs CPU-bound jobs and the stages of pipelines concurrently with their callers.
 
 use std::num::NonZero;
 use std::sync::LazyLock;
