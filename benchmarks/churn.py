@@ -4,6 +4,7 @@ The amount of data is constant, unlike in the churn test, so any growth comes fr
 """
 
 import random
+import time
 from collections import Counter
 from typing import Any
 
@@ -19,6 +20,9 @@ CLUSTER_OPTIONS = (
 READS = "--object-count 500 --object-size 8MiB --rate 20 --duration 2s --warmup 0s"
 BURST_SIZE = 10
 REPLACEMENT_COUNT = 1000
+REPLACEMENTS_PER_PAUSE = 100
+# Servers release unused buffers within 20 s of becoming idle.
+PAUSE_SECONDS = 25
 
 
 def replace_nodes(clast: Clast) -> None:
@@ -33,8 +37,14 @@ def replace_nodes(clast: Clast) -> None:
 
 def describe_usage(processes: list[Any]) -> str:
     pids = [process["pid"] for process in processes]
-    mebibytes = sum(read_memory_mib(pid, "status", "VmRSS") for pid in pids)
+    mebibytes = sum(read_memory_mib(pid, "status", "RssAnon") for pid in pids)
     return f"{mebibytes:.0f} MiB, {sum(map(count_sockets, pids))} sockets"
+
+
+def print_usage(clast: Clast, label: str) -> None:
+    description = clast.load_cluster_file()
+    gateways, nodes = (describe_usage(description[role]) for role in ["gateways", "nodes"])
+    print(f"{label}: gateways {gateways}; nodes {nodes}", flush=True)
 
 
 def main() -> None:
@@ -43,9 +53,10 @@ def main() -> None:
         clast.run_bench(READS)
         for count in range(BURST_SIZE, REPLACEMENT_COUNT + 1, BURST_SIZE):
             replace_nodes(clast)
-            description = clast.load_cluster_file()
-            gateways, nodes = (describe_usage(description[role]) for role in ["gateways", "nodes"])
-            print(f"{count} replacements: gateways {gateways}; nodes {nodes}", flush=True)
+            print_usage(clast, f"{count} replacements")
+            if count % REPLACEMENTS_PER_PAUSE == 0:
+                time.sleep(PAUSE_SECONDS)
+                print_usage(clast, f"{count} replacements, idle")
 
 
 if __name__ == "__main__":

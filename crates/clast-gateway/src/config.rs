@@ -22,7 +22,7 @@ pub struct GatewayConfig {
     pub transport: TransportConfig,
     /// The capacity of the data cache in bytes. Zero disables the cache.
     pub cache_size: u64,
-    /// The bytes that reads in progress may hold. The default depends on the number of cores.
+    /// The bytes that reads in progress may hold. The default depends on the number of threads.
     pub read_memory: Option<usize>,
     /// The bytes that uncommitted chunks and their coded fragments may hold.
     pub write_memory: usize,

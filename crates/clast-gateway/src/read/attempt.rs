@@ -209,10 +209,8 @@ impl<'a> Attempt<'a> {
                 *status = self.source.assess_slot(slot);
             }
         }
-        let plan =
-            self.source
-                .fetcher
-                .get_plan(&self.source.volume.matrix, &self.statuses, self.indices);
+        let (plans, matrix) = (&self.source.fetcher.plans, &self.source.volume.matrix);
+        let plan = plans.get_plan(matrix, &self.statuses, self.indices);
         plan.ok_or_else(|| AttemptError::InsufficientRank {
             failed_count: self.count_slots(SlotStatus::Failed),
             slot_count: self.statuses.len(),

@@ -4,10 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use clast_codec::Matrix;
 use clast_metadata::ChunkRef;
-use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
-use quick_cache::sync::Cache;
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
@@ -20,6 +17,7 @@ use super::{
     grouping::FetchGrouper,
     hedge::HedgePolicy,
     metrics::ReadMetrics,
+    plans::PlanCache,
     request::{RecordBatch, RecordSource},
 };
 use crate::context::Context;
@@ -28,10 +26,7 @@ use crate::context::Context;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Short, because when many holders are down the `cluster` group may have no quorum either.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
-const PLAN_CACHE_CAPACITY: usize = 8192;
-
-/// A matrix, the status of each slot, and symbol indices. Volumes with equal matrices share plans.
-type PlanKey = (Arc<Matrix>, Vec<SlotStatus>, Arc<[usize]>);
+const PLAN_PRUNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The state that all chunk fetches of a gateway share.
 pub(super) struct Fetcher {
@@ -40,8 +35,8 @@ pub(super) struct Fetcher {
     pub hedge_policy: HedgePolicy,
     /// Bytes for fragments beyond the one per symbol that admission accounts for.
     pub extra_memory: Semaphore,
+    pub plans: PlanCache,
     grouper: FetchGrouper,
-    plans: Cache<PlanKey, Arc<ReadPlan>>,
     cache: Option<Arc<SymbolCache>>,
 }
 
@@ -54,7 +49,7 @@ impl Fetcher {
             hedge_policy: HedgePolicy::new(context.fragment_latency.clone()),
             extra_memory: Semaphore::new(extra_memory_limit),
             grouper: FetchGrouper::default(),
-            plans: Cache::new(PLAN_CACHE_CAPACITY),
+            plans: PlanCache::new(context.profile),
             cache: (cache_size > 0)
                 .then(|| Arc::new(SymbolCache::new(context.profile, cache_size))),
             context,
@@ -80,18 +75,11 @@ impl Fetcher {
         suspects.count()
     }
 
-    pub fn get_plan(
-        &self,
-        matrix: &Arc<Matrix>,
-        statuses: &[SlotStatus],
-        indices: &Arc<[usize]>,
-    ) -> Option<Arc<ReadPlan>> {
-        let key = (matrix.clone(), statuses.to_vec(), indices.clone());
-        self.plans.get(&key).or_else(|| {
-            let plan = Arc::new(plan_read(self.context.profile, matrix, statuses, indices)?);
-            self.plans.insert(key, plan.clone());
-            Some(plan)
-        })
+    pub async fn prune_plans_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PLAN_PRUNING_INTERVAL).await;
+            self.plans.remove_obsolete_plans();
+        }
     }
 
     /// Returns the verified symbols of `chunk` at the ascending `indices`.

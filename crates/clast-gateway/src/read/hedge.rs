@@ -77,6 +77,14 @@ mod tests {
     }
 
     #[test]
+    fn delay_follows_a_step_from_a_low_latency_within_one_chunk() {
+        let (policy, round_trip) = (HedgePolicy::new(Arc::default()), Duration::from_millis(30));
+        (0..5000).for_each(|_| policy.record_latency(Duration::from_micros(100)));
+        (0..32).for_each(|_| policy.record_latency(round_trip));
+        assert!(policy.get_delay() > round_trip);
+    }
+
+    #[test]
     fn hedges_are_a_fraction_of_requests_after_the_burst() {
         let policy = HedgePolicy::new(Arc::default());
         while policy.try_spend_tokens(1) {}

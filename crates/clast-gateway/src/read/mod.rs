@@ -8,6 +8,7 @@
 //! | `cache` | Keeps verified symbols and merges concurrent fetches |
 //! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
 //! | `grouping` | Starts fetches together when the nodes are busy |
+//! | `plans` | Caches the choice of slots and the decoding weights |
 //! | `request` | Reads records from one holder |
 //! | `fragments` | Verifies and decodes fragments (I6) |
 //! | `latency`, `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
@@ -22,6 +23,7 @@ mod grouping;
 mod hedge;
 mod latency;
 mod metrics;
+mod plans;
 mod request;
 mod segment;
 mod stream;
@@ -43,8 +45,8 @@ use self::{eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor};
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
 use crate::context::Context;
 
-/// The memory of admitted reads grows with the cores, as the achievable read rate does.
-const MEMORY_PER_CORE: usize = 48 << 20;
+/// The memory of admitted reads grows with the threads, as the achievable read rate does.
+const MEMORY_PER_THREAD: usize = 48 << 20;
 const MIN_MEMORY: usize = 256 << 20;
 const MAX_WAITERS_PER_KEY: usize = 1024;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,8 +84,8 @@ pub struct Reader {
 impl Reader {
     /// Creates the reader of a gateway and registers its metrics.
     pub fn new(context: Arc<Context>) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let default_limit = (core_count * MEMORY_PER_CORE).max(MIN_MEMORY);
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let default_limit = (thread_count * MEMORY_PER_THREAD).max(MIN_MEMORY);
         let memory_limit = context.config.read_memory.unwrap_or(default_limit);
         let limits = AdmissionLimits {
             total_bytes: memory_limit,
@@ -97,6 +99,7 @@ impl Reader {
             downloads: Arc::new(DownloadRegistry::new(limits)),
         };
         context.spawn(reader.clone().evict_stalled_downloads());
+        context.spawn(reader.fetcher.clone().prune_plans_periodically());
         reader
     }
 

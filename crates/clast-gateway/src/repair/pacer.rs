@@ -3,7 +3,7 @@
 //! Fixed rates cannot know how much CPU, disk and network the reads leave free. While a gateway
 //! serves reads, it therefore limits the total length of its running spans to a window, which grows
 //! while fragment reads are prompt and halves when they queue. Below one minimal span, the window
-//! becomes a duty cycle.
+//! becomes a duty cycle. No span starts while reads are overloaded.
 
 use std::time::Duration;
 
@@ -18,8 +18,10 @@ const MIN_SPAN_LENGTH: u64 = 4 << 20;
 const MIN_WINDOW: u64 = MIN_SPAN_LENGTH / 16;
 const MAX_WINDOW: u64 = 4 << 30;
 /// The first span in the queue starts after this time in any case, so that neither lasting
-/// congestion nor a stalled chain stops repair.
-const MAX_WAIT: Duration = Duration::from_secs(1);
+/// overload nor a stalled chain stops repair.
+const MAX_WAIT: Duration = Duration::from_secs(4);
+/// The longest pause of the duty cycle.
+const MAX_PAUSE: Duration = Duration::from_millis(600);
 /// A window that was unused for this long says nothing about the present load.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -66,7 +68,9 @@ impl Pacer {
         let _position = self.queue.lock().await;
         let deadline = Instant::now() + MAX_WAIT;
         loop {
-            if let Some(length) = self.try_reserve(latency.assess_load(), max_length, deadline) {
+            if let Some(length) =
+                self.try_reserve(latency.assess_load(Instant::now()), max_length, deadline)
+            {
                 return SpanPermit {
                     pacer: self,
                     latency,
@@ -88,9 +92,10 @@ impl Pacer {
             .window
             .max(MIN_SPAN_LENGTH)
             .saturating_sub(state.running_length);
+        let is_due = now >= state.resume_time && load != ReadLoad::Overloaded;
         let length = if load == ReadLoad::Idle {
             max_length
-        } else if now >= deadline || (now >= state.resume_time && free_length >= min_length) {
+        } else if now >= deadline || (is_due && free_length >= min_length) {
             free_length.clamp(min_length, max_length)
         } else {
             return None;
@@ -106,15 +111,19 @@ impl Drop for SpanPermit<'_> {
         state.running_length -= self.length;
         // Spans that fill the window change it by a quarter or a half between them.
         let share = self.length.min(state.window);
-        let window = match self.latency.assess_load() {
+        let window = match self.latency.assess_load(self.start_time) {
             ReadLoad::Idle => state.window,
             ReadLoad::Normal => state.window + share / 4,
-            ReadLoad::Congested => state.window - share / 2,
+            ReadLoad::Congested | ReadLoad::Overloaded => state.window - share / 2,
         };
         state.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         let pause_ratio = (MIN_SPAN_LENGTH as f64 / state.window as f64 - 1.0).max(0.0);
-        state.resume_time =
-            Instant::now() + self.start_time.elapsed().mul_f64(pause_ratio).min(MAX_WAIT);
+        state.resume_time = Instant::now()
+            + self
+                .start_time
+                .elapsed()
+                .mul_f64(pause_ratio)
+                .min(MAX_PAUSE);
     }
 }
 
@@ -144,14 +153,19 @@ mod tests {
                 let permit = pacer.acquire_permit(&latency, MAX_LENGTH).await;
                 last_span = Some((permit.length, start_time.elapsed()));
                 tokio::time::sleep(SPAN_DURATION).await;
+                record_samples(&latency, latency_ms);
             }
             last_span.unwrap()
         };
         assert_eq!(run_spans(1, 1).await, (MIN_SPAN_LENGTH, Duration::ZERO));
         assert_eq!(run_spans(30, 1).await, (MAX_LENGTH, Duration::ZERO));
-        let (length, pause) = run_spans(30, 200).await;
+        let (length, pause) = run_spans(30, 40).await;
         assert_eq!(length, MIN_SPAN_LENGTH);
-        assert!(pause >= 3 * SPAN_DURATION, "{pause:?}");
+        assert_eq!(pause, MAX_PAUSE);
+        let waiting = pacer.acquire_permit(&latency, MAX_LENGTH);
+        tokio::time::advance(MAX_PAUSE).await;
+        record_samples(&latency, 200);
+        assert!(tokio::time::timeout(SPAN_DURATION, waiting).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

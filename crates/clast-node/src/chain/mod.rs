@@ -30,6 +30,10 @@ use crate::store::RecordScanner;
 /// past [`BATCH_OUTPUT_LENGTH`].
 const BATCH_LENGTH: u64 = 1 << 20;
 const BATCH_OUTPUT_LENGTH: u64 = 2 << 20;
+/// A short span, as of a repair that yields to reads, has short batches. Its hops then reuse a few
+/// buffers, instead of mapping new memory for nearly every byte.
+const MIN_BATCHES_PER_SPAN: u64 = 32;
+const MIN_BATCH_LENGTH: u64 = 256 << 10;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 
 /// The last hop's stored records of one batch.
@@ -125,7 +129,9 @@ fn read_batches(
 ) -> impl Stream<Item = Result<Batch, ChainError>> {
     let plan = hop.plan();
     let deadline = Instant::now() + plan.hop_timeout / 2;
-    let batch_length = BATCH_LENGTH.min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64);
+    let batch_length = (plan.span.length_limit / MIN_BATCHES_PER_SPAN)
+        .clamp(MIN_BATCH_LENGTH, BATCH_LENGTH)
+        .min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64);
     stream::try_unfold(scanner, move |mut scanner| async move {
         let start = scanner.position();
         let stop_offset = plan
