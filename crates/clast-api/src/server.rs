@@ -15,6 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use s3s::{HttpResponse, s3_error};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,6 +33,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 const TLS_READ_BUFFER_LENGTH: usize = 17 << 10;
 /// The default of 64 KiB plus record headers would send a short packet after each full one.
 const TLS_SEND_BUFFER_LENGTH: usize = 240 << 10;
+/// Without it the kernel copies up to 4 MiB for each slow client, which admission does not count.
+const MAX_UNSENT_LENGTH: u32 = 1 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -136,6 +139,7 @@ impl Connection {
         // The kernel closes a connection whose client accepts no response bytes for this long.
         let send_timeout_ms = self.server.client_timeout.as_millis().min(i32::MAX as u128);
         set_tcp_user_timeout(&stream, send_timeout_ms as u32)?;
+        SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
         let peer = stream.peer_addr()?.ip();
         let requests = async {
             let Some(acceptor) = &self.server.tls else {

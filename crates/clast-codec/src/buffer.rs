@@ -15,7 +15,11 @@ const ALIGNMENT: usize = 4096;
 /// Size classes per power of two, as in the allocator, which would round up finer ones.
 const CLASSES_PER_DOUBLING: usize = 4;
 const MAX_CLASS_STEP: usize = 128 << 10;
-const MAX_IDLE_BYTES: usize = 160 << 20;
+/// From this size on, a request may take an idle allocation of up to [`MAX_SIZE_RATIO`] times its
+/// size. Batches vary in length, and would otherwise map new pages for every size class.
+const MIN_INEXACT_SIZE: usize = 192 << 10;
+const MAX_SIZE_RATIO: usize = 3;
+const MAX_IDLE_BYTES: usize = 384 << 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(MAX_IDLE_BYTES));
 
@@ -23,6 +27,7 @@ struct Pool {
     classes_by_size: BTreeMap<usize, SizeClass>,
     idle_bytes: usize,
     max_idle_bytes: usize,
+    acquired_bytes: u64,
 }
 
 #[derive(Default)]
@@ -39,7 +44,21 @@ impl Pool {
             classes_by_size: BTreeMap::new(),
             idle_bytes: 0,
             max_idle_bytes,
+            acquired_bytes: 0,
         }
+    }
+
+    /// Removes the smallest idle allocation that suits a request for `size` bytes.
+    fn pop_best_fit(&mut self, size: usize) -> Option<Vec<u8>> {
+        self.acquired_bytes += size as u64;
+        let ratio = if size < MIN_INEXACT_SIZE {
+            1
+        } else {
+            MAX_SIZE_RATIO
+        };
+        let mut classes = self.classes_by_size.range(size..=ratio * size);
+        let (&size, _) = classes.find(|(_, class)| !class.allocations.is_empty())?;
+        self.pop_allocation(size)
     }
 
     fn pop_allocation(&mut self, size: usize) -> Option<Vec<u8>> {
@@ -84,9 +103,16 @@ impl Pool {
     }
 }
 
-/// Frees the buffers that have been idle since the previous call. A server calls it periodically.
-pub fn trim_buffer_pool() {
-    let _freed_after_unlock = POOL.lock().take_unused_allocations();
+/// Frees the buffers that have been idle since the previous call, or with `frees_all` every idle one.
+pub fn trim_buffer_pool(frees_all: bool) {
+    for _ in 0..=usize::from(frees_all) {
+        let _freed_after_unlock = POOL.lock().take_unused_allocations();
+    }
+}
+
+/// Returns the total size of the buffers that this process has acquired.
+pub fn count_acquired_bytes() -> u64 {
+    POOL.lock().acquired_bytes
 }
 
 /// Returns `count` buffers of `length` bytes, after `fill` has overwritten them.
@@ -115,7 +141,7 @@ impl Buffer {
     /// It may contain bytes from an earlier use, so overwrite all of it.
     pub fn acquire(length: usize) -> Self {
         let size = Self::get_allocation_size(length);
-        let recycled = POOL.lock().pop_allocation(size);
+        let recycled = POOL.lock().pop_best_fit(size);
         let allocation = recycled.unwrap_or_else(|| vec![0; size]);
         let start = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT;
         Self {
@@ -125,7 +151,7 @@ impl Buffer {
         }
     }
 
-    /// Returns the memory that a buffer of `length` bytes occupies.
+    /// Returns the memory that a new buffer of `length` bytes occupies.
     pub fn get_allocation_size(length: usize) -> usize {
         let size = length + ALIGNMENT;
         let class_step = size.next_power_of_two() / (2 * CLASSES_PER_DOUBLING);
@@ -186,7 +212,7 @@ mod tests {
 
     #[test]
     fn buffers_have_the_requested_length_and_page_alignment() {
-        for length in [0, 1, 4095, 4096, 4097, 131_072, 131_073, 3_000_000] {
+        for length in [0, 1, 4095, 4096, 4097, 131_072, 131_073, 2_000_000] {
             let mut buffer = Buffer::acquire(length);
             assert_eq!((buffer.len(), buffer.as_ptr().addr() % 4096), (length, 0));
             buffer.truncate(100);
@@ -216,6 +242,16 @@ mod tests {
         pool.push_allocation(vec![0; 2 * LIMIT]);
         assert!(pool.idle_bytes <= LIMIT);
         assert_eq!(pool.pop_allocation(200_000).unwrap()[0], 9);
+    }
+
+    #[test]
+    fn only_large_requests_take_a_larger_allocation() {
+        let mut pool = Pool::new(2 * LIMIT);
+        for size in [16 << 10, 300 << 10, 600 << 10, 1000 << 10] {
+            pool.push_allocation(vec![0; size]);
+        }
+        let sizes = [8, 200, 200, 200].map(|size| Some(pool.pop_best_fit(size << 10)?.len() >> 10));
+        assert_eq!(sizes, [None, Some(300), Some(600), None]);
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl CpuMeter {
 /// The memory and file descriptors of a set of processes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceUsage {
-    /// The sum of the resident set sizes.
+    /// The sum of the resident set sizes, without file mappings such as the shared code.
     pub resident_bytes: u64,
     /// The number of open file descriptors, except those of existing slot files, which nodes cache
     /// up to a limit.
@@ -63,7 +63,8 @@ pub fn measure_resources(pids: impl IntoIterator<Item = i32>) -> anyhow::Result<
     let mut usage = ResourceUsage::default();
     for pid in pids {
         let process = Process::new(pid)?;
-        usage.resident_bytes += process.stat()?.rss * procfs::page_size();
+        let pages = process.statm()?;
+        usage.resident_bytes += (pages.resident - pages.shared) * procfs::page_size();
         usage.descriptor_count += process
             .fd()?
             .flatten()

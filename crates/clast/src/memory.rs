@@ -1,14 +1,22 @@
 //! The allocator, and when memory returns to the operating system.
+//!
+//! A busy process keeps its free buffers. Mapping them again can cost more than the requests that
+//! need them, which prolongs the backlog that caused the need. journal/read-tail.md has the measurements.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use clast_codec::{count_acquired_bytes, trim_buffer_pool};
 use mimalloc::MiMalloc;
-use mimalloc::sys::mi_option_arena_purge_min_size;
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rustix::thread::disable_transparent_huge_pages;
 
-const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+/// A server that acquires fewer buffer bytes in one [`TRIM_INTERVAL`] releases all free buffers.
+const MAX_IDLE_BYTES: u64 = 1 << 20;
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+/// Any other releases the buffers that were free for this long.
+const RETENTION_DURATION: Duration = Duration::from_mins(2);
 
 /// glibc keeps freed memory in one arena per thread, which doubles the memory of a gateway.
 #[global_allocator]
@@ -26,11 +34,22 @@ pub fn allow_huge_pages(is_allowed: bool) {
     mimalloc::option_set(mi_option_arena_purge_min_size, min_purge_kibibytes);
 }
 
+/// Keeps freed memory mapped in a client, whose HTTP buffers do not come from the buffer pool.
+pub fn retain_freed_memory() {
+    mimalloc::option_set(mi_option_purge_delay, RETENTION_DURATION.as_millis() as _);
+}
+
 /// Frees unused buffers, and asks each thread to trim its heap.
 pub async fn trim_periodically() {
+    let mut trim_time = Instant::now();
     loop {
+        let previous_bytes = count_acquired_bytes();
         tokio::time::sleep(TRIM_INTERVAL).await;
-        clast_codec::trim_buffer_pool();
+        let is_idle = count_acquired_bytes() - previous_bytes < MAX_IDLE_BYTES;
+        if is_idle || trim_time.elapsed() >= RETENTION_DURATION {
+            trim_buffer_pool(is_idle);
+            trim_time = Instant::now();
+        }
         TRIM_COUNT.fetch_add(1, Ordering::Relaxed);
     }
 }

@@ -1,11 +1,14 @@
 //! Process set-up: the async runtime, signals and resource limits.
 
 use anyhow::{Context, bail};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-/// Raises the soft limit on open files to the hard limit.
+const INITIAL_DESCRIPTOR_COUNT: i32 = 4096;
+
+/// Raises the soft limit on open files to the hard limit, and enlarges the descriptor table.
 pub fn raise_descriptor_limit() -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(
@@ -15,7 +18,11 @@ pub fn raise_descriptor_limit() -> anyhow::Result<()> {
             maximum,
         },
     )
-    .context("cannot raise the limit on open files")
+    .context("cannot raise the limit on open files")?;
+    // Once threads share the descriptor table, each enlargement blocks them for an RCU grace period,
+    // which took 300 ms under load. A lower limit makes this fail, and the enlargements few.
+    fcntl_dupfd_cloexec(std::io::stderr(), INITIAL_DESCRIPTOR_COUNT - 1).ok();
+    Ok(())
 }
 
 /// Installs handlers for SIGINT and SIGTERM, and returns a future that resolves on the first of them.

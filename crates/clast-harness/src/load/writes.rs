@@ -30,11 +30,20 @@ struct SharedState {
 }
 
 impl WriteLoad {
+    /// Returns one buffer for each writer. Mapping them is the client's cost, and must not be timed.
+    pub(super) fn allocate_buffers(&self) -> Vec<Bytes> {
+        let count = self.dataset.object_count.min(self.writer_count.into());
+        (0..count)
+            .map(|_| vec![1; self.dataset.object_size as usize].into())
+            .collect()
+    }
+
     /// Schedules writes during `period`, and returns their report and the indices of the acknowledged objects.
     pub(super) async fn run(
         &self,
         target: &Target,
         period: Range<Instant>,
+        buffers: Vec<Bytes>,
     ) -> (OperationReport, Vec<u64>) {
         let state = Arc::new(SharedState {
             load: self.clone(),
@@ -43,8 +52,9 @@ impl WriteLoad {
             period,
             next_index: AtomicU64::new(0),
         });
-        let writers: JoinSet<_> = (0..self.writer_count)
-            .map(|_| run_writer(state.clone()))
+        let writers: JoinSet<_> = buffers
+            .into_iter()
+            .map(|buffer| run_writer(state.clone(), buffer))
             .collect();
         let acknowledged_indices = writers.join_all().await.concat();
         let report = state.recorder.lock().build_report(self.dataset.object_size);
@@ -52,13 +62,12 @@ impl WriteLoad {
     }
 }
 
-async fn run_writer(state: Arc<SharedState>) -> Vec<u64> {
+async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
     let WriteLoad {
         dataset,
         bytes_per_second,
         ..
     } = &state.load;
-    let mut buffer = Bytes::new();
     let mut acknowledged_indices = Vec::new();
     loop {
         let index = state.next_index.fetch_add(1, Ordering::Relaxed);
