@@ -36,16 +36,16 @@ def measure_rate(thread_count: int, transfer_bytes: Callable[[int], int]) -> flo
     return byte_count / (time.monotonic() - start_time)
 
 
-def measure_read_limit(paths: list[Path]) -> float:
-    """Return the bytes per second of fragment-sized reads at random offsets of `paths`."""
-    paths = [path for path in paths if path.stat().st_size >= READ_LENGTH]
+def measure_read_limit(paths: list[Path], length: int = READ_LENGTH) -> float:
+    """Return the bytes per second of reads of `length` bytes at random offsets of `paths`."""
+    paths = [path for path in paths if path.stat().st_size >= length]
     deadline = time.monotonic() + READ_SECONDS
 
     def read_blocks(_: int) -> int:
-        buffer, byte_count = mmap.mmap(-1, READ_LENGTH), 0
+        buffer, byte_count = mmap.mmap(-1, length), 0
         while time.monotonic() < deadline:
             with open(random.choice(paths), "rb", buffering=0, opener=open_direct) as file:
-                offsets = range(0, file.seek(0, os.SEEK_END), READ_LENGTH)
+                offsets = range(0, file.seek(0, os.SEEK_END), length)
                 for offset in random.choices(offsets, k=READS_PER_FILE):
                     byte_count += os.preadv(file.fileno(), [buffer], offset)
         return byte_count

@@ -27,6 +27,7 @@ OUTAGE_CLUSTERS = {
     "main": "--nodes 180",
     "main-600": "--nodes 600 --gateways 6 --cache-size 85MiB",
 }
+HELPER_COUNT = 7
 CACHE_LOAD_SECONDS = 8
 EVICTION_INTERVAL_SECONDS = 0.1
 ONE_WAY_DELAY_MS = 15
@@ -258,6 +259,10 @@ def run_clast_refill(run: Run) -> None:
             size,
             lambda: sum(map(measure_directory_size, directories)) - sum(other_sizes),
         )
+        slot_files = list(clast.directory.glob(SLOT_FILES))
+        seconds_per_byte = HELPER_COUNT / measure_read_limit(slot_files, 1 << 20)
+        seconds_per_byte += 1 / measure_write_limit(4 * size)
+    print(json.dumps({"disk_refill_limit_mb_per_second": round(1e-6 / seconds_per_byte)}))
 
 
 def measure_refill(run: Run, system: System, size: int, get_progress: Callable[[], int]) -> None:
