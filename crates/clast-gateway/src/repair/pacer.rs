@@ -174,7 +174,13 @@ mod tests {
         record_samples(&latency, 1);
         let _stalled = pacer.acquire_permit(&latency, MAX_LENGTH).await;
         let start_time = Instant::now();
-        pacer.acquire_permit(&latency, MAX_LENGTH).await;
+        let mut waiting = std::pin::pin!(pacer.acquire_permit(&latency, MAX_LENGTH));
+        while tokio::time::timeout(SPAN_DURATION, &mut waiting)
+            .await
+            .is_err()
+        {
+            record_samples(&latency, 1);
+        }
         assert_eq!(start_time.elapsed(), MAX_WAIT);
     }
 }

@@ -25,6 +25,8 @@ const BUCKET: &str = "churn";
 /// Bounds the data, which slow rounds would otherwise increase and so slow down further.
 const WRITES_PER_ROUND: usize = 4;
 const READ_INTERVAL: Duration = Duration::from_millis(100);
+/// The short form ends before the 16 MiB of memtables of a Raft replica are full.
+const WARM_UP_MIB_PER_NODE: u64 = 4;
 const MAX_SITE_DEVIATION: f64 = 0.15;
 
 #[derive(Clone, Copy)]
@@ -168,20 +170,26 @@ fn sample_resources(cluster: &TestCluster) -> [ResourceUsage; 2] {
 
 /// Compares the peak of the last third of the rounds with that of the first half, which includes
 /// the warm-up. Growth in proportion to the replacements would double it.
-fn verify_no_growth(samples: &[[ResourceUsage; 2]]) {
-    for (index, role) in ["gateways", "nodes"].into_iter().enumerate() {
-        let verify_resource = |name: &str, get_value: fn(ResourceUsage) -> u64| {
+fn verify_no_growth(samples: &[[ResourceUsage; 2]], node_count: u64) {
+    let roles = [
+        ("gateways", 0),
+        ("nodes", node_count * WARM_UP_MIB_PER_NODE),
+    ];
+    for (index, (role, warm_up_mib)) in roles.into_iter().enumerate() {
+        let verify_resource = |name: &str, margin: u64, get_value: fn(ResourceUsage) -> u64| {
             let values = Vec::from_iter(samples.iter().map(|sample| get_value(sample[index])));
             let early_peak = values[..values.len().div_ceil(2)].iter().max().unwrap();
             let late_peak = values[values.len() * 2 / 3..].iter().max().unwrap();
             println!("{name} of all {role}: early peak {early_peak}, late peak {late_peak}");
             assert!(
-                late_peak * 3 <= early_peak * 4,
+                *late_peak <= early_peak * 4 / 3 + margin,
                 "{name} of the {role}: {values:?}"
             );
         };
-        verify_resource("descriptors", |usage| usage.descriptor_count);
-        verify_resource("resident MiB", |usage| usage.resident_bytes >> 20);
+        verify_resource("descriptors", 0, |usage| usage.descriptor_count);
+        verify_resource("resident MiB", warm_up_mib, |usage| {
+            usage.resident_bytes >> 20
+        });
     }
 }
 
@@ -285,7 +293,7 @@ async fn run_churn(repair_mode: &str) {
     for index in 0..object_count {
         scale.verify_object(&client, index).await;
     }
-    verify_no_growth(&samples);
+    verify_no_growth(&samples, original_names.len() as u64);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
