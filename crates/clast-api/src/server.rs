@@ -33,7 +33,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 const TLS_READ_BUFFER_LENGTH: usize = 17 << 10;
 /// The default of 64 KiB plus record headers would send a short packet after each full one.
 const TLS_SEND_BUFFER_LENGTH: usize = 240 << 10;
-/// Without it the kernel copies up to 4 MiB for each slow client, which admission does not count.
+/// `TCP_NOTSENT_LOWAT`. By default, the kernel holds up to 4 MiB for each slow client.
 const MAX_UNSENT_LENGTH: u32 = 1 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);

@@ -28,8 +28,8 @@ type BoxError = Box<dyn std::error::Error + Send + Sync>;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the idle timeouts of servers, so that a request does not race with the close of its connection.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A third of hyper's default, which triples the memory of a connection without being faster.
-const MAX_READ_LENGTH: usize = 128 << 10;
+/// hyper's default of 408 KiB takes more memory for each connection, and is no faster.
+const MAX_HTTP_BUFFER_LENGTH: usize = 128 << 10;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 
@@ -247,7 +247,7 @@ pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool
         .wrap_connector(tcp_connector);
     let pool = legacy::Client::builder(TokioExecutor::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-        .http1_max_buf_size(MAX_READ_LENGTH)
+        .http1_max_buf_size(MAX_HTTP_BUFFER_LENGTH)
         .build(connector);
     Ok(pool)
 }

@@ -15,18 +15,28 @@ const ALIGNMENT: usize = 4096;
 /// Size classes per power of two, as in the allocator, which would round up finer ones.
 const CLASSES_PER_DOUBLING: usize = 4;
 const MAX_CLASS_STEP: usize = 128 << 10;
-/// From this size on, a request may take an idle allocation of up to [`MAX_SIZE_RATIO`] times its
-/// size. Batches vary in length, and would otherwise map new pages for every size class.
+/// Smaller requests take only allocations of their own size class.
 const MIN_INEXACT_SIZE: usize = 192 << 10;
-const MAX_SIZE_RATIO: usize = 3;
-const MAX_IDLE_BYTES: usize = 384 << 20;
 
-static POOL: Mutex<Pool> = Mutex::new(Pool::new(MAX_IDLE_BYTES));
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(PoolLimits {
+    max_idle_bytes: 384 << 20,
+    max_size_ratio: 1,
+}));
+
+/// Which buffers a pool keeps, and for which requests.
+#[derive(Clone, Copy, Debug)]
+pub struct PoolLimits {
+    /// The total size of the idle buffers.
+    pub max_idle_bytes: usize,
+    /// A large request may take an idle buffer of this many times its size. Above 1,
+    /// [`Buffer::get_allocation_size`] is only a lower bound.
+    pub max_size_ratio: usize,
+}
 
 struct Pool {
     classes_by_size: BTreeMap<usize, SizeClass>,
     idle_bytes: usize,
-    max_idle_bytes: usize,
+    limits: PoolLimits,
     acquired_bytes: u64,
 }
 
@@ -39,11 +49,11 @@ struct SizeClass {
 }
 
 impl Pool {
-    const fn new(max_idle_bytes: usize) -> Self {
+    const fn new(limits: PoolLimits) -> Self {
         Self {
             classes_by_size: BTreeMap::new(),
             idle_bytes: 0,
-            max_idle_bytes,
+            limits,
             acquired_bytes: 0,
         }
     }
@@ -54,7 +64,7 @@ impl Pool {
         let ratio = if size < MIN_INEXACT_SIZE {
             1
         } else {
-            MAX_SIZE_RATIO
+            self.limits.max_size_ratio
         };
         let mut classes = self.classes_by_size.range(size..=ratio * size);
         let (&size, _) = classes.find(|(_, class)| !class.allocations.is_empty())?;
@@ -73,14 +83,14 @@ impl Pool {
     /// Other size classes are evicted first, so that the pool follows a change of workload.
     fn push_allocation(&mut self, allocation: Vec<u8>) -> Vec<Vec<u8>> {
         let size = allocation.len();
-        if size > self.max_idle_bytes {
+        if size > self.limits.max_idle_bytes {
             return vec![allocation];
         }
         self.idle_bytes += size;
         let class = self.classes_by_size.entry(size).or_default();
         class.allocations.push(allocation);
         let mut evicted = Vec::new();
-        while self.idle_bytes > self.max_idle_bytes {
+        while self.idle_bytes > self.limits.max_idle_bytes {
             let other_class = self
                 .classes_by_size
                 .iter()
@@ -101,6 +111,11 @@ impl Pool {
         }
         unused
     }
+}
+
+/// Replaces the limits of this process's pool.
+pub fn set_buffer_pool_limits(limits: PoolLimits) {
+    POOL.lock().limits = limits;
 }
 
 /// Frees the buffers that have been idle since the previous call, or with `frees_all` every idle one.
@@ -151,7 +166,7 @@ impl Buffer {
         }
     }
 
-    /// Returns the memory that a new buffer of `length` bytes occupies.
+    /// Returns the memory that a buffer of `length` bytes occupies.
     pub fn get_allocation_size(length: usize) -> usize {
         let size = length + ALIGNMENT;
         let class_step = size.next_power_of_two() / (2 * CLASSES_PER_DOUBLING);
@@ -210,9 +225,16 @@ mod tests {
 
     const LIMIT: usize = 1 << 20;
 
+    fn create_pool(max_idle_bytes: usize) -> Pool {
+        Pool::new(PoolLimits {
+            max_idle_bytes,
+            max_size_ratio: 3,
+        })
+    }
+
     #[test]
     fn buffers_have_the_requested_length_and_page_alignment() {
-        for length in [0, 1, 4095, 4096, 4097, 131_072, 131_073, 2_000_000] {
+        for length in [0, 1, 4095, 4096, 4097, 131_072, 131_073, 3_000_000] {
             let mut buffer = Buffer::acquire(length);
             assert_eq!((buffer.len(), buffer.as_ptr().addr() % 4096), (length, 0));
             buffer.truncate(100);
@@ -233,7 +255,7 @@ mod tests {
 
     #[test]
     fn full_pool_evicts_other_sizes_and_stays_within_its_limit() {
-        let mut pool = Pool::new(LIMIT);
+        let mut pool = create_pool(LIMIT);
         for _ in 0..500 {
             pool.push_allocation(vec![0; 8192]);
         }
@@ -246,7 +268,7 @@ mod tests {
 
     #[test]
     fn only_large_requests_take_a_larger_allocation() {
-        let mut pool = Pool::new(2 * LIMIT);
+        let mut pool = create_pool(2 * LIMIT);
         for size in [16 << 10, 300 << 10, 600 << 10, 1000 << 10] {
             pool.push_allocation(vec![0; size]);
         }
@@ -256,7 +278,7 @@ mod tests {
 
     #[test]
     fn trimming_removes_only_allocations_that_stayed_idle() {
-        let mut pool = Pool::new(LIMIT);
+        let mut pool = create_pool(LIMIT);
         pool.push_allocation(vec![1]);
         pool.push_allocation(vec![2]);
         assert!(pool.take_unused_allocations().is_empty());

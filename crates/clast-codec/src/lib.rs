@@ -84,7 +84,9 @@ mod span;
 mod tag;
 
 pub use audit::{AuditProver, AuditSeed};
-pub use buffer::{Buffer, count_acquired_bytes, trim_buffer_pool};
+pub use buffer::{
+    Buffer, PoolLimits, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
+};
 pub use certify::{CertifyError, certify, certify_update};
 pub use decode::{DecodeError, DecodePlan};
 pub use draw::{draw_certified_matrix, draw_combination, draw_matrix};

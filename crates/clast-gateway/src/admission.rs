@@ -115,12 +115,12 @@ impl Admission {
         byte_count: usize,
     ) -> Option<Permit> {
         let mut state = self.state.lock();
-        self.can_append_chunk(state.used_bytes, state.get_usage(access_key), byte_count)
+        self.can_admit_request(state.used_bytes, state.get_usage(access_key), byte_count)
             .then(|| self.create_permit(&mut state, access_key.clone(), byte_count))
     }
 
     /// A request above the limits is admitted alone.
-    fn can_append_chunk(&self, used_bytes: usize, key_usage: usize, byte_count: usize) -> bool {
+    fn can_admit_request(&self, used_bytes: usize, key_usage: usize, byte_count: usize) -> bool {
         used_bytes == 0
             || used_bytes + byte_count <= self.limits.total_bytes
                 && key_usage + byte_count <= self.limits.bytes_per_key
@@ -181,7 +181,7 @@ impl Admission {
         let usage = state.get_usage(&access_key);
         let queue = state.queues.get_mut(&access_key)?;
         let waiter = queue.pop_front_if(|waiter| {
-            self.can_append_chunk(state.used_bytes, usage, waiter.byte_count)
+            self.can_admit_request(state.used_bytes, usage, waiter.byte_count)
                 || waiter.sender.is_closed()
         })?;
         if queue.is_empty() {

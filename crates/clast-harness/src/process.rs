@@ -52,7 +52,7 @@ impl CpuMeter {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceUsage {
     /// The sum of the resident set sizes, without file mappings such as the shared code.
-    pub resident_bytes: u64,
+    pub anonymous_bytes: u64,
     /// The number of open file descriptors, except those of existing slot files, which nodes cache
     /// up to a limit.
     pub descriptor_count: u64,
@@ -64,7 +64,7 @@ pub fn measure_resources(pids: impl IntoIterator<Item = i32>) -> anyhow::Result<
     for pid in pids {
         let process = Process::new(pid)?;
         let pages = process.statm()?;
-        usage.resident_bytes += (pages.resident - pages.shared) * procfs::page_size();
+        usage.anonymous_bytes += (pages.resident - pages.shared) * procfs::page_size();
         usage.descriptor_count += process
             .fd()?
             .flatten()

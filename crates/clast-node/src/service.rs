@@ -256,7 +256,7 @@ impl StorageNode {
                 run_blocking(move || slot.open_file()).await?
             }
         };
-        let payload = slot.share_range(&file, offset..offset.saturating_add(length))?;
+        let payload = slot.build_range_payload(&file, offset..offset.saturating_add(length))?;
         #[cfg(feature = "fault-injection")]
         let payload =
             crate::forgery::intercept_read(self.get_profile(), file.as_reader(), offset, payload);

@@ -110,7 +110,7 @@ impl SocketWriter {
                         // MORE holds the header back for the file's bytes: the peer wakes once.
                         send_buffers(writer.as_ref(), &mut buffers, SendFlags::MORE).await?;
                         buffers.clear();
-                        send_file_range(writer.as_ref(), &range).await?;
+                        send_file_range(writer.as_ref(), range).await?;
                     }
                 }
             }

@@ -11,8 +11,8 @@ use std::ffi::c_int;
 const HUGE_PAGE_SIZE: usize = 2 << 20;
 const MADV_COLLAPSE: c_int = 25;
 
-// The linker puts this section after `.text`. Its alignment ends the code on a huge page boundary,
-// and makes addresses congruent to file offsets.
+// The linker puts this section after `.text`. Its alignment makes addresses congruent to file
+// offsets, and makes lld pad the code to a huge page boundary.
 std::arch::global_asm!(
     ".pushsection .text_end, \"ax\"",
     ".balign {alignment}",

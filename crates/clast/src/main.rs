@@ -89,13 +89,15 @@ fn run_command() -> anyhow::Result<()> {
     memory::allow_huge_pages(false);
     let parser = server::apply_config_file(Command::command())?;
     let command = Command::from_arg_matches(&parser.get_matches())?;
-    if matches!(command, Command::Node(_) | Command::Gateway(_)) {
-        memory::allow_huge_pages(true);
-        code_pages::map_code_with_huge_pages();
-    } else {
-        memory::retain_freed_memory();
+    memory::allow_huge_pages(true);
+    match command {
+        Command::Gateway(_) => code_pages::map_code_with_huge_pages(),
+        Command::Node(_) | Command::Nodes(_) => {
+            code_pages::map_code_with_huge_pages();
+            memory::configure_node_memory();
+        }
+        _ => memory::configure_client_memory(),
     }
-    memory::allow_huge_pages(!matches!(command, Command::Node(_) | Command::Nodes(_)));
     runtime::raise_descriptor_limit()?;
     clast_codec::Kernel::try_selected()?;
     match command {

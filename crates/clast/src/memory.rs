@@ -7,15 +7,15 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use clast_codec::{count_acquired_bytes, trim_buffer_pool};
+use clast_codec::{PoolLimits, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool};
 use mimalloc::MiMalloc;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rustix::thread::disable_transparent_huge_pages;
 
 /// A server that acquires fewer buffer bytes in one [`TRIM_INTERVAL`] releases all free buffers.
-const MAX_IDLE_BYTES: u64 = 1 << 20;
+const IDLE_ACQUISITION_THRESHOLD: u64 = 1 << 20;
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
-/// Any other releases the buffers that were free for this long.
+/// A busier server releases the buffers that were free for this long.
 const RETENTION_DURATION: Duration = Duration::from_mins(2);
 
 /// glibc keeps freed memory in one arena per thread, which doubles the memory of a gateway.
@@ -34,8 +34,18 @@ pub fn allow_huge_pages(is_allowed: bool) {
     mimalloc::option_set(mi_option_arena_purge_min_size, min_purge_kibibytes);
 }
 
+/// Configures a node, of which one machine may run many.
+pub fn configure_node_memory() {
+    allow_huge_pages(false);
+    // Batches vary in length, and would otherwise map new pages for every size class.
+    set_buffer_pool_limits(PoolLimits {
+        max_idle_bytes: 160 << 20,
+        max_size_ratio: 3,
+    });
+}
+
 /// Keeps freed memory mapped in a client, whose HTTP buffers do not come from the buffer pool.
-pub fn retain_freed_memory() {
+pub fn configure_client_memory() {
     mimalloc::option_set(mi_option_purge_delay, RETENTION_DURATION.as_millis() as _);
 }
 
@@ -45,7 +55,7 @@ pub async fn trim_periodically() {
     loop {
         let previous_bytes = count_acquired_bytes();
         tokio::time::sleep(TRIM_INTERVAL).await;
-        let is_idle = count_acquired_bytes() - previous_bytes < MAX_IDLE_BYTES;
+        let is_idle = count_acquired_bytes() - previous_bytes < IDLE_ACQUISITION_THRESHOLD;
         if is_idle || trim_time.elapsed() >= RETENTION_DURATION {
             trim_buffer_pool(is_idle);
             trim_time = Instant::now();

@@ -20,7 +20,7 @@ pub fn raise_descriptor_limit() -> anyhow::Result<()> {
     )
     .context("cannot raise the limit on open files")?;
     // Once threads share the descriptor table, each enlargement blocks them for an RCU grace period,
-    // which took 300 ms under load. A lower limit makes this fail, and the enlargements few.
+    // which took 300 ms under load. The call fails if the limit is lower.
     fcntl_dupfd_cloexec(std::io::stderr(), INITIAL_DESCRIPTOR_COUNT - 1).ok();
     Ok(())
 }

@@ -20,7 +20,7 @@ const UPWARD_STEP_COUNT: u64 = 9;
 const BASELINE_DRIFT_DIVISOR: u64 = 10_000;
 /// Reads are congested when their latency exceeds twice the baseline by this much.
 const QUEUEING_MARGIN: Duration = Duration::from_millis(20);
-/// With this excess instead, they are overloaded, and stay so for [`OVERLOAD_DURATION`].
+/// Reads whose latency exceeds twice the baseline by this much are overloaded for [`OVERLOAD_DURATION`].
 const OVERLOAD_MARGIN: Duration = Duration::from_millis(60);
 const OVERLOAD_DURATION: Duration = Duration::from_millis(200);
 const IDLE_TIME: Duration = Duration::from_secs(2);
@@ -91,14 +91,14 @@ impl FragmentLatency {
 
     /// Reads count as congested if they were at any time after `period_start`.
     pub fn assess_load(&self, period_start: Instant) -> ReadLoad {
-        let load_time =
+        let read_instant =
             |value: &AtomicU64| self.start_time + Duration::from_nanos(value.load(Relaxed));
-        let sample_time = load_time(&self.last_sample_time);
+        let sample_time = read_instant(&self.last_sample_time);
         if sample_time == self.start_time || sample_time.elapsed() > IDLE_TIME {
             ReadLoad::Idle
-        } else if load_time(&self.overload_end_time) > Instant::now() {
+        } else if read_instant(&self.overload_end_time) > Instant::now() {
             ReadLoad::Overloaded
-        } else if load_time(&self.last_congestion_time) > period_start {
+        } else if read_instant(&self.last_congestion_time) > period_start {
             ReadLoad::Congested
         } else {
             ReadLoad::Normal

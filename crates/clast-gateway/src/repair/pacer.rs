@@ -3,7 +3,7 @@
 //! Fixed rates cannot know how much CPU, disk and network the reads leave free. While a gateway
 //! serves reads, it therefore limits the total length of its running spans to a window, which grows
 //! while fragment reads are prompt and halves when they queue. Below one minimal span, the window
-//! becomes a duty cycle. No span starts while reads are overloaded.
+//! becomes a duty cycle. While reads are overloaded, spans start only at their deadline.
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ const MAX_WINDOW: u64 = 4 << 30;
 /// The first span in the queue starts after this time in any case, so that neither lasting
 /// overload nor a stalled chain stops repair.
 const MAX_WAIT: Duration = Duration::from_secs(4);
+/// After this many consecutive spans have started at their deadline, the overload is taken as
+/// lasting, and spans wait only for [`LASTING_OVERLOAD_WAIT`].
+const MAX_OVERDUE_SPAN_COUNT: u64 = 4;
+const LASTING_OVERLOAD_WAIT: Duration = Duration::from_secs(1);
 /// The longest pause of the duty cycle.
 const MAX_PAUSE: Duration = Duration::from_millis(600);
 /// A window that was unused for this long says nothing about the present load.
@@ -36,6 +40,7 @@ struct State {
     running_length: u64,
     /// The end of the latest span, plus the pause that the duty cycle requires.
     resume_time: Instant,
+    overdue_span_count: u64,
 }
 
 /// Permission to stream `length` bytes of a slot. Dropping it adjusts the window.
@@ -52,6 +57,7 @@ impl Pacer {
             window: MIN_WINDOW,
             running_length: 0,
             resume_time: Instant::now(),
+            overdue_span_count: 0,
         };
         Self {
             state: Mutex::new(state),
@@ -66,7 +72,11 @@ impl Pacer {
         max_length: u64,
     ) -> SpanPermit<'a> {
         let _position = self.queue.lock().await;
-        let deadline = Instant::now() + MAX_WAIT;
+        let max_wait = match self.state.lock().overdue_span_count {
+            ..MAX_OVERDUE_SPAN_COUNT => MAX_WAIT,
+            _ => LASTING_OVERLOAD_WAIT,
+        };
+        let deadline = Instant::now() + max_wait;
         loop {
             if let Some(length) =
                 self.try_reserve(latency.assess_load(Instant::now()), max_length, deadline)
@@ -101,6 +111,11 @@ impl Pacer {
             return None;
         };
         state.running_length += length;
+        state.overdue_span_count = if now >= deadline {
+            state.overdue_span_count + 1
+        } else {
+            0
+        };
         Some(length)
     }
 }
@@ -162,10 +177,18 @@ mod tests {
         let (length, pause) = run_spans(30, 40).await;
         assert_eq!(length, MIN_SPAN_LENGTH);
         assert_eq!(pause, MAX_PAUSE);
-        let waiting = pacer.acquire_permit(&latency, MAX_LENGTH);
-        tokio::time::advance(MAX_PAUSE).await;
-        record_samples(&latency, 200);
-        assert!(tokio::time::timeout(SPAN_DURATION, waiting).await.is_err());
+    }
+
+    /// Returns how long a span waits while fragment reads take `latency_ms`.
+    async fn measure_wait(pacer: &Pacer, latency: &FragmentLatency, latency_ms: u64) -> Duration {
+        let start_time = Instant::now();
+        let mut pending_permit = std::pin::pin!(pacer.acquire_permit(latency, MAX_LENGTH));
+        loop {
+            record_samples(latency, latency_ms);
+            if let Ok(_permit) = tokio::time::timeout(SPAN_DURATION, &mut pending_permit).await {
+                return start_time.elapsed();
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -173,14 +196,17 @@ mod tests {
         let (pacer, latency) = (Pacer::new(), FragmentLatency::default());
         record_samples(&latency, 1);
         let _stalled = pacer.acquire_permit(&latency, MAX_LENGTH).await;
-        let start_time = Instant::now();
-        let mut waiting = std::pin::pin!(pacer.acquire_permit(&latency, MAX_LENGTH));
-        while tokio::time::timeout(SPAN_DURATION, &mut waiting)
-            .await
-            .is_err()
-        {
-            record_samples(&latency, 1);
+        assert_eq!(measure_wait(&pacer, &latency, 1).await, MAX_WAIT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lasting_overload_leaves_one_span_per_second() {
+        let (pacer, latency) = (Pacer::new(), FragmentLatency::default());
+        for expected_seconds in [4, 4, 4, 4, 1, 1] {
+            assert_eq!(
+                measure_wait(&pacer, &latency, 300).await.as_secs(),
+                expected_seconds
+            );
         }
-        assert_eq!(start_time.elapsed(), MAX_WAIT);
     }
 }

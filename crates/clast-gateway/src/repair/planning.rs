@@ -29,7 +29,7 @@ pub(super) struct TargetPlanner {
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
     /// The highest number of volumes, and when it was first seen.
-    growth: Mutex<(usize, Instant)>,
+    volume_count_peak: Mutex<(usize, Instant)>,
 }
 
 impl TargetPlanner {
@@ -37,7 +37,7 @@ impl TargetPlanner {
         Self {
             context,
             newcomer_failure_times: Mutex::default(),
-            growth: Mutex::new((0, Instant::now())),
+            volume_count_peak: Mutex::new((0, Instant::now())),
         }
     }
 
@@ -58,7 +58,7 @@ impl TargetPlanner {
             |node| !failure_times.contains_key(&node.id),
             view.settings().rebalance,
         );
-        let (volume_count, growth_time) = &mut *self.growth.lock();
+        let (volume_count, growth_time) = &mut *self.volume_count_peak.lock();
         if view.volume_count() > *volume_count {
             (*volume_count, *growth_time) = (view.volume_count(), Instant::now());
         }

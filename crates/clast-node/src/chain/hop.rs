@@ -145,7 +145,7 @@ impl Hop {
             let payload = match slot.read_uncached(range.start, (range.end - range.start) as usize)
             {
                 Some(bytes) => bytes.into(),
-                None => slot.share_range(&file, range.clone())?,
+                None => slot.build_range_payload(&file, range.clone())?,
             };
             #[cfg(feature = "fault-injection")]
             let payload = crate::forgery::intercept_source(

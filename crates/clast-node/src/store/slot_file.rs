@@ -67,7 +67,7 @@ pub struct SlotFile {
     directory: Arc<DataDirectory>,
     context: Arc<SlotContext>,
     descriptor_key: u64,
-    /// Saves a read the lookup in `descriptors`, which costs several CPU cache misses.
+    /// Reads use this instead of `descriptors`, where a lookup costs several CPU cache misses.
     last_descriptor: Mutex<WeakDiskFile>,
     /// The durable length in record space.
     length: AtomicU64,
@@ -150,7 +150,11 @@ impl SlotFile {
     }
 
     /// Returns `range` of the record space of `file`, for the transport to read.
-    pub fn share_range(&self, file: &DiskFile, range: Range<u64>) -> Result<Payload, SlotError> {
+    pub fn build_range_payload(
+        &self,
+        file: &DiskFile,
+        range: Range<u64>,
+    ) -> Result<Payload, SlotError> {
         let length = self.length();
         if range.end > length {
             return Err(SlotError::OutOfRange { length });

@@ -49,7 +49,7 @@ pub struct MovePlanner<'a> {
     sites: BTreeMap<SiteId, Site<'a>>,
     slot_counts: BTreeMap<NodeId, usize>,
     may_rebalance: bool,
-    /// Whether new volumes are expected soon. Their placement corrects a small imbalance for free.
+    /// Whether new volumes are expected soon, whose placement corrects a small imbalance.
     pub expects_new_volumes: bool,
 }
 
@@ -205,8 +205,8 @@ impl<'a> MovePlanner<'a> {
     ) -> Option<Newcomer> {
         // Gateways that place volumes concurrently leave a small imbalance, which is no reason to
         // interrupt a writer.
-        let can_wait = volume.owner.is_some() || self.expects_new_volumes;
-        let threshold = if can_wait { 2.0 } else { 1.0 };
+        let can_defer_move = volume.owner.is_some() || self.expects_new_volumes;
+        let threshold = if can_defer_move { 2.0 } else { 1.0 };
         let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
         if volume.committed_length == 0 || self.sites[&site].max_deviation <= threshold {
             return None;

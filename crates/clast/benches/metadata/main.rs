@@ -9,6 +9,10 @@ mod catalog;
 mod gateway;
 mod hosts;
 mod measurement;
+#[expect(
+    dead_code,
+    reason = "the benchmark uses only the allocator and its trimming"
+)]
 #[path = "../../src/memory.rs"]
 mod memory;
 mod replacement;

@@ -78,7 +78,7 @@ pub struct GatewayArguments {
         default_value = "1GiB"
     )]
     cache_size: ByteSize,
-    /// Memory for reads in progress [default: 48MiB per core, at least 256MiB]
+    /// Memory for reads in progress [default: 48MiB per thread, at least 256MiB]
     #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE", value_parser = parse_capacity)]
     read_memory: Option<ByteSize>,
     /// Memory for uploads in progress

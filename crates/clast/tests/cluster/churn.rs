@@ -25,8 +25,6 @@ const BUCKET: &str = "churn";
 /// Bounds the data, which slow rounds would otherwise increase and so slow down further.
 const WRITES_PER_ROUND: usize = 4;
 const READ_INTERVAL: Duration = Duration::from_millis(100);
-/// The short form ends before the 16 MiB of memtables of a Raft replica are full.
-const WARM_UP_MIB_PER_NODE: u64 = 4;
 const MAX_SITE_DEVIATION: f64 = 0.15;
 
 #[derive(Clone, Copy)]
@@ -38,6 +36,8 @@ struct Scale {
     write_interval: Duration,
     /// The most bytes on disk per byte of file data.
     max_disk_ratio: f64,
+    /// The growth of all nodes in a run that ends before the memtables of the Raft replicas are full.
+    warm_up_mib: u64,
 }
 
 impl Scale {
@@ -50,6 +50,7 @@ impl Scale {
                 initial_object_count: 100,
                 write_interval: Duration::from_secs(1),
                 max_disk_ratio: 1.55,
+                warm_up_mib: 0,
             },
             Err(_) => Self {
                 profile: Profile::SMALL,
@@ -59,6 +60,7 @@ impl Scale {
                 write_interval: Duration::from_millis(400),
                 // The code needs 2.25, and the headers of these short slot files add 5%.
                 max_disk_ratio: 2.4,
+                warm_up_mib: 48,
             },
         }
     }
@@ -170,12 +172,11 @@ fn sample_resources(cluster: &TestCluster) -> [ResourceUsage; 2] {
 
 /// Compares the peak of the last third of the rounds with that of the first half, which includes
 /// the warm-up. Growth in proportion to the replacements would double it.
-fn verify_no_growth(samples: &[[ResourceUsage; 2]], node_count: u64) {
-    let roles = [
-        ("gateways", 0),
-        ("nodes", node_count * WARM_UP_MIB_PER_NODE),
-    ];
-    for (index, (role, warm_up_mib)) in roles.into_iter().enumerate() {
+fn verify_no_growth(samples: &[[ResourceUsage; 2]], warm_up_mib: u64) {
+    for (index, (role, warm_up_mib)) in [("gateways", 0), ("nodes", warm_up_mib)]
+        .into_iter()
+        .enumerate()
+    {
         let verify_resource = |name: &str, margin: u64, get_value: fn(ResourceUsage) -> u64| {
             let values = Vec::from_iter(samples.iter().map(|sample| get_value(sample[index])));
             let early_peak = values[..values.len().div_ceil(2)].iter().max().unwrap();
@@ -187,8 +188,8 @@ fn verify_no_growth(samples: &[[ResourceUsage; 2]], node_count: u64) {
             );
         };
         verify_resource("descriptors", 0, |usage| usage.descriptor_count);
-        verify_resource("resident MiB", warm_up_mib, |usage| {
-            usage.resident_bytes >> 20
+        verify_resource("anonymous MiB", warm_up_mib, |usage| {
+            usage.anonymous_bytes >> 20
         });
     }
 }
@@ -293,7 +294,7 @@ async fn run_churn(repair_mode: &str) {
     for index in 0..object_count {
         scale.verify_object(&client, index).await;
     }
-    verify_no_growth(&samples, original_names.len() as u64);
+    verify_no_growth(&samples, scale.warm_up_mib);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
