@@ -75,7 +75,7 @@ class Run:
         rate = self.rate or multiple * max(rates)
         return (
             f"--distribution mixed --rate {rate} --duration {self.main_seconds}s "
-            f"--ingest-rate {rate * INGEST_MEGABYTES_PER_READ}"
+            f"--ingest-rate {rate * INGEST_MEGABYTES_PER_READ} --warmup {CACHE_LOAD_SECONDS}s"
         )
 
 

@@ -62,7 +62,6 @@ pub struct LoadReport {
 
 /// Runs `workload`, whose read dataset must be stored already, and then reads back its writes.
 pub async fn run_workload(target: &Target, workload: &Workload) -> anyhow::Result<LoadReport> {
-    let write_buffers = workload.writes.as_ref().map(WriteLoad::allocate_buffers);
     let mut server_meter = CpuMeter::start(&target.server_pids);
     let mut client_meter = CpuMeter::start(&[std::process::id() as i32]);
     let start = Instant::now();
@@ -70,15 +69,7 @@ pub async fn run_workload(target: &Target, workload: &Workload) -> anyhow::Resul
     let requests = async {
         tokio::join!(
             async { Some(workload.reads.as_ref()?.run(target, period.clone()).await) },
-            async {
-                Some(
-                    workload
-                        .writes
-                        .as_ref()?
-                        .run(target, period.clone(), write_buffers?)
-                        .await,
-                )
-            },
+            async { Some(workload.writes.as_ref()?.run(target, period.clone()).await) },
         )
     };
     let mut requests = std::pin::pin!(requests);

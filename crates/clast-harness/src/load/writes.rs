@@ -13,12 +13,13 @@ use tokio::time::Instant;
 use super::{Dataset, OperationReport, Recorder, Target};
 
 /// A stream of PutObject requests. It ends with the workload, or when the whole dataset is written.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct WriteLoad {
     pub dataset: Dataset,
     /// `None` writes as fast as the target accepts.
-    pub bytes_per_second: Option<f64>,
-    pub writer_count: u32,
+    bytes_per_second: Option<f64>,
+    /// One body buffer for each writer that is not running. Clones share them.
+    buffers: Arc<Mutex<Vec<Bytes>>>,
 }
 
 struct SharedState {
@@ -30,12 +31,16 @@ struct SharedState {
 }
 
 impl WriteLoad {
-    /// Returns one buffer for each writer. Mapping them is the client's cost, and must not be timed.
-    pub(super) fn allocate_buffers(&self) -> Vec<Bytes> {
-        let count = self.dataset.object_count.min(self.writer_count.into());
-        (0..count)
-            .map(|_| vec![1; self.dataset.object_size as usize].into())
-            .collect()
+    /// Maps the buffers at once, because that is the client's cost and must not be timed.
+    pub fn new(dataset: Dataset, bytes_per_second: Option<f64>, writer_count: u32) -> Self {
+        let buffers = (0..dataset.object_count.min(writer_count.into()))
+            .map(|_| vec![1; dataset.object_size as usize].into())
+            .collect();
+        Self {
+            dataset,
+            bytes_per_second,
+            buffers: Arc::new(Mutex::new(buffers)),
+        }
     }
 
     /// Schedules writes during `period`, and returns their report and the indices of the acknowledged objects.
@@ -43,7 +48,6 @@ impl WriteLoad {
         &self,
         target: &Target,
         period: Range<Instant>,
-        buffers: Vec<Bytes>,
     ) -> (OperationReport, Vec<u64>) {
         let state = Arc::new(SharedState {
             load: self.clone(),
@@ -52,8 +56,7 @@ impl WriteLoad {
             period,
             next_index: AtomicU64::new(0),
         });
-        let writers: JoinSet<_> = buffers
-            .into_iter()
+        let writers: JoinSet<_> = (self.buffers.lock().drain(..))
             .map(|buffer| run_writer(state.clone(), buffer))
             .collect();
         let acknowledged_indices = writers.join_all().await.concat();
@@ -76,6 +79,7 @@ async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
                 + Duration::from_secs_f64((index * dataset.object_size) as f64 / rate)
         });
         if index >= dataset.object_count || scheduled_time >= state.period.end {
+            state.load.buffers.lock().push(buffer);
             return acknowledged_indices;
         }
         if scheduled_time > Instant::now() {

@@ -112,11 +112,11 @@ impl BenchArguments {
         target.clients[0].create_bucket(&self.bucket).await?;
         if let Some(reads) = &workload.reads {
             reads.dataset.store_objects(&target).await?;
-            let warmup = Workload {
-                reads: Some(reads.clone()),
-                writes: None,
-                duration: self.warmup.into(),
-            };
+            let mut warmup = workload.clone();
+            warmup.duration = self.warmup.into();
+            if let Some(writes) = &mut warmup.writes {
+                writes.dataset.seed = rand::random();
+            }
             let wrong_bytes = run_workload(&target, &warmup).await?.wrong_bytes;
             ensure!(
                 wrong_bytes == 0,
@@ -181,14 +181,17 @@ impl BenchArguments {
             object_size: self.object_size.0,
             object_count: self.object_count.get(),
         };
-        let build_writes = |object_count| WriteLoad {
-            dataset: Dataset {
+        let build_writes = |object_count| {
+            let dataset = Dataset {
                 seed: rand::random(),
                 object_count,
                 ..dataset.clone()
-            },
-            bytes_per_second: self.ingest_rate.map(|rate| rate * 1e6),
-            writer_count: self.writers.get(),
+            };
+            WriteLoad::new(
+                dataset,
+                self.ingest_rate.map(|rate| rate * 1e6),
+                self.writers.get(),
+            )
         };
         if self.workload == WorkloadKind::Put {
             return Ok(Workload {
