@@ -61,6 +61,18 @@ fn stream_buffers(
         .map(Ok)
 }
 
+/// Returns the window after the client has asked for a segment of `memory_cost` bytes.
+///
+/// Over a long round trip, a whole window arrives at once. Its finished segments must then shrink the
+/// window by less than the one wait before them has grown it.
+fn adjust_window(window: usize, memory_cost: usize, is_finished: bool) -> usize {
+    if is_finished {
+        window.saturating_sub(memory_cost / 4).max(MIN_WINDOW)
+    } else {
+        (window * 2).min(MAX_WINDOW)
+    }
+}
+
 struct ReadAhead {
     segments: Peekable<SegmentCursor>,
     admission: Arc<Admission>,
@@ -170,16 +182,29 @@ impl ReadAhead {
                 PendingSegment::spawn_read(segment, permit)
             }
         };
-        self.window = if current.task.is_finished() {
-            self.window
-                .saturating_sub(current.memory_cost / 2)
-                .max(MIN_WINDOW)
-        } else {
-            (self.window * 2).min(MAX_WINDOW)
-        };
+        self.window = adjust_window(self.window, current.memory_cost, current.task.is_finished());
         self.fill_window();
         let result = current.task.await;
         let buffers = result.map_err(|error| ReadError::Unavailable(error.to_string()))??;
         Ok(Some((buffers, current.permit)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_grows_under_bursts_and_shrinks_for_a_slow_client() {
+        let consume_segments = |window, count| {
+            (0..count).fold(window, |window, _| adjust_window(window, MIN_WINDOW, true))
+        };
+        let mut window = INITIAL_WINDOW;
+        for _ in 0..8 {
+            window = consume_segments(window, window / MIN_WINDOW);
+            window = adjust_window(window, MIN_WINDOW, false);
+        }
+        assert_eq!(window, MAX_WINDOW);
+        assert_eq!(consume_segments(window, 64), MIN_WINDOW);
     }
 }

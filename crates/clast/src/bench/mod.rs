@@ -78,7 +78,7 @@ pub struct BenchArguments {
     /// Duration of the measured reads
     #[arg(long, default_value = "10s")]
     duration: Duration,
-    /// Duration of the unmeasured reads before them
+    /// Duration of the unmeasured reads and ingest before them
     #[arg(long, value_name = "DURATION", default_value = "2s")]
     warmup: Duration,
     /// Time after which a request counts as failed
