@@ -19,7 +19,7 @@ const MAX_CLASS_STEP: usize = 128 << 10;
 const MIN_INEXACT_SIZE: usize = 192 << 10;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(PoolLimits {
-    max_idle_bytes: 384 << 20,
+    max_idle_bytes: 224 << 20,
     max_size_ratio: 1,
 }));
 
