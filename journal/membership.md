@@ -106,8 +106,18 @@ With fewer volumes and mimalloc, the long test passed at 1.541x, but the gateway
 runtime thread now does so before it parks. That and half the threads lowered the level and left the slope.
 
 A run with constant data separated the causes: the gateways rose by 10% instead of 40%, and the nodes' sockets not at all
-(docs/repair.md). The remaining 25 kB per replacement and gateway is unexplained. Reading the gateway's collections found none
-without a bound; the caches of read plans and certifier verdicts were still filling, and may account for part of it.
+(docs/repair.md). Reading the gateway's collections found none without a bound.
+
+Heap profiles then named the rest. They came from a build without mimalloc, under a preloaded jemalloc with
+`MALLOC_CONF=prof:true,lg_prof_sample:15,lg_prof_interval:29`.
+
+| Live heap of one gateway | Before the fix, over 650 replacements | After it, over 1,000 |
+|---|---|---|
+| Read plans, and the superseded matrices that their keys kept alive | Rose by 5 MiB | Pruned every 5 s |
+| The certifier's search plans, one for each changed slot | Rose to 7 MiB, and stopped | The same |
+| Everything but those search plans and the buffer pool | Rose from 5 to 10 MiB | 4 to 6 MiB throughout |
+
+The cache's bound of 8,192 plans would have ended the rise only after thousands of replacements. Its keys are now weak.
 
 mimalloc also releases only whole huge pages by default, even when the process has them disabled. An idle node kept 17.8 MiB
 after 8 GB of transfers, and 5.5 MiB with a minimum of 64 KiB.

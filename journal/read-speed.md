@@ -95,7 +95,7 @@ asks for the whole range in one `RWF_NOWAIT` call, which also starts the disk re
 Direct I/O might save the page-cache work, about 4 of 18 ms, and was not tried. `store/uncached.rs` does it for
 repair, at the cost of one more disk read for its probe; client reads would then never fill the page cache.
 
-## What is still missed
+## What the second pass missed
 
 The comparison gave 2.8x MinIO for 4 MiB reads; two runs 12 minutes later would be 3.1x against the same MinIO figures. Direct
 appends cost reads something: the page cache now fills by random reads, in 4 KiB pages instead of large folios, and
@@ -105,3 +105,18 @@ builds that differ in that among other things, on different VMs.
 The outage at 2.0x leaves about 10% of the CPU time idle, and its p99 was 303 ms. On 8 cores of a 32-core VM it was 255 ms at
 760 reads/s. With 600 nodes on 32 cores, a run at 2,000 reads/s (p99 1.6 s) shared the VM with a churn run and is not
 listed in the docs, so the highest passing rate lies somewhere between 1,700 and 2,200.
+
+## Third pass: cold code
+
+A node's user time was 10% of all CPU time, with no hot function: even an empty function took 0.1 µs, the price of a TLB
+miss in a VM. Rates drifted by 30% within a minute, so this pass compared shares of CPU time in alternating runs.
+
+| Change, by itself | Result | Kept |
+|---|---|---|
+| Fewer allocations per request, foldhash, and no lookup in the descriptor cache | Nodes' user time 10.3% to 9.3%; no visible change in rate | Yes |
+| Each process copies its code to private huge pages | No gain | No |
+| The code's shared mapping gets huge pages (`code_pages.rs`) | 10.2% to 7.9% | Yes, although it needs `unsafe` outside the codec |
+| Page cache filled by sequential reads, for large folios | 3%, within the noise. Random reads and `POSIX_FADV_WILLNEED` create none | No |
+| BLAKE3 with 32 instead of 16 lanes | Best case 27% faster; median 0 to 11% on shared cores, or 1% of a read | No |
+| Smaller fetch groups | 6% more CPU time | No |
+| Each node pinned to a core, with `SCHED_BATCH` | 11% less CPU time in an open loop, 6% in a closed one | No: it would help only this benchmark |

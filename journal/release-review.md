@@ -44,3 +44,9 @@ All are now refused. An expired key got 503 from the FDSN services, which asks f
 | A metadata command and a dependency without a user | Deleted |
 | The two versions of ListObjects share 13 lines | Kept: they fill different generated types |
 | Nodes and Raft each have their own atomic file write | Kept: they share no crate whose job is files |
+
+## Installation
+
+Both units ran under systemd 252 in private namespaces: a killed node was restarted, a file survived a restart of the
+gateway, and both stopped with status 0. `clast demo` passed on 2 cores with 1,024 descriptors under a memory limit of
+4 GiB, and used at most 1.1 GiB.

@@ -66,3 +66,24 @@ They are still not released. Proving that nothing refers to them needs a fence t
 session's late inserts, and then a scan of all manifests and parts, since no index leads from a volume to them. Manifest
 copies are unreferenced by design, and after a catalog recovery so may be acknowledged files. A mistake would destroy data,
 while the leak is limited to the uploads in progress at a crash.
+
+## Balancing took a quarter of the rate
+
+A block trace of a PUT run showed 330 MB/s of *reads*. The balancer was moving slots that had just been written: placement
+chose by slots per free byte with 10% jitter, while balancing wants slots per byte of capacity within 5%. With
+`--rebalance off`, the next run of 6 GiB wrote 787 instead of 581 MB/s. The attempts above all had this noise.
+
+Placement now has the balancer's measure, which departs from the design's "by free space"; free space only excludes a node.
+Two gateways that place at once still leave a node one slot ahead, which the next volumes correct, so the balancer tolerates
+twice its deviation while volumes are being created. Five runs of 4 GiB then moved nothing.
+
+| Change, by itself | MB/s | CPU s/GB |
+|---|---|---|
+| None | 654, 664 | 6.8 |
+| 2 MiB appends, one in flight | 628 | 6.5 |
+| 4 MiB appends, commits 600 ms apart | 655 | 6.8 |
+| Direct I/O for short records too | 656 | 6.7 |
+
+So the guess about the four round trips was wrong: the disk is idle for only 4% of a trace. It spends 42% on data, 22% on
+flushes and 30% on writes under 64 KiB, which are inodes, block bitmaps, Raft logs and manifest copies. All 60 nodes pay
+those on one disk here.
