@@ -23,6 +23,8 @@ const COLLECTION_DELAY: Duration = Duration::from_secs(2);
 /// The period of the pass over all nodes. It finds the files that no observed change points to,
 /// such as one that a stale coordinator created late.
 const FULL_SCAN_INTERVAL: Duration = Duration::from_secs(600);
+/// The time until that pass if a file has been created and superseded between two views.
+const EARLY_SCAN_DELAY: Duration = Duration::from_secs(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_NODE_COUNT: usize = 8;
 
@@ -48,6 +50,9 @@ pub(super) async fn run_collector(context: Arc<Context>) {
         if Instant::now() >= full_scan_time || !view.live_gateways().eq(previous.live_gateways()) {
             pending_nodes.extend(view.topology().nodes().map(|node| node.id));
             full_scan_time = Instant::now() + FULL_SCAN_INTERVAL;
+        }
+        if has_unobserved_files(&view, &previous) {
+            full_scan_time = full_scan_time.min(Instant::now() + EARLY_SCAN_DELAY);
         }
         previous = Arc::clone(&view);
 
@@ -134,6 +139,18 @@ fn iter_files(volume: &Volume) -> impl Iterator<Item = (SlotFileId, NodeId)> {
         .iter()
         .map(|transfer| (volume.get_transfer_file(transfer), transfer.node));
     slots.chain(transfers)
+}
+
+/// Returns whether a generation that was issued after `previous` is no longer current in `view`.
+/// Neither view names the holder of its file.
+fn has_unobserved_files(view: &ClusterView, previous: &ClusterView) -> bool {
+    let first_generation = previous.next_generation();
+    let observed_count = (view.diff_volumes(previous).into_iter())
+        .filter_map(|id| view.get_volume(id))
+        .flat_map(|volume| iter_files(volume))
+        .filter(|(file, _)| file.generation >= first_generation)
+        .count();
+    first_generation.0 + (observed_count as u64) < view.next_generation().0
 }
 
 /// Returns the holders of the files that are current in `previous` but not in `view`.
