@@ -111,6 +111,11 @@ impl Pool {
         }
         unused
     }
+
+    fn take_classes(&mut self) -> BTreeMap<usize, SizeClass> {
+        self.idle_bytes = 0;
+        mem::take(&mut self.classes_by_size)
+    }
 }
 
 /// Replaces the limits of this process's pool.
@@ -118,11 +123,14 @@ pub fn set_buffer_pool_limits(limits: PoolLimits) {
     POOL.lock().limits = limits;
 }
 
-/// Frees the buffers that have been idle since the previous call, or with `frees_all` every idle one.
-pub fn trim_buffer_pool(frees_all: bool) {
-    for _ in 0..=usize::from(frees_all) {
-        let _freed_after_unlock = POOL.lock().take_unused_allocations();
-    }
+/// Frees the buffers that have been idle since the previous call.
+pub fn trim_buffer_pool() {
+    let _freed_after_unlock = POOL.lock().take_unused_allocations();
+}
+
+/// Frees every idle buffer.
+pub fn clear_buffer_pool() {
+    let _freed_after_unlock = POOL.lock().take_classes();
 }
 
 /// Returns the total size of the buffers that this process has acquired.

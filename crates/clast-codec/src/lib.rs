@@ -85,7 +85,8 @@ mod tag;
 
 pub use audit::{AuditProver, AuditSeed};
 pub use buffer::{
-    Buffer, PoolLimits, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
+    Buffer, PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits,
+    trim_buffer_pool,
 };
 pub use certify::{CertifyError, certify, certify_update};
 pub use decode::{DecodeError, DecodePlan};

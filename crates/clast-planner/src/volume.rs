@@ -198,6 +198,15 @@ impl<M> Volume<M> {
         holders.chain(self.transfers.iter().map(|transfer| transfer.node))
     }
 
+    /// Iterates over the files of the slots and then of the transfers, with their nodes.
+    pub fn iter_files(&self) -> impl Iterator<Item = (SlotFileId, NodeId)> {
+        let slots = self
+            .iter_slots()
+            .map(|(index, slot)| (self.get_slot_file(index), slot.node));
+        let transfers = self.transfers.iter();
+        slots.chain(transfers.map(|transfer| (self.get_transfer_file(transfer), transfer.node)))
+    }
+
     /// Counts the slots that are active on a readable node.
     pub fn count_available_slots(&self, topology: &Topology) -> usize {
         self.slots

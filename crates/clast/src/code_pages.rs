@@ -1,7 +1,7 @@
 //! Maps the program's code with huge pages.
 //!
 //! A request runs a little code in each of about a hundred pages, and after a context switch each
-//! of them misses the TLB. Huge pages, which all processes of a machine share, save a third of a
+//! of them misses the TLB. Huge pages, which all processes of a machine share, save a quarter of a
 //! node's user time.
 
 #![allow(unsafe_code)]

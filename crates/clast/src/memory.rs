@@ -7,7 +7,9 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use clast_codec::{PoolLimits, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool};
+use clast_codec::{
+    PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
+};
 use mimalloc::MiMalloc;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rustix::thread::disable_transparent_huge_pages;
@@ -55,9 +57,10 @@ pub async fn trim_periodically() {
     loop {
         let previous_bytes = count_acquired_bytes();
         tokio::time::sleep(TRIM_INTERVAL).await;
-        let is_idle = count_acquired_bytes() - previous_bytes < IDLE_ACQUISITION_THRESHOLD;
-        if is_idle || trim_time.elapsed() >= RETENTION_DURATION {
-            trim_buffer_pool(is_idle);
+        if count_acquired_bytes() - previous_bytes < IDLE_ACQUISITION_THRESHOLD {
+            clear_buffer_pool();
+        } else if trim_time.elapsed() >= RETENTION_DURATION {
+            trim_buffer_pool();
             trim_time = Instant::now();
         }
         TRIM_COUNT.fetch_add(1, Ordering::Relaxed);

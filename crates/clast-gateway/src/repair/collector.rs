@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ClusterView, MetadataError};
+use clast_metadata::MetadataError;
 use clast_node::protocol::{DeleteSlot, ListSlots, SlotError};
-use clast_planner::{Node, NodeId, SlotFileId, Volume};
+use clast_planner::Node;
 use clast_rpc::{CallError, Payload};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -43,7 +43,8 @@ pub(super) async fn run_collector(context: Arc<Context>) {
     let mut full_scan_time = Instant::now();
     loop {
         let view = Arc::clone(&views.borrow_and_update());
-        pending_nodes.extend(find_superseded_holders(&view, &previous));
+        let superseded = view.find_superseded_files(&previous);
+        pending_nodes.extend(superseded.nodes);
         // A node that returns from retirement still has the files of its former slots.
         let nodes = view.topology().nodes().map(|node| node.id);
         pending_nodes.extend(nodes.filter(|&node| previous.topology().get_node(node).is_none()));
@@ -51,7 +52,7 @@ pub(super) async fn run_collector(context: Arc<Context>) {
             pending_nodes.extend(view.topology().nodes().map(|node| node.id));
             full_scan_time = Instant::now() + FULL_SCAN_INTERVAL;
         }
-        if has_unobserved_files(&view, &previous) {
+        if superseded.has_unknown_nodes {
             full_scan_time = full_scan_time.min(Instant::now() + EARLY_SCAN_DELAY);
         }
         previous = Arc::clone(&view);
@@ -90,12 +91,12 @@ async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError
         .call(&peer, &ListSlots, Payload::empty(), REQUEST_TIMEOUT)
         .await?;
     let cached_view = context.cluster.get_view();
-    summaries.retain(|summary| is_superseded(&cached_view, summary.slot_file));
+    summaries.retain(|summary| cached_view.is_superseded(summary.slot_file));
     if summaries.is_empty() {
         return Ok(());
     }
     let view = context.cluster.refresh().await?;
-    summaries.retain(|summary| is_superseded(&view, summary.slot_file));
+    summaries.retain(|summary| view.is_superseded(summary.slot_file));
     for summary in summaries {
         let slot_file = summary.slot_file;
         context
@@ -114,51 +115,4 @@ async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError
         );
     }
     Ok(())
-}
-
-/// A file of an unknown volume or an unissued generation is kept: it means that the metadata was
-/// recovered from an old replica, and the file may be the evidence of what that replica missed.
-fn is_superseded(view: &ClusterView, file: SlotFileId) -> bool {
-    file.generation < view.next_generation()
-        && view
-            .get_volume(file.volume)
-            .is_some_and(|volume| !has_file(volume, file))
-}
-
-fn has_file(volume: &Volume, file: SlotFileId) -> bool {
-    iter_files(volume).any(|(current, _)| current == file)
-}
-
-/// Returns the files of the volume's slots and transfers, with their holders.
-fn iter_files(volume: &Volume) -> impl Iterator<Item = (SlotFileId, NodeId)> {
-    let slots = volume
-        .iter_slots()
-        .map(|(index, slot)| (volume.get_slot_file(index), slot.node));
-    let transfers = volume
-        .transfers
-        .iter()
-        .map(|transfer| (volume.get_transfer_file(transfer), transfer.node));
-    slots.chain(transfers)
-}
-
-/// Returns whether a generation that was issued after `previous` is no longer current in `view`.
-/// Neither view names the holder of its file.
-fn has_unobserved_files(view: &ClusterView, previous: &ClusterView) -> bool {
-    let first_generation = previous.next_generation();
-    let observed_count = (view.diff_volumes(previous).into_iter())
-        .filter_map(|id| view.get_volume(id))
-        .flat_map(|volume| iter_files(volume))
-        .filter(|(file, _)| file.generation >= first_generation)
-        .count();
-    first_generation.0 + (observed_count as u64) < view.next_generation().0
-}
-
-/// Returns the holders of the files that are current in `previous` but not in `view`.
-fn find_superseded_holders(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
-    view.diff_volumes(previous)
-        .into_iter()
-        .filter_map(|id| previous.get_volume(id))
-        .flat_map(|volume| iter_files(volume))
-        .filter_map(|(file, node)| is_superseded(view, file).then_some(node))
-        .collect()
 }

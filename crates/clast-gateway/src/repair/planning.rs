@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, MovePlanner, Newcomer, Target, apply_targets, choose_newcomers,
-    draw_targets, list_draining_slots,
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, Target, apply_targets,
+    choose_newcomers, draw_targets, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
 use parking_lot::Mutex;
@@ -51,19 +51,27 @@ impl TargetPlanner {
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
         let mut failure_times = self.newcomer_failure_times.lock();
         failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
-        let mut planner = MovePlanner::new(
+        MovePlanner::new(
             self.context.profile,
             view.topology(),
             view.count_planned_slots(),
             |node| !failure_times.contains_key(&node.id),
-            view.settings().rebalance,
-        );
+            self.select_rebalancing(view),
+        )
+    }
+
+    fn select_rebalancing(&self, view: &ClusterView) -> Rebalancing {
         let (volume_count, growth_time) = &mut *self.volume_count_peak.lock();
         if view.volume_count() > *volume_count {
             (*volume_count, *growth_time) = (view.volume_count(), Instant::now());
         }
-        planner.expects_new_volumes = growth_time.elapsed() < GROWTH_DURATION;
-        planner
+        if !view.settings().rebalance {
+            Rebalancing::Disabled
+        } else if growth_time.elapsed() < GROWTH_DURATION {
+            Rebalancing::Deferred
+        } else {
+            Rebalancing::Immediate
+        }
     }
 
     pub fn select_moves(

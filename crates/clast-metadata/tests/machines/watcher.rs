@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_metadata::RepairCounters;
 use clast_planner::*;
 
 use crate::fixture::*;
@@ -39,6 +40,41 @@ async fn incremental_view_equals_a_new_load() {
             .eq([unchanged.id])
     );
     assert!(Arc::ptr_eq(before.topology(), after.topology()));
+}
+
+#[tokio::test]
+async fn superseded_files_are_found_even_if_no_view_showed_their_transfer() {
+    let fixture = Fixture::start().await;
+    let empty = fixture.load_view().await;
+    let volume = fixture.create_volume(512).await;
+    let created = fixture.load_view().await;
+    let volume = begin_repair(&fixture, &volume, &[(0, 4)]).await.unwrap();
+    let staged = fixture.load_view().await;
+    let abort = fixture
+        .client
+        .abort_repair(volume.id, volume.epoch, RepairCounters::default());
+    let volume = abort.await.unwrap();
+    let aborted = fixture.load_view().await;
+    let volume = begin_repair(&fixture, &volume, &[(0, 4)]).await.unwrap();
+    commit_repair(&fixture, &volume).await.unwrap();
+    let committed = fixture.load_view().await;
+
+    for (older, newer, expected) in [
+        (&empty, &staged, (vec![], false)),
+        (&staged, &aborted, (vec![NodeId(4)], false)),
+        (&aborted, &committed, (vec![NodeId(1)], false)),
+        (&created, &aborted, (vec![], true)),
+        (&created, &committed, (vec![NodeId(1)], true)),
+    ] {
+        let superseded = newer.find_superseded_files(older);
+        assert_eq!(
+            (
+                Vec::from_iter(superseded.nodes),
+                superseded.has_unknown_nodes
+            ),
+            expected
+        );
+    }
 }
 
 #[tokio::test]

@@ -28,7 +28,7 @@ pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
 pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
 pub use exclusions::Exclusions;
 pub use hops::Hop;
-pub use moves::{MovePlanner, list_draining_slots};
+pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, choose_newcomers};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
 pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};

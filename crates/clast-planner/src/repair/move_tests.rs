@@ -7,6 +7,7 @@ use clast_codec::{Matrix, Profile};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::Rebalancing::{Deferred, Disabled, Immediate};
 use super::*;
 use crate::placement::{has_one_site_per_group, place_volume};
 use crate::{Generation, Liveness, Membership, Node, Slot, Timestamp, Volume, VolumeId};
@@ -88,7 +89,7 @@ impl Cluster {
     }
 
     /// Applies moves until there are none, checks I3 after each, and returns their number.
-    fn apply_moves(&mut self, may_rebalance: bool) -> usize {
+    fn apply_moves(&mut self, rebalancing: Rebalancing) -> usize {
         let (mut move_count, mut counts) = (0, self.count_slots());
         for _ in 0..50 {
             let previous_count = move_count;
@@ -98,7 +99,7 @@ impl Cluster {
                     .get_site_slot_limit(PROFILE)
                     .max(count_largest_site(topology, volume));
                 let planner =
-                    MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, may_rebalance);
+                    MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, rebalancing);
                 for Newcomer { slot, node } in planner.plan_moves(volume, &mut self.rng) {
                     let source = std::mem::replace(&mut volume.slots[slot.as_usize()].node, node);
                     *counts.get_mut(&source).unwrap() -= 1;
@@ -150,7 +151,7 @@ fn new_volumes_need_no_moves_although_free_space_differs() {
     cluster.modify_nodes((0..60).step_by(3), |node| node.free_bytes /= 2);
     for _ in 0..60 {
         cluster.add_volumes(1);
-        assert_eq!(cluster.apply_moves(true), 0);
+        assert_eq!(cluster.apply_moves(Immediate), 0);
     }
 }
 
@@ -158,30 +159,29 @@ fn new_volumes_need_no_moves_although_free_space_differs() {
 fn small_imbalance_is_left_to_expected_volumes() {
     let mut cluster = Cluster::new(6, 10);
     cluster.add_volumes(1);
-    let mut count_moves = |volume_count, expects_new_volumes| {
+    let mut count_moves = |volume_count, rebalancing| {
         cluster
             .volumes
             .resize(volume_count, cluster.volumes[0].clone());
         let counts = cluster.count_slots();
-        let mut planner = MovePlanner::new(PROFILE, &cluster.topology, counts, |_| true, true);
-        planner.expects_new_volumes = expects_new_volumes;
+        let planner = MovePlanner::new(PROFILE, &cluster.topology, counts, |_| true, rebalancing);
         planner
             .plan_moves(&cluster.volumes[0], &mut cluster.rng)
             .len()
     };
-    assert_eq!(count_moves(2, true), 0);
-    assert_eq!(count_moves(2, false), 6);
-    assert_eq!(count_moves(3, true), 6);
+    assert_eq!(count_moves(2, Deferred), 0);
+    assert_eq!(count_moves(2, Immediate), 6);
+    assert_eq!(count_moves(3, Deferred), 6);
 }
 
 #[test]
 fn joining_nodes_get_their_share_by_capacity_and_nothing_else_moves() {
     let mut cluster = Cluster::new(6, 13);
     cluster.add_volumes(200);
-    cluster.apply_moves(true);
+    cluster.apply_moves(Immediate);
     let new_nodes = [1, 2].map(|factor| cluster.add_node(0, factor * TERABYTE));
-    assert_eq!(cluster.apply_moves(false), 0);
-    let move_count = cluster.apply_moves(true);
+    assert_eq!(cluster.apply_moves(Disabled), 0);
+    let move_count = cluster.apply_moves(Immediate);
     let counts = cluster.count_slots();
     assert_eq!(move_count, counts[&new_nodes[0]] + counts[&new_nodes[1]]);
     for node in cluster
@@ -203,9 +203,9 @@ fn groups_placed_during_a_site_outage_move_home() {
         }
     });
     cluster.add_volumes(20);
-    cluster.apply_moves(true);
+    cluster.apply_moves(Immediate);
     cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
-    cluster.apply_moves(true);
+    cluster.apply_moves(Immediate);
     assert!(cluster.has_one_site_per_group());
     assert_eq!(cluster.cross_site_move_count, 20 * PROFILE.group_size());
 }
@@ -217,7 +217,7 @@ fn a_cluster_that_gains_sites_spreads_its_groups_over_them() {
         cluster.add_volumes(10);
         for index in site_count * 9..54 {
             cluster.add_node(index / 9, TERABYTE);
-            cluster.apply_moves(true);
+            cluster.apply_moves(Immediate);
         }
         assert!(cluster.has_one_site_per_group(), "{site_count}");
     }
@@ -237,12 +237,12 @@ fn a_drain_moves_what_its_preview_says() {
     assert_eq!(sum_field(|evacuation| evacuation.cross_site_slot_count), 18);
     assert_eq!(
         sum_field(|evacuation| evacuation.slot_count),
-        cluster.apply_moves(false)
+        cluster.apply_moves(Disabled)
     );
     assert_eq!(cluster.plan_evacuation(), Ok(BTreeMap::new()));
 
     cluster.modify_nodes(0..2, |node| node.membership = Membership::Active);
-    cluster.apply_moves(true);
+    cluster.apply_moves(Immediate);
     assert!(cluster.has_one_site_per_group());
 }
 
@@ -274,7 +274,7 @@ fn an_interrupted_move_resumes_only_while_its_reason_holds() {
             &cluster.topology,
             cluster.count_slots(),
             |_| true,
-            true,
+            Immediate,
         );
         assert_eq!(
             planner.is_move_useful(&cluster.volumes[0], newcomer),

@@ -41,6 +41,17 @@ impl Site<'_> {
     }
 }
 
+/// Which moves are planned besides those of drains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rebalancing {
+    /// None.
+    Disabled,
+    /// New volumes are expected soon, so a small imbalance is left to their placement.
+    Deferred,
+    /// Every imbalance above the tolerance is corrected.
+    Immediate,
+}
+
 /// Plans moves against one topology and one count of slots per node.
 pub struct MovePlanner<'a> {
     profile: Profile,
@@ -48,20 +59,18 @@ pub struct MovePlanner<'a> {
     site_limit: usize,
     sites: BTreeMap<SiteId, Site<'a>>,
     slot_counts: BTreeMap<NodeId, usize>,
-    may_rebalance: bool,
-    /// Whether new volumes are expected soon, whose placement corrects a small imbalance.
-    pub expects_new_volumes: bool,
+    rebalancing: Rebalancing,
 }
 
 impl<'a> MovePlanner<'a> {
     /// `slot_counts` are the slots of each node once the transfers under way have committed. Nodes
-    /// that fail `is_usable` receive nothing. Without `may_rebalance`, only drains move slots.
+    /// that fail `is_usable` receive nothing.
     pub fn new(
         profile: Profile,
         topology: &'a Topology,
         slot_counts: BTreeMap<NodeId, usize>,
         is_usable: impl Fn(&Node) -> bool,
-        may_rebalance: bool,
+        rebalancing: Rebalancing,
     ) -> Self {
         let mut sites = BTreeMap::<_, Site>::new();
         for node in topology.nodes() {
@@ -85,18 +94,17 @@ impl<'a> MovePlanner<'a> {
             site_limit: topology.get_site_slot_limit(profile),
             sites,
             slot_counts,
-            may_rebalance,
-            expects_new_volumes: false,
+            rebalancing,
         }
     }
 
     /// Returns the next moves of `volume`, which must be healthy. Together they satisfy I3.
     pub fn plan_moves(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
         let mut moves = self.plan_drain(volume, rng);
-        if moves.is_empty() && self.may_rebalance {
+        if moves.is_empty() && self.rebalancing != Rebalancing::Disabled {
             moves = self.plan_returns(volume, rng);
         }
-        if moves.is_empty() && self.may_rebalance {
+        if moves.is_empty() && self.rebalancing != Rebalancing::Disabled {
             let sites = self.sites.keys();
             moves.extend(sites.filter_map(|&site| self.plan_balancing_move(volume, site, rng)));
         }
@@ -118,7 +126,7 @@ impl<'a> MovePlanner<'a> {
         } else {
             self.assign_home_sites(volume)[self.profile.group_of(index)] == Some(target.site)
         };
-        source.is_draining() || (self.may_rebalance && is_improvement)
+        source.is_draining() || (self.rebalancing != Rebalancing::Disabled && is_improvement)
     }
 
     fn plan_drain(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
@@ -205,7 +213,7 @@ impl<'a> MovePlanner<'a> {
     ) -> Option<Newcomer> {
         // Gateways that place volumes concurrently leave a small imbalance, which is no reason to
         // interrupt a writer.
-        let can_defer_move = volume.owner.is_some() || self.expects_new_volumes;
+        let can_defer_move = volume.owner.is_some() || self.rebalancing == Rebalancing::Deferred;
         let threshold = if can_defer_move { 2.0 } else { 1.0 };
         let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
         if volume.committed_length == 0 || self.sites[&site].max_deviation <= threshold {

@@ -1,0 +1,52 @@
+//! Which slot files the cluster no longer needs.
+
+use std::collections::BTreeSet;
+
+use clast_planner::{NodeId, SlotFileId};
+
+use crate::ClusterView;
+
+/// The slot files that were superseded between two views.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct SupersededFiles {
+    /// The nodes of the files that were current in the older view.
+    pub nodes: BTreeSet<NodeId>,
+    /// Whether a file was also issued between the views, so that neither names its node.
+    pub has_unknown_nodes: bool,
+}
+
+impl ClusterView {
+    /// Returns whether `file` has been issued, and is neither a slot nor a transfer.
+    ///
+    /// A file of an unknown volume or an unissued generation is not superseded: the metadata was
+    /// recovered from an old replica, and the file may be the evidence of what that replica missed.
+    pub fn is_superseded(&self, file: SlotFileId) -> bool {
+        file.generation < self.next_generation()
+            && self
+                .get_volume(file.volume)
+                .is_some_and(|volume| volume.iter_files().all(|(current, _)| current != file))
+    }
+
+    /// Returns what has been superseded since `older`.
+    pub fn find_superseded_files(&self, older: &Self) -> SupersededFiles {
+        let issued = older.next_generation().0..self.next_generation().0;
+        let (mut nodes, mut new_file_count) = (BTreeSet::new(), 0);
+        for id in self.diff_volumes(older) {
+            let [older_files, current_files] = [older, self].map(|view| {
+                view.get_volume(id)
+                    .into_iter()
+                    .flat_map(|volume| volume.iter_files())
+            });
+            nodes.extend(
+                older_files.filter_map(|(file, node)| self.is_superseded(file).then_some(node)),
+            );
+            new_file_count += current_files
+                .filter(|(file, _)| issued.contains(&file.generation.0))
+                .count();
+        }
+        SupersededFiles {
+            nodes,
+            has_unknown_nodes: issued.start + (new_file_count as u64) < issued.end,
+        }
+    }
+}
