@@ -30,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// hyper's default of 408 KiB takes more memory for each connection, and is no faster.
 const MAX_HTTP_BUFFER_LENGTH: usize = 128 << 10;
+/// The bytes per second below which sending a request's body may time out.
+const MIN_UPLOAD_RATE: u64 = 16 << 10;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 
@@ -47,6 +49,8 @@ pub struct ClientConfig {
     pub max_attempts: u32,
     /// Limit on one attempt, up to the last byte of the response.
     pub timeout: Duration,
+    /// Limit on each wait for the server, besides the time for sending the request's body.
+    pub idle_timeout: Duration,
 }
 
 impl ClientConfig {
@@ -59,7 +63,8 @@ impl ClientConfig {
             region: "us-east-1".to_owned(),
             ca_bundle: None,
             max_attempts: 5,
-            timeout: Duration::from_secs(300),
+            timeout: Duration::MAX,
+            idle_timeout: Duration::from_secs(300),
         }
     }
 }
@@ -94,15 +99,7 @@ impl Client {
 
     /// Sends `request`, with retries, and buffers the response. A status other than 2xx is an error.
     pub async fn send_request(&self, request: &Request) -> Result<Response<Bytes>, ClientError> {
-        let mut retry_delay = INITIAL_RETRY_DELAY;
-        for _ in 1..self.config.max_attempts {
-            match self.attempt_request(request).await {
-                Err(error) if error.is_retryable() => tokio::time::sleep(retry_delay).await,
-                result => return result,
-            }
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
-        }
-        self.attempt_request(request).await
+        self.retry_request(|| self.attempt_request(request)).await
     }
 
     /// Sends `request` once and passes the response body to `consume` as it arrives.
@@ -111,34 +108,48 @@ impl Client {
         request: &Request,
         mut consume: impl FnMut(&[u8]),
     ) -> Result<(), ClientError> {
-        self.apply_timeout(async {
-            let mut body = self.open_response(request).await?.into_body();
-            while let Some(frame) = body.frame().await {
-                if let Some(data) = frame.map_err(|error| self.wrap_error(error))?.data_ref() {
-                    consume(data);
-                }
-            }
-            Ok(())
+        self.apply_timeout(self.config.timeout, async {
+            let body = self.open_response(request).await?.into_body();
+            self.receive_body(body, |data| consume(&data)).await
         })
-        .await
+        .await?
     }
 
-    async fn attempt_request(&self, request: &Request) -> Result<Response<Bytes>, ClientError> {
-        self.apply_timeout(async {
+    pub(crate) async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        let mut retry_delay = INITIAL_RETRY_DELAY;
+        for _ in 1..self.config.max_attempts {
+            match attempt().await {
+                Err(error) if error.is_retryable() => tokio::time::sleep(retry_delay).await,
+                result => return result,
+            }
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        }
+        attempt().await
+    }
+
+    pub(crate) async fn attempt_request(
+        &self,
+        request: &Request,
+    ) -> Result<Response<Bytes>, ClientError> {
+        self.apply_timeout(self.config.timeout, async {
             let (head, body) = self.open_response(request).await?.into_parts();
             Ok(Response::from_parts(head, self.collect_body(body).await?))
         })
-        .await
+        .await?
     }
 
     async fn open_response(&self, request: &Request) -> Result<Response<Incoming>, ClientError> {
         let signed = self.sign_request(request).map_err(|error| {
             ClientError::InvalidInput(format!("cannot sign the request: {error}"))
         })?;
+        let upload_duration = Duration::from_secs(request.body.len() as u64 / MIN_UPLOAD_RATE);
+        let timeout = self.config.idle_timeout.saturating_add(upload_duration);
         let response = self
-            .pool
-            .request(signed)
-            .await
+            .apply_timeout(timeout, self.pool.request(signed))
+            .await?
             .map_err(|error| self.wrap_error(error))?;
         let status = response.status();
         if status.is_success() {
@@ -196,21 +207,34 @@ impl Client {
         Ok(signed)
     }
 
-    async fn collect_body(&self, body: Incoming) -> Result<Bytes, ClientError> {
-        Ok(body
-            .collect()
-            .await
-            .map_err(|error| self.wrap_error(error))?
-            .to_bytes())
+    async fn receive_body(
+        &self,
+        mut body: Incoming,
+        mut consume: impl FnMut(Bytes),
+    ) -> Result<(), ClientError> {
+        let timeout = self.config.idle_timeout;
+        while let Some(frame) = self.apply_timeout(timeout, body.frame()).await? {
+            if let Ok(data) = frame.map_err(|error| self.wrap_error(error))?.into_data() {
+                consume(data);
+            }
+        }
+        Ok(())
     }
 
-    async fn apply_timeout<T>(
+    async fn collect_body(&self, body: Incoming) -> Result<Bytes, ClientError> {
+        let mut buffers = Vec::new();
+        self.receive_body(body, |data| buffers.push(data)).await?;
+        Ok(buffers.concat().into())
+    }
+
+    async fn apply_timeout<F: Future>(
         &self,
-        attempt: impl Future<Output = Result<T, ClientError>>,
-    ) -> Result<T, ClientError> {
-        tokio::time::timeout(self.config.timeout, attempt)
+        timeout: Duration,
+        future: F,
+    ) -> Result<F::Output, ClientError> {
+        tokio::time::timeout(timeout, future)
             .await
-            .map_err(|error| self.wrap_error(error))?
+            .map_err(|error| self.wrap_error(error))
     }
 
     fn wrap_error(&self, source: impl Into<BoxError>) -> ClientError {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Client, ClientError, Request};
 
+const TRANSIENT_ERROR_CODES: [&str; 3] = ["InternalError", "ServiceUnavailable", "SlowDown"];
+
 /// A bucket in a listing.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(rename_all(deserialize = "PascalCase"))]
@@ -242,17 +244,23 @@ impl Client {
         let request = Request::for_object(Method::POST, bucket, key)
             .with_query("uploadId", upload_id)
             .with_body(body);
-        match self.fetch_xml(&request).await? {
-            Outcome {
-                code: Some(code),
-                message,
-            } => Err(ClientError::Status {
+        // The outer error is retried.
+        let attempt = || async {
+            let Outcome { code, message } = parse_xml(&self.attempt_request(&request).await?)?;
+            let Some(code) = code else { return Ok(Ok(())) };
+            let is_transient = TRANSIENT_ERROR_CODES.contains(&code.as_str());
+            let error = ClientError::Status {
                 status: StatusCode::INTERNAL_SERVER_ERROR,
                 code,
                 message,
-            }),
-            Outcome { code: None, .. } => Ok(()),
-        }
+            };
+            if is_transient {
+                Err(error)
+            } else {
+                Ok(Err(error))
+            }
+        };
+        self.retry_request(attempt).await?
     }
 
     /// Discards a multipart upload and its parts.
@@ -268,10 +276,13 @@ impl Client {
     }
 
     async fn fetch_xml<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ClientError> {
-        let body = self.send_request(request).await?.into_body();
-        quick_xml::de::from_reader(&body[..])
-            .map_err(|error| ClientError::InvalidResponse(error.to_string()))
+        parse_xml(&self.send_request(request).await?)
     }
+}
+
+fn parse_xml<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T, ClientError> {
+    quick_xml::de::from_reader(&response.body()[..])
+        .map_err(|error| ClientError::InvalidResponse(error.to_string()))
 }
 
 fn parse_header<T: std::str::FromStr>(

@@ -54,7 +54,7 @@ impl GetArguments {
                 .await?
         };
         let files = match object_size {
-            Some(size) => vec![self.plan_file(size)?],
+            Some(size) => vec![Ok(self.plan_file(size)?)],
             None => self.plan_directory(&client).await?,
         };
         let download_missing = async |context: &TransferContext, file: &FileTransfer| {
@@ -71,7 +71,7 @@ impl GetArguments {
             Ok(Outcome::Transferred)
         };
         self.transfer
-            .transfer_files(client, &files, download_missing)
+            .transfer_files(client, files, download_missing)
             .await
     }
 
@@ -102,7 +102,10 @@ impl GetArguments {
         })
     }
 
-    async fn plan_directory(&self, client: &Client) -> anyhow::Result<Vec<FileTransfer>> {
+    async fn plan_directory(
+        &self,
+        client: &Client,
+    ) -> anyhow::Result<Vec<anyhow::Result<FileTransfer>>> {
         let prefix = self.source.join("");
         let entries = client.list_objects(&prefix.bucket, &prefix.key).await?;
         ensure!(!entries.is_empty(), "{} does not exist", self.source);
@@ -125,7 +128,7 @@ impl GetArguments {
                     range: 0..entry.size,
                 })
             });
-        files.collect()
+        Ok(files.collect())
     }
 }
 

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use clast_planner::split_range;
 use futures::{StreamExt, TryStreamExt, stream};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use super::ObjectUrl;
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
@@ -35,44 +35,45 @@ pub struct PutArguments {
 impl PutArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.transfer.report.connection.create_client()?;
+        let walk = WalkDir::new(&self.source)
+            .follow_links(true)
+            .sort_by_file_name();
+        let mut entries = Vec::new();
+        for entry in walk {
+            match entry {
+                Ok(entry) if entry.file_type().is_dir() => {}
+                Ok(entry) => entries.push(self.plan_file(entry)),
+                Err(error) if error.path() == Some(&self.source) => bail!("{error}"),
+                Err(error) => entries.push(Err(anyhow!("{error}"))),
+            }
+        }
         self.transfer
-            .transfer_files(client, &self.list_files()?, upload_file)
+            .transfer_files(client, entries, upload_file)
             .await
     }
 
-    fn list_files(&self) -> anyhow::Result<Vec<FileTransfer>> {
-        let mut files = Vec::new();
-        for entry in WalkDir::new(&self.source)
-            .follow_links(true)
-            .sort_by_file_name()
-        {
-            let entry = entry.map_err(|error| anyhow::anyhow!("{error}"))?;
-            if entry.file_type().is_dir() {
-                continue;
-            }
-            ensure!(
-                entry.file_type().is_file(),
-                "{:?} is not a regular file",
-                entry.path()
-            );
-            let build_url = |relative_path: &Path| {
-                let relative_key = relative_path
-                    .to_str()
-                    .with_context(|| format!("the name of {:?} is not UTF-8", entry.path()))?;
-                anyhow::Ok(self.destination.join(relative_key))
-            };
-            let url = match entry.depth() {
-                0 if self.destination.is_directory() => build_url(entry.file_name().as_ref())?,
-                0 => self.destination.clone(),
-                _ => build_url(entry.path().strip_prefix(&self.source)?)?,
-            };
-            files.push(FileTransfer {
-                url,
-                range: 0..entry.metadata()?.len(),
-                path: entry.into_path(),
-            });
-        }
-        Ok(files)
+    fn plan_file(&self, entry: DirEntry) -> anyhow::Result<FileTransfer> {
+        ensure!(
+            entry.file_type().is_file(),
+            "{:?} is not a regular file",
+            entry.path()
+        );
+        let build_url = |relative_path: &Path| {
+            let relative_key = relative_path
+                .to_str()
+                .with_context(|| format!("the name of {:?} is not UTF-8", entry.path()))?;
+            anyhow::Ok(self.destination.join(relative_key))
+        };
+        let url = match entry.depth() {
+            0 if self.destination.is_directory() => build_url(entry.file_name().as_ref())?,
+            0 => self.destination.clone(),
+            _ => build_url(entry.path().strip_prefix(&self.source)?)?,
+        };
+        Ok(FileTransfer {
+            url,
+            range: 0..entry.metadata()?.len(),
+            path: entry.into_path(),
+        })
     }
 }
 

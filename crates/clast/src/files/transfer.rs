@@ -68,18 +68,29 @@ struct TransferReport {
 }
 
 impl TransferArguments {
-    /// Applies `transfer_file` to all `files` in parallel and prints a summary. One failure does not stop the others.
+    /// Applies `transfer_file` to all `entries` in parallel and prints a summary. One failure does not stop the others,
+    /// nor does an entry that is an error.
     pub async fn transfer_files(
         &self,
         client: Client,
-        files: &[FileTransfer],
+        entries: Vec<anyhow::Result<FileTransfer>>,
         transfer_file: impl AsyncFn(&TransferContext, &FileTransfer) -> anyhow::Result<Outcome>,
     ) -> anyhow::Result<()> {
+        let (mut report, mut files) = (TransferReport::default(), Vec::new());
+        for entry in &entries {
+            match entry {
+                Ok(file) => files.push(file),
+                Err(error) => {
+                    report.failed_file_count += 1;
+                    eprintln!("error: {error:#}");
+                }
+            }
+        }
         let style = ProgressStyle::with_template(
             "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec}, {eta} left",
         )?;
         let progress =
-            ProgressBar::new(files.iter().map(FileTransfer::size).sum()).with_style(style);
+            ProgressBar::new(files.iter().map(|file| file.size()).sum()).with_style(style);
         let concurrency = self.concurrency.get().into();
         let context = TransferContext {
             client,
@@ -90,7 +101,6 @@ impl TransferArguments {
         let mut results = stream::iter(files)
             .map(async |file| (file, transfer_file(&context, file).await))
             .buffer_unordered(concurrency);
-        let mut report = TransferReport::default();
         while let Some((file, result)) = results.next().await {
             match result {
                 Ok(Outcome::Transferred) => {
@@ -116,7 +126,7 @@ impl TransferArguments {
             report.failed_file_count == 0,
             "{} of {} files failed",
             report.failed_file_count,
-            files.len()
+            entries.len()
         );
         Ok(())
     }

@@ -92,6 +92,27 @@ fn directories_round_trip_and_repeats_are_skipped() {
     );
 }
 
+#[tokio::test]
+async fn an_unusable_entry_does_not_stop_a_directory_transfer() {
+    let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
+    let get_path = |name: &str| cluster.directory().join(name).to_str().unwrap().to_owned();
+    fs::create_dir(get_path("input")).unwrap();
+    fs::write(get_path("input/valid"), "content").unwrap();
+    std::os::unix::fs::symlink("absent", get_path("input/dangling")).unwrap();
+    let client = cluster.create_client(0);
+    client.create_bucket("archive").await.unwrap();
+    client
+        .put_object("archive", "day/a//b", "x".into())
+        .await
+        .unwrap();
+
+    let output = cluster.try_command(&["put", &get_path("input"), "s3://archive/day"]);
+    assert_failure(&output, &["dangling", "1 of 2 files failed"]);
+    let output = cluster.try_command(&["get", "s3://archive/day", &get_path("output")]);
+    assert_failure(&output, &["a//b", "1 of 2 files failed"]);
+    assert_eq!(fs::read(get_path("output/valid")).unwrap(), b"content");
+}
+
 #[test]
 fn bench_checks_reads_and_ingest_through_an_outage() {
     let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "15"]);
