@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use clast_metadata::{Manifest, Permission};
+use clast_metadata::Manifest;
 use s3s::{HttpResponse, S3Result};
 
 use super::{AdminRequest, encode_report};
+use crate::s3::auth::Requirement;
+use crate::s3::bucket::require_bucket;
 use crate::s3::get::require_manifest;
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
@@ -17,6 +19,7 @@ pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<Http
 pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
     let bucket = request.get_parameter("bucket")?;
     let key = request.get_parameter("key")?;
-    request.authorize_bucket(&bucket, Permission::Read).await?;
+    request.authorize(Requirement::ReadObjects(&bucket)).await?;
+    require_bucket(request.gateway, &bucket).await?;
     require_manifest(request.gateway, &bucket, &key).await
 }

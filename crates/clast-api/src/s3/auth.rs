@@ -31,6 +31,8 @@ const ANONYMOUS_OPERATIONS: [&str; 7] = [
 pub(crate) enum Requirement<'a> {
     AnyKey,
     Bucket(&'a str, Permission),
+    /// Permission to read the bucket's objects, which every key has if the bucket is public.
+    ReadObjects(&'a str),
     Monitor,
     Admin,
 }
@@ -49,6 +51,12 @@ pub(crate) async fn authorize_request(
         _ => gateway.get_access_key(id).await,
     };
     let key = key.map_s3_error()?;
+    let describe_denial = |bucket: &str, permission: Permission| {
+        s3_error!(
+            AccessDenied,
+            "access key {id:?} lacks {permission:?} permission on bucket {bucket:?}"
+        )
+    };
     match requirement {
         Requirement::Monitor if !matches!(key.scope, KeyScope::Admin | KeyScope::Monitor) => {
             Err(s3_error!(
@@ -61,10 +69,13 @@ pub(crate) async fn authorize_request(
             "access key {id:?} is not an administrator key"
         )),
         Requirement::Bucket(bucket, permission) if !key.allows(bucket, permission) => {
-            Err(s3_error!(
-                AccessDenied,
-                "access key {id:?} lacks {permission:?} permission on bucket {bucket:?}"
-            ))
+            Err(describe_denial(bucket, permission))
+        }
+        Requirement::ReadObjects(bucket)
+            if !key.allows(bucket, Permission::Read)
+                && !gateway.allows_anonymous_read(bucket).await.map_s3_error()? =>
+        {
+            Err(describe_denial(bucket, Permission::Read))
         }
         _ => Ok(key),
     }
@@ -76,8 +87,7 @@ async fn authorize_operation(
     operation: &str,
     requirement: Requirement<'_>,
 ) -> S3Result<()> {
-    if let (None, Requirement::Bucket(bucket, _)) = (credentials, requirement)
-        && ANONYMOUS_OPERATIONS.contains(&operation)
+    if let (None, Requirement::ReadObjects(bucket)) = (credentials, requirement)
         && gateway.allows_anonymous_read(bucket).await.map_s3_error()?
     {
         return Ok(());
@@ -121,6 +131,9 @@ impl S3Access for Authorizer {
         let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
         let requirement = match context.s3_path().get_bucket_name() {
             None => Requirement::AnyKey,
+            Some(bucket) if ANONYMOUS_OPERATIONS.contains(&operation) => {
+                Requirement::ReadObjects(bucket)
+            }
             Some(bucket) if is_read => Requirement::Bucket(bucket, Permission::Read),
             Some(bucket) => Requirement::Bucket(bucket, Permission::ReadWrite),
         };
@@ -128,7 +141,7 @@ impl S3Access for Authorizer {
         reject_unsupported_headers(context.headers())?;
         reject_unknown_parameters(operation, context.uri())?;
         check_xml_length(operation, context.headers())?;
-        if let Requirement::Bucket(bucket, _) = requirement
+        if let Requirement::Bucket(bucket, _) | Requirement::ReadObjects(bucket) = requirement
             && operation != "CreateBucket"
         {
             require_bucket(&self.gateway, bucket).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use clast_gateway::Gateway;
-use clast_metadata::{Checksum, Manifest, Permission};
+use clast_metadata::{Checksum, Manifest};
 use http::HeaderMap;
 use s3s::dto::{CopySource, MetadataDirective};
 use s3s::header::X_AMZ_COPY_SOURCE;
@@ -136,7 +136,7 @@ async fn require_source<T>(gateway: &Gateway, request: &S3Request<T>) -> S3Resul
             "x-amz-copy-source must be BUCKET/KEY"
         ));
     };
-    let requirement = Requirement::Bucket(bucket, Permission::Read);
+    let requirement = Requirement::ReadObjects(bucket);
     authorize_request(gateway, request.credentials.as_ref(), requirement).await?;
     check_version(version_id.as_deref())?;
     require_bucket(gateway, bucket).await?;

@@ -158,11 +158,18 @@ async fn check_anonymous_reads(cluster: &TestCluster) {
     ] {
         assert_eq!(send_anonymous(endpoint, request), 403, "{request}");
     }
+    let other = create_client(cluster, 1, &create_key(cluster, &["--read", "second"]));
+    assert_eq!(other.get_object("first", "key").await.unwrap(), "content");
+    assert_error_code(
+        other.put_object("first", "other", "".into()).await,
+        "AccessDenied",
+    );
     cluster.run_command(&["bucket", "anonymous-read", "first", "off"]);
     wait_until("the other gateway refuses the read", async || {
         read_object() == 403
     })
     .await;
+    assert_error_code(other.get_object("first", "key").await, "AccessDenied");
 }
 
 async fn check_admin_endpoint(cluster: &TestCluster, reader: &AccessKeyPair) {
