@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::error::FdsnError;
@@ -38,6 +39,27 @@ impl Admission {
     }
 }
 
+impl Permit {
+    /// Returns `text` as a buffer that keeps this permit until it has been sent.
+    pub(super) fn attach_text(self, text: String) -> Bytes {
+        Bytes::from_owner(AdmittedText {
+            text,
+            _permit: self,
+        })
+    }
+}
+
+struct AdmittedText {
+    text: String,
+    _permit: Permit,
+}
+
+impl AsRef<[u8]> for AdmittedText {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut counts = self.admission.0.lock();
@@ -57,7 +79,13 @@ mod tests {
         let mut permits = Vec::from_iter(std::iter::from_fn(|| admission.admit_query("busy").ok()));
         assert_eq!(permits.len(), MAX_QUERY_COUNT_PER_KEY);
         assert!(admission.admit_query("other").is_ok());
-        permits.pop();
+        let unsent = permits
+            .pop()
+            .unwrap()
+            .attach_text("answer".into())
+            .slice(1..);
+        assert!(admission.admit_query("busy").is_err());
+        drop(unsent);
         assert!(admission.admit_query("busy").is_ok());
     }
 }

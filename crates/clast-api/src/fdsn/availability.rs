@@ -7,6 +7,7 @@ use clast_gateway::waveform::{AvailableSpan, Search};
 use clast_mseed::{Channel, Interval, join_spans, merge_spans};
 use s3s::HttpResponse;
 
+use super::admission::Permit;
 use super::error::FdsnError;
 use super::request::Query;
 use super::table::{Format, Layout, Row};
@@ -131,6 +132,7 @@ pub(super) async fn list_availability(
     search: &Search,
     query: Query,
     is_extent: bool,
+    permit: Permit,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let options = Options::parse(query, is_extent)?;
     let mut channels = gateway.find_spans(search).await?;
@@ -142,7 +144,7 @@ pub(super) async fn list_availability(
         );
         rows.sort_by(options.order);
         rows.truncate(options.limit);
-        (!rows.is_empty()).then(|| options.layout.format_rows(&rows))
+        (!rows.is_empty()).then(|| options.layout.format_rows(&rows, permit))
     };
     tokio::task::spawn_blocking(build_response)
         .await

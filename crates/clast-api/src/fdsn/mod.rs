@@ -144,6 +144,7 @@ impl FdsnServices {
                     &search,
                     query,
                     operation == Operation::Extents,
+                    permit,
                 )
                 .await?
             }

@@ -5,6 +5,7 @@ use clast_planner::Timestamp;
 use s3s::HttpResponse;
 use serde_json::{Map, Value, json};
 
+use super::admission::Permit;
 use super::{TEXT_TYPE, create_response};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,7 +125,7 @@ impl Layout {
         columns
     }
 
-    pub(super) fn format_rows(&self, rows: &[Row<'_>]) -> HttpResponse {
+    pub(super) fn format_rows(&self, rows: &[Row<'_>], permit: Permit) -> HttpResponse {
         let columns = self.list_columns();
         let separator = if self.format == Format::GeoCsv {
             "|"
@@ -137,7 +138,10 @@ impl Layout {
         let titles = join_cells(&|column| column.title.into());
         let (content_type, mut text) = match self.format {
             Format::Json => {
-                return create_response("application/json", self.format_json(&columns, rows));
+                return create_response(
+                    "application/json",
+                    permit.attach_text(self.format_json(&columns, rows)),
+                );
             }
             Format::Request => (TEXT_TYPE, String::new()),
             Format::Text => (TEXT_TYPE, format!("#{titles}")),
@@ -154,7 +158,7 @@ impl Layout {
             rows.iter()
                 .map(|row| join_cells(&|column| column.format_cell(row, self.format))),
         );
-        create_response(content_type, text)
+        create_response(content_type, permit.attach_text(text))
     }
 
     fn format_json(&self, columns: &[Column], rows: &[Row<'_>]) -> String {

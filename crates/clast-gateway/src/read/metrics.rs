@@ -73,20 +73,25 @@ impl ReadMetrics {
         result: Result<ReadStream, ReadError>,
         latency: Duration,
     ) -> Result<ReadStream, ReadError> {
-        let (served_bytes, failures) = (self.served_bytes.clone(), self.failures.clone());
         let stream = result.inspect_err(|_| {
-            failures.inc();
+            self.failures.inc();
         })?;
         self.latencies.observe(latency.as_secs_f64());
         self.recent_latencies
             .lock()
             .saturating_record(latency.as_micros() as u64);
-        Ok(Box::pin(stream.inspect(move |item| {
+        Ok(self.count_stream(stream))
+    }
+
+    /// Counts the bytes and the failure of `stream`.
+    pub fn count_stream(&self, stream: ReadStream) -> ReadStream {
+        let (served_bytes, failures) = (self.served_bytes.clone(), self.failures.clone());
+        Box::pin(stream.inspect(move |item| {
             match item {
                 Ok(bytes) => served_bytes.inc_by(bytes.len() as u64),
                 Err(_) => failures.inc(),
             };
-        })))
+        }))
     }
 
     /// Returns `quantiles`, in seconds, of the latencies since the previous call.

@@ -151,6 +151,23 @@ impl Reader {
         access_key: &str,
     ) -> Result<Bytes, ReadError> {
         let stream = self.read_range(chunks, range, access_key).await?;
-        Ok(stream.try_collect::<Vec<_>>().await?.concat().into())
+        collect_bytes(stream).await
     }
+
+    /// Like [`Self::read_bytes`], for a response that has begun. It waits instead of being refused.
+    pub(crate) async fn read_continuation(
+        &self,
+        chunks: Arc<[ChunkRef]>,
+        range: Range<u64>,
+        access_key: &Arc<str>,
+    ) -> Result<Bytes, ReadError> {
+        let segments = SegmentCursor::new(self.fetcher.clone(), chunks, range)?;
+        let stream = stream::resume_stream(segments, self.admission.clone(), access_key.clone());
+        self.metrics().requests.inc();
+        collect_bytes(self.metrics().count_stream(stream)).await
+    }
+}
+
+async fn collect_bytes(stream: ReadStream) -> Result<Bytes, ReadError> {
+    Ok(stream.try_collect::<Vec<_>>().await?.concat().into())
 }

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_metadata::Manifest;
 use clast_mseed::Time;
 
 use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
@@ -14,7 +13,7 @@ use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
 /// A batch ends once its blocks have this many bytes of their own records.
 const BATCH_RECORD_BYTES: u64 = 2 << 20;
 /// Reading this many unselected bytes costs about as much as a further read.
-const MAX_READ_GAP: u64 = 32 << 10;
+pub(super) const MAX_READ_GAP: u64 = 32 << 10;
 const MAX_READ_LENGTH: u64 = 512 << 10;
 
 pub(super) struct BlockRead {
@@ -26,7 +25,7 @@ pub(super) struct BlockRead {
 
 /// A byte range of one file.
 pub(super) struct RangeRead {
-    pub manifest: Arc<Manifest>,
+    pub file_index: usize,
     pub range: Range<u64>,
     /// The blocks within `range`, each with its index in the batch.
     pub blocks: Vec<(usize, BlockRead)>,
@@ -59,13 +58,13 @@ fn list_blocks(ChannelPlan { filter, blocks }: ChannelPlan) -> impl Iterator<Ite
 }
 
 fn combine_blocks(mut batch: Vec<(usize, BlockRead)>) -> Vec<RangeRead> {
-    batch.sort_by_key(|(_, read)| (read.planned.manifest.mac, read.planned.block.offset));
+    batch.sort_by_key(|(_, read)| (read.planned.file_index, read.planned.block.offset));
     let mut reads: Vec<RangeRead> = Vec::new();
     for (index, read) in batch {
-        let (manifest, range) = (&read.planned.manifest, read.planned.block.get_range());
+        let (file_index, range) = (read.planned.file_index, read.planned.block.get_range());
         match reads.last_mut() {
             Some(last)
-                if last.manifest.mac == manifest.mac
+                if last.file_index == file_index
                     && range.start <= last.range.end + MAX_READ_GAP
                     && range.end <= last.range.start + MAX_READ_LENGTH =>
             {
@@ -73,7 +72,7 @@ fn combine_blocks(mut batch: Vec<(usize, BlockRead)>) -> Vec<RangeRead> {
                 last.blocks.push((index, read));
             }
             _ => reads.push(RangeRead {
-                manifest: manifest.clone(),
+                file_index,
                 range,
                 blocks: vec![(index, read)],
             }),

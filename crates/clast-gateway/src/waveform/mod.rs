@@ -16,6 +16,7 @@ mod availability;
 mod batch;
 pub(crate) mod ingest;
 mod plan;
+mod planned_file;
 mod records;
 mod report;
 mod search;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_metadata::Manifest;
 use clast_mseed::{Block, Channel, Interval, Quality, Span, merge_spans};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::batch::MAX_READ_GAP;
+use super::planned_file::PlannedFile;
 use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT};
 use super::{Search, WaveformError};
 use crate::Gateway;
@@ -26,7 +27,8 @@ pub struct RecordOptions {
 }
 
 pub(super) struct PlannedBlock {
-    pub manifest: Arc<Manifest>,
+    /// An index into the files of the plan.
+    pub file_index: usize,
     pub quality: Quality,
     pub block: Block,
 }
@@ -113,41 +115,58 @@ impl Gateway {
         &self,
         search: &Search,
         options: RecordOptions,
-    ) -> Result<Vec<ChannelPlan>, WaveformError> {
+    ) -> Result<(Vec<ChannelPlan>, Vec<PlannedFile>), WaveformError> {
         let mut channels = self.find_channels(search).await?;
         for found in channels.values_mut() {
             found
                 .sources
                 .dedup_by(|left, right| left.get_series_key() == right.get_series_key());
         }
-        let candidates = self
+        let (candidates, files) = self
             .collect_candidates(&channels, &search.access_key)
             .await?;
         let plans = channels
             .into_iter()
             .zip(candidates)
             .map(|((channel, found), candidates)| candidates.into_plan(channel, &found, options));
-        Ok(plans.collect())
+        Ok((plans.collect(), files))
     }
 
     async fn collect_candidates(
         &self,
         channels: &BTreeMap<Channel, ChannelMatch>,
         access_key: &str,
-    ) -> Result<Vec<Candidates>, WaveformError> {
-        let loads = channels.values().enumerate().flat_map(|(index, found)| {
-            found.sources.iter().map(move |source| async move {
+    ) -> Result<(Vec<Candidates>, Vec<PlannedFile>), WaveformError> {
+        let mut sources = Vec::new();
+        for (index, found) in channels.values().enumerate() {
+            sources.extend(
+                found
+                    .sources
+                    .iter()
+                    .map(|source| (index, &found.windows, source)),
+            );
+        }
+        // In file order, a manifest stays in the cache for as long as it is needed.
+        sources.sort_by_key(|(_, _, source)| source.get_series_key());
+        let loads = sources
+            .into_iter()
+            .map(|(index, windows, source)| async move {
                 let loaded = self.load_series(source, access_key).await;
-                loaded.map(|(manifest, series)| {
-                    (index, &found.windows, source.quality, manifest, series)
-                })
-            })
-        });
+                loaded.map(|(manifest, series)| (index, windows, source.quality, manifest, series))
+            });
+        let (mut files, mut previous_mac) = (Vec::new(), None);
         let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
         let mut candidates = Vec::from_iter(channels.iter().map(|_| Candidates::default()));
         let (mut span_count, mut block_count, mut byte_count) = (0, 0, 0);
         while let Some((index, windows, quality, manifest, series)) = loads.try_next().await? {
             let Candidates { blocks, spans } = &mut candidates[index];
+            if previous_mac.replace(manifest.mac) != Some(manifest.mac) {
+                files.push(PlannedFile::new(
+                    manifest.bucket.clone(),
+                    manifest.key.clone(),
+                ));
+            }
+            let (file_index, first_block_index) = (files.len() - 1, blocks.len());
             for &span in &series.spans {
                 if span.interval.intersect_all(windows).next().is_some() {
                     span_count += 1;
@@ -158,15 +177,23 @@ impl Gateway {
                 block_count += 1;
                 byte_count += u64::from(block.record_bytes);
                 blocks.push(PlannedBlock {
-                    manifest: manifest.clone(),
+                    file_index,
                     quality,
                     block,
                 });
             }
+            // A read may continue through the gap after a block.
+            let ranges = blocks[first_block_index..]
+                .iter()
+                .map(|planned| planned.block.get_range());
+            files[file_index].add_chunks(
+                &manifest.chunks,
+                ranges.map(|range| range.start..range.end + MAX_READ_GAP),
+            );
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
             WaveformError::check_limit(block_count, MAX_BLOCK_COUNT, "byte ranges")?;
             WaveformError::check_limit(byte_count, MAX_SELECTED_BYTES, "bytes")?;
         }
-        Ok(candidates)
+        Ok((candidates, files))
     }
 }

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 use super::batch::{BlockRead, RangeRead, list_batches};
 use super::plan::PlannedBlock;
+use super::planned_file::PlannedFile;
 use super::{RecordOptions, Search, WaveformError};
 use crate::Gateway;
 use crate::compute::start_task;
@@ -34,19 +35,18 @@ impl Gateway {
         search: &Search,
         options: RecordOptions,
     ) -> Result<RecordStream, WaveformError> {
-        let plans = self.plan_reads(search, options).await?;
-        let (gateway, access_key) = (self.clone(), Arc::<str>::from(&*search.access_key));
+        let (plans, files) = self.plan_reads(search, options).await?;
+        let reader = Arc::new(BlockReader {
+            gateway: self.clone(),
+            access_key: search.access_key.as_str().into(),
+            files,
+            options,
+        });
         let mut merger = Merger::default();
         // Each batch is a task, so that it completes while a slow client does not poll the stream.
-        let start_batch = move |reads| {
-            start_task(read_batch(
-                gateway.clone(),
-                reads,
-                access_key.clone(),
-                options,
-            ))
-        };
-        let records = stream::iter(list_batches(plans))
+        let start_batch =
+            move |(index, reads)| start_task(reader.clone().read_batch(reads, index == 0));
+        let records = stream::iter(list_batches(plans).enumerate())
             .map(start_batch)
             .buffered(MAX_CONCURRENT_BATCHES)
             .and_then(move |blocks| future::ready(merger.merge_blocks(blocks)))
@@ -62,63 +62,65 @@ struct BlockRecords {
     next_start: Option<Time>,
 }
 
-async fn read_batch(
+/// What all reads of one query share.
+struct BlockReader {
     gateway: Arc<Gateway>,
-    reads: Vec<RangeRead>,
     access_key: Arc<str>,
+    files: Vec<PlannedFile>,
     options: RecordOptions,
-) -> Result<Vec<BlockRecords>, WaveformError> {
-    let start_read = move |read| {
-        start_task(read_blocks(
-            gateway.clone(),
-            read,
-            access_key.clone(),
-            options,
-        ))
-    };
-    let results = stream::iter(reads).map(start_read);
-    let mut blocks = results
-        .buffer_unordered(MAX_CONCURRENT_READS)
-        .try_concat()
-        .await?;
-    blocks.sort_unstable_by_key(|block| block.index);
-    Ok(blocks)
 }
 
-async fn read_blocks(
-    gateway: Arc<Gateway>,
-    read: RangeRead,
-    access_key: Arc<str>,
-    options: RecordOptions,
-) -> Result<Vec<BlockRecords>, WaveformError> {
-    let (chunks, start) = (read.manifest.chunks.clone(), read.range.start);
-    let bytes = gateway
-        .reader()
-        .read_bytes(chunks, read.range, &access_key)
-        .await?;
-    let blocks = read.blocks.into_iter().map(|(index, read)| {
-        let block = read.planned.block;
-        let bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
-        Ok(BlockRecords {
-            index,
-            records: read.select_records(bytes, options)?,
-            next_start: read.next_start,
-        })
-    });
-    blocks.collect()
+impl BlockReader {
+    /// Only the first batch can be refused, because a later one would abort the response.
+    async fn read_batch(
+        self: Arc<Self>,
+        reads: Vec<RangeRead>,
+        is_first_batch: bool,
+    ) -> Result<Vec<BlockRecords>, WaveformError> {
+        let start_read = move |read| start_task(self.clone().read_blocks(read, is_first_batch));
+        let results = stream::iter(reads).map(start_read);
+        let mut blocks = results
+            .buffer_unordered(MAX_CONCURRENT_READS)
+            .try_concat()
+            .await?;
+        blocks.sort_unstable_by_key(|block| block.index);
+        Ok(blocks)
+    }
+
+    async fn read_blocks(
+        self: Arc<Self>,
+        read: RangeRead,
+        is_first_batch: bool,
+    ) -> Result<Vec<BlockRecords>, WaveformError> {
+        let (file, start) = (&self.files[read.file_index], read.range.start);
+        let (chunks, range) = file.locate_range(read.range);
+        let (reader, access_key) = (self.gateway.reader(), &self.access_key);
+        let bytes = if is_first_batch {
+            reader.read_bytes(chunks, range, access_key).await?
+        } else {
+            reader.read_continuation(chunks, range, access_key).await?
+        };
+        let blocks = read.blocks.into_iter().map(|(index, read)| {
+            let block = read.planned.block;
+            let bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
+            Ok(BlockRecords {
+                index,
+                records: read.select_records(file, bytes, self.options)?,
+                next_start: read.next_start,
+            })
+        });
+        blocks.collect()
+    }
 }
 
 impl BlockRead {
     fn select_records(
         &self,
+        file: &PlannedFile,
         bytes: &[u8],
         options: RecordOptions,
     ) -> Result<Vec<SelectedRecord>, WaveformError> {
-        let PlannedBlock {
-            manifest,
-            quality,
-            block,
-        } = &self.planned;
+        let PlannedBlock { quality, block, .. } = &self.planned;
         let mut known_source = None;
         let mut is_in_channel = |header: &Header<'_>| {
             if known_source.as_deref() != Some(header.source)
@@ -143,7 +145,7 @@ impl BlockRead {
             }
         }
         if record_bytes != block.record_bytes as usize {
-            let (bucket, key, range) = (&manifest.bucket, &manifest.key, block.get_range());
+            let (bucket, key, range) = (&file.bucket, &file.key, block.get_range());
             tracing::error!(bucket, key, ?range, "a file disagrees with its time index");
             let message = format!(
                 "bytes {range:?} of {key:?} in bucket {bucket} disagree with the time index"
