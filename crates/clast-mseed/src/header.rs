@@ -313,7 +313,9 @@ fn apply_blockettes(fields: Fields<'_>, header: &mut Header<'_>) -> Result<(), H
     for _ in 0..=MAX_BLOCKETTE_COUNT {
         if offset < min_offset || header.length.is_some_and(|length| offset + 8 > length) {
             // Like libmseed, tolerate a broken chain once it has given the record length.
-            let is_usable = offset == 0 || header.length.is_some_and(|length| length >= min_offset);
+            let is_usable = header
+                .length
+                .map_or(offset == 0, |length| length >= min_offset);
             return is_usable.then_some(()).ok_or(HeaderError::InvalidField);
         }
         let read_byte = |field_offset| fields.read_array(offset + field_offset).map(|[byte]| byte);

@@ -1,4 +1,4 @@
-//! Times and version conversion.
+//! Headers, times and version conversion.
 
 use clast_mseed::{ConversionError, Time, convert_to_version2, iter_records, parse_header};
 use rand::Rng;
@@ -77,4 +77,14 @@ fn conversion_keeps_rational_rates_exactly() {
 fn long_codes_are_not_converted() {
     let result = convert_to_version2(&build_version3("STATION", 0, 1.0, &[1]));
     assert!(matches!(result, Err(ConversionError::CodeTooLong(_))));
+}
+
+#[test]
+fn a_record_shorter_than_its_header_is_invalid() {
+    let mut record = build_version2("A", 0);
+    record[48..52].copy_from_slice(&[3, 232, 0, 0]); // Blockette 1000, with no successor.
+    for exponent in 0..=9 {
+        record[54] = exponent;
+        assert_eq!(parse_header(&record).is_ok(), exponent >= 6, "{exponent}");
+    }
 }
