@@ -29,6 +29,14 @@ where
     join_task(AbortOnDropHandle::new(tokio::spawn(task)))
 }
 
+/// Starts `task` at once. It runs to its end even if the returned future is dropped.
+pub(crate) fn start_detached_task<F>(task: F) -> impl Future<Output = F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    join_task(tokio::spawn(task))
+}
+
 async fn join_task<T>(handle: impl Future<Output = Result<T, JoinError>>) -> T {
     match handle.await.map_err(JoinError::try_into_panic) {
         Ok(output) => output,

@@ -6,12 +6,14 @@ use std::time::Instant;
 
 use clast_codec::hash_file;
 use clast_metadata::{
-    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectAttributes, UniqueId, UploadRef,
+    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError, ObjectAttributes, UniqueId,
+    UploadRef,
 };
 use clast_planner::Timestamp;
 
 use super::comparison::Fingerprint;
 use super::{ObjectError, Objects, mac, validate_key};
+use crate::compute::start_detached_task;
 use crate::release::PendingChunk;
 use crate::waveform::derive_rows;
 use crate::waveform::ingest::StoredIndex;
@@ -41,14 +43,14 @@ pub(super) struct Draft<'name> {
 }
 
 /// How the chunks of a draft were written.
-pub(super) enum Origin<'upload> {
+pub(super) enum Origin {
     /// By the current request.
     Request { started_at: Instant },
     /// For the source of a copy.
     Copy,
     /// As the `parts`, given by number and ID, of a multipart upload.
     Upload {
-        upload: &'upload UploadRef,
+        upload: UploadRef,
         parts: Vec<(u32, UniqueId)>,
     },
 }
@@ -83,12 +85,13 @@ impl Objects {
     pub(super) async fn commit_draft(
         &self,
         mut draft: Draft<'_>,
-        origin: Origin<'_>,
+        origin: Origin,
     ) -> Result<Committed, ObjectError> {
         if draft.chunks.len() > MAX_CHUNK_COUNT {
             let size = draft.part_sizes.iter().sum();
             return Err(ObjectError::ObjectTooLarge { size });
         }
+        self.check_copy_retries()?;
         let acknowledged_since = match origin {
             Origin::Request { started_at } => Some(started_at),
             Origin::Copy | Origin::Upload { .. } => None,
@@ -98,10 +101,13 @@ impl Objects {
         let relocation = self.relocate_draft(&mut draft, acknowledged_since);
         owned_chunks.extend(relocation.await?);
 
-        let (bucket, key) = (draft.bucket, draft.key);
         let secondary_rows = derive_rows(draft.index.directory.take()).await?;
         let manifest = self.build_manifest(draft);
-        let proposed = manifest.clone();
+        let proposed = Fingerprint {
+            content_hash: manifest.content_hash,
+            part_sizes: manifest.part_sizes.clone(),
+            crc64: manifest.crc64,
+        };
         let insert = ManifestInsert {
             manifest,
             // From here on the catalog decides which of them are released.
@@ -111,43 +117,57 @@ impl Objects {
                 .collect(),
             secondary_rows,
         };
-        let metadata = &self.context.metadata;
-        let winner = match origin {
-            Origin::Request { .. } | Origin::Copy => metadata.insert_manifest(insert).await?,
-            Origin::Upload { upload, parts } => {
-                metadata.complete_upload(upload, parts, insert).await?
-            }
-        };
-        let fingerprint = Fingerprint {
-            content_hash: proposed.content_hash,
-            part_sizes: proposed.part_sizes,
-            crc64: proposed.crc64,
-        };
-        Ok(Committed {
-            created: winner.write_id == proposed.write_id,
-            manifest: self
-                .confirm_winner(bucket, key, winner, &fingerprint)
-                .await?,
-        })
+        // A client that disconnects now must not leave a manifest without a copy.
+        let committed = start_detached_task(self.clone().insert_manifest(insert, origin)).await?;
+        if !committed.created {
+            self.confirm_winner(&committed.manifest, &proposed).await?;
+        }
+        Ok(committed)
     }
 
-    /// Prepares the acknowledgement of the write `proposed`, for which the catalog holds `winner`.
-    ///
-    /// The copy is stored even if `winner` is an earlier write's, because that write may have
-    /// failed between its insert and its copy.
+    /// Returns the key's manifest. If that is the one in `insert`, its copy is committed too.
+    async fn insert_manifest(
+        self,
+        insert: ManifestInsert,
+        origin: Origin,
+    ) -> Result<Committed, ObjectError> {
+        let proposed = &insert.manifest;
+        let (bucket, key, write_id) = (
+            proposed.bucket.clone(),
+            proposed.key.clone(),
+            proposed.write_id,
+        );
+        let metadata = &self.context.metadata;
+        let result = match origin {
+            Origin::Request { .. } | Origin::Copy => metadata.insert_manifest(insert).await,
+            Origin::Upload { upload, parts } => {
+                metadata.complete_upload(&upload, parts, insert).await
+            }
+        };
+        if let Err(MetadataError::Unavailable(_)) = result {
+            self.retry_uncertain_copy(&bucket, &key);
+        }
+        let winner = result?;
+        let created = winner.write_id == write_id;
+        let manifest = self.accept_manifest(&bucket, &key, winner)?;
+        if created {
+            let result = self.store_manifest_copy(&manifest, None).await;
+            result.inspect_err(|_| self.retry_manifest_copy(&bucket, &key))?;
+        }
+        Ok(Committed { manifest, created })
+    }
+
+    /// Prepares the acknowledgement of the write `proposed`, for which the catalog holds an earlier
+    /// write's `winner`. That write may have failed between its insert and its copy.
     pub(super) async fn confirm_winner(
         &self,
-        bucket: &str,
-        key: &str,
-        winner: Manifest,
+        winner: &Manifest,
         proposed: &Fingerprint,
-    ) -> Result<Arc<Manifest>, ObjectError> {
-        let winner = self.accept_manifest(bucket, key, winner)?;
-        if !self.has_same_content(&winner, proposed).await? {
+    ) -> Result<(), ObjectError> {
+        if !self.has_same_content(winner, proposed).await? {
             return Err(ObjectError::Conflict);
         }
-        self.store_manifest_copy(&winner, None).await?;
-        Ok(winner)
+        self.store_manifest_copy(winner, None).await
     }
 
     fn build_manifest(&self, draft: Draft<'_>) -> Manifest {

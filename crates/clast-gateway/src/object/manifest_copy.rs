@@ -46,6 +46,10 @@ impl Objects {
         manifest: &Manifest,
         exclusion: Option<Exclusion>,
     ) -> Result<(), ObjectError> {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("fail_manifest_copy") {
+            return Err(ObjectError::Unavailable("injected fault".to_owned()));
+        }
         let chunk_size = self.context.profile.chunk_size();
         for segment in encode_segments(&encode(manifest).into(), exclusion, chunk_size) {
             let reservation = self.writer.reserve_memory(segment.len()).await?;

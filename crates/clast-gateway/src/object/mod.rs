@@ -7,6 +7,7 @@ mod cache;
 mod commit;
 mod comparison;
 mod copy;
+mod copy_retries;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clast_metadata::{ListRequest, Listing, Manifest, ObjectSummary};
 use futures::Stream;
+use tokio_util::task::TaskTracker;
 
 use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
@@ -48,11 +50,13 @@ pub fn validate_key(key: &str) -> Result<(), ObjectError> {
 }
 
 /// Stores, finds and lists objects. Callers check that the bucket exists and may be accessed.
+#[derive(Clone)]
 pub struct Objects {
     context: Arc<Context>,
     writer: Arc<Writer>,
     reader: Reader,
-    manifests: ManifestCache,
+    manifests: Arc<ManifestCache>,
+    copy_retries: TaskTracker,
 }
 
 impl Objects {
@@ -62,7 +66,8 @@ impl Objects {
             context,
             writer,
             reader,
-            manifests: ManifestCache::new(),
+            manifests: Arc::new(ManifestCache::new()),
+            copy_retries: TaskTracker::new(),
         }
     }
 

@@ -180,8 +180,14 @@ impl Objects {
             index: store_index(&self.writer, index, assembly.size).await?,
         };
         let parts = parts.iter().map(|part| (part.number, part.id)).collect();
-        self.commit_draft(draft, Origin::Upload { upload, parts })
-            .await
+        self.commit_draft(
+            draft,
+            Origin::Upload {
+                upload: upload.clone(),
+                parts,
+            },
+        )
+        .await
     }
 
     /// Discards `upload` and its parts.
@@ -218,8 +224,10 @@ impl Objects {
             crc64,
         };
         let (bucket, key) = (&upload.bucket, &upload.key);
+        let manifest = self.accept_manifest(bucket, key, *winner)?;
+        self.confirm_winner(&manifest, &proposed).await?;
         Ok(Completion::Done {
-            manifest: self.confirm_winner(bucket, key, *winner, &proposed).await?,
+            manifest,
             proposed_etag: etag,
         })
     }
