@@ -45,8 +45,13 @@ pub fn accepts_data(node: &Node) -> bool {
 
 /// Returns whether `node` is writable and has room for `length` bytes besides its reserve.
 pub fn can_store(node: &Node, length: u64) -> bool {
-    let reserve_bytes = (node.capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+    let reserve_bytes = compute_reserve_bytes(node.capacity_bytes);
     node.is_writable() && node.free_bytes >= reserve_bytes.saturating_add(length)
+}
+
+/// Returns the part of `capacity_bytes` that placement leaves free.
+pub fn compute_reserve_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES)
 }
 
 /// Returns the weight by which slots are divided among the nodes.

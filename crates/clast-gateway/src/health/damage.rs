@@ -62,6 +62,8 @@ async fn classify_report(
         .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)
         .await
     {
+        // The range has been released.
+        Ok(Some(inspection)) if inspection.end < report.range.end => return,
         Ok(Some(inspection)) if inspection.damaged.is_empty() && report.is_read_error => {
             FindingKind::Damage
         }

@@ -72,6 +72,18 @@ impl Inspection {
         Ok(u64::MAX)
     }
 
+    /// Ends the prefix before the first damaged range that overlaps `released`.
+    ///
+    /// A holder reports deallocated records as damage, and after a long run of them also the rest of
+    /// the requested range, unread. No part of such a range is evidence of damage.
+    fn truncate_at_release(&mut self, released: &RangeSet) {
+        let overlapping = self.damaged.iter().find(|range| released.overlaps(range));
+        if let Some(range) = overlapping {
+            self.damaged.remove(range.start..self.end);
+            self.end = range.start;
+        }
+    }
+
     fn is_complete(&self, stop_offset: u64, range_end: u64) -> bool {
         self.end >= range_end || (self.end >= stop_offset && !self.damaged.contains(self.end - 1))
     }
@@ -106,6 +118,8 @@ async fn inspect_records<F: Future<Output = Result<AuditReport, AuditError>>>(
 impl ObservedSlot<'_> {
     /// Audits at least the first `min_length` bytes of `range`, both ends of which must be record
     /// boundaries, and commits any damage and finding. Returns `None` if the node gave no proof.
+    ///
+    /// A concurrent release shortens the inspected prefix, possibly to nothing.
     pub async fn inspect_range(
         self,
         range: Range<u64>,
@@ -131,17 +145,17 @@ impl ObservedSlot<'_> {
                     .0,
             )
         };
-        let inspection = inspect_records(range, min_length, audit)
+        let mut inspection = inspect_records(range, min_length, audit)
             .await
             .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))
             .ok();
-        if let Some(inspection) = &inspection {
+        if let Some(inspection) = &mut inspection {
             self.commit_inspection(inspection).await?;
         }
         Ok(inspection)
     }
 
-    async fn commit_inspection(&self, inspection: &Inspection) -> Result<(), MetadataError> {
+    async fn commit_inspection(&self, inspection: &mut Inspection) -> Result<(), MetadataError> {
         let (Some(first), Some(last)) = (
             inspection.damaged.iter().next(),
             inspection.damaged.iter().next_back(),
@@ -154,12 +168,11 @@ impl ObservedSlot<'_> {
         let current = view
             .get_volume(file.volume)
             .map_or(self.volume, |volume| volume);
+        inspection.truncate_at_release(&current.released);
         let known_damage = &self.volume.slots[self.slot.as_usize()].damaged;
         let mut new_ranges = Vec::from_iter(inspection.damaged.iter());
         new_ranges.retain(|range| {
-            current.get_slot_file(self.slot) == file
-                && !current.released.covers(range)
-                && !known_damage.covers(range)
+            current.get_slot_file(self.slot) == file && !known_damage.covers(range)
         });
         let kind = match inspection.invalid_proof_count {
             0 if new_ranges.is_empty() => return Ok(()),
@@ -239,5 +252,17 @@ mod tests {
             .await
             .unwrap();
         assert_eq!(inspection.damaged, vec![(0, SLOT_LENGTH)].into());
+    }
+
+    #[test]
+    fn live_records_after_a_concurrent_release_are_not_damage() {
+        let mut inspection = Inspection {
+            end: SLOT_LENGTH,
+            damaged: vec![(1000, 2000), (5000, SLOT_LENGTH)].into(),
+            invalid_proof_count: 0,
+        };
+        inspection.truncate_at_release(&vec![(2000, 3000), (5000, 9000)].into());
+        assert_eq!(inspection.damaged, vec![(1000, 2000)].into());
+        assert_eq!(inspection.end, 5000);
     }
 }

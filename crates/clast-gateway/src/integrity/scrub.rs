@@ -7,7 +7,7 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, FindingKind, MetadataError, ScrubProgress, ScrubRequest};
 use clast_planner::{Timestamp, Volume, VolumeId};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::coop::consume_budget;
@@ -145,39 +145,41 @@ async fn scrub_batch(
     let mut end = volume.committed_length;
     if let Some(range) = volume.released.find_gaps(offset..end).first() {
         let skipped_slots = &progress.skipped_slots;
-        let inspections = join_all(volume.iter_slots().map(|(slot, entry)| async move {
+        let observe_slot = |slot| ObservedSlot {
+            context,
+            view,
+            volume,
+            slot,
+        };
+        let inspections = try_join_all(volume.iter_slots().map(|(slot, entry)| async move {
             if !entry.is_available(view.topology()) {
-                return Ok((slot, None));
+                return Ok(None);
             }
-            let observed = ObservedSlot {
-                context,
-                view,
-                volume,
-                slot,
-            };
-            let was_skipped = skipped_slots.contains(&slot);
-            let timeout = if was_skipped {
+            let timeout = if skipped_slots.contains(&slot) {
                 RETRY_TIMEOUT
             } else {
                 AUDIT_TIMEOUT
             };
-            let inspection = observed
+            observe_slot(slot)
                 .inspect_range(range.clone(), get_batch_length(context.profile), timeout)
-                .await?;
-            if inspection.is_none() && !was_skipped {
-                observed
-                    .record_finding(
-                        observed.build_finding(FindingKind::MissingProof, range.clone()),
-                    )
-                    .await;
-            }
-            Ok::<_, MetadataError>((slot, inspection))
-        }));
+                .await
+        }))
+        .await?;
+        if volume.count_available_slots(view.topology()) > 0
+            && inspections.iter().all(Option::is_none)
+        {
+            // Without any answer the next record boundary is unknown, so the batch is repeated.
+            sleep(RETRY_TIMEOUT).await;
+            return Ok(());
+        }
         end = range.end;
-        for result in inspections.await {
-            let (slot, inspection) = result?;
+        for ((slot, entry), inspection) in volume.iter_slots().zip(inspections) {
             let Some(inspection) = inspection else {
-                progress.skipped_slots.insert(slot);
+                if progress.skipped_slots.insert(slot) && entry.is_available(view.topology()) {
+                    let observed = observe_slot(slot);
+                    let finding = observed.build_finding(FindingKind::MissingProof, range.clone());
+                    observed.record_finding(finding).await;
+                }
                 continue;
             };
             end = end.min(inspection.end);

@@ -9,7 +9,7 @@ use clast_node::{
     protocol::{Read, SlotError},
     record::get_record_length,
 };
-use clast_planner::{Node, SlotFileId, SlotIndex, SlotState, Topology, Volume, read::SlotStatus};
+use clast_planner::{Node, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_rpc::{CallError, Payload, TransportError};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
@@ -80,16 +80,12 @@ impl RecordSource<'_> {
 
     /// Returns the status of `slot` before any request, and starts a breaker trial if one is due.
     ///
-    /// A down or quarantined node and a damaged range are only suspect: the view may be stale, and
-    /// whatever they return is verified.
+    /// A down or quarantined node, a lost slot and a damaged range are only suspect: the view may be
+    /// stale, a disk may have returned, and whatever they return is verified.
     pub fn assess_slot(&self, slot: usize) -> SlotStatus {
         let entry = &self.volume.slots[slot];
         let breakers = &self.fetcher.context.circuit_breakers;
-        if entry.state != SlotState::Active {
-            SlotStatus::Failed
-        } else if !self.topology.is_readable(entry.node)
-            || entry.damaged.overlaps(&self.get_record_range())
-        {
+        if !entry.is_available(self.topology) || entry.damaged.overlaps(&self.get_record_range()) {
             SlotStatus::Suspect
         } else if breakers.is_suspect(entry.node) {
             if breakers.claim_trial(entry.node) {

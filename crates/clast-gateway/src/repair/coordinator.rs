@@ -19,6 +19,7 @@ use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
 use super::pacer::Pacer;
 use super::planning::{TargetPlanner, is_plan_obsolete};
+use super::reverification::ReverifiedRanges;
 use super::throttle::Throttle;
 use super::transfer::run_transfers;
 use super::{RepairError, build_schedule, is_assigned, wait_for_view};
@@ -101,17 +102,26 @@ impl Coordinator {
             .map(|assessment| (assessment.get_due_slots(Timestamp::now()), assessment))
             .filter(|(slots, _)| !slots.is_empty());
         let is_move = due_assessment.is_none();
-        let planned = match due_assessment {
+        let (planned, reverified) = match due_assessment {
             Some((slots, assessment)) => {
+                let (slots, reverified) = self
+                    .planner
+                    .select_repairable_slots(view.topology(), volume, slots)
+                    .await?;
                 let newcomers = history.select_newcomers(slots, |slots, failed_newcomers| {
                     self.planner
                         .select_newcomers(&view, volume, slots, failed_newcomers)
                 })?;
-                self.begin_transfers(&view, volume, &newcomers, assessment.is_critical)
-                    .await?
+                // A reverified slot spans its own row, but perhaps not a fresh one.
+                let must_keep_rows = || {
+                    !reverified.is_empty()
+                        || (assessment.is_critical && context.certifier.has_backlog())
+                };
+                let planned = self.begin_transfers(&view, volume, &newcomers, must_keep_rows);
+                (planned.await?, reverified)
             }
             None => match self.begin_moves(volume).await? {
-                Some(planned) => planned,
+                Some(planned) => (planned, ReverifiedRanges::default()),
                 None => return self.abort_transfers(volume).await,
             },
         };
@@ -124,7 +134,7 @@ impl Coordinator {
             biased;
             () = wait_for_view(context, detect_obsolescence) => return Err(RepairError::PlanObsolete),
             () = self.wait_until_repair_is_due(id), if is_move => return Err(RepairError::PlanObsolete),
-            result = run_transfers(self, &planned) => result?,
+            result = run_transfers(self, &planned, &reverified) => result?,
         }
         self.commit_transfers(&planned).await?;
         let slot_count = planned.transfers.len();
@@ -152,7 +162,7 @@ impl Coordinator {
             return Ok(None);
         }
         let planned = self
-            .begin_transfers(&view, volume, &newcomers, false)
+            .begin_transfers(&view, volume, &newcomers, || false)
             .await?;
         self.context.cluster.refresh().await?;
         Ok(Some(planned))
@@ -178,11 +188,11 @@ impl Coordinator {
         view: &ClusterView,
         volume: &Volume,
         newcomers: &[Newcomer],
-        is_critical: bool,
+        must_keep_rows: impl Fn() -> bool,
     ) -> Result<Arc<Volume>, MetadataError> {
         let targets = self
             .planner
-            .draw_certified_targets(view, volume, newcomers, is_critical)
+            .draw_certified_targets(view, volume, newcomers, must_keep_rows)
             .await;
         let targets = targets
             .into_iter()

@@ -25,6 +25,8 @@ use crate::integrity::ObservedSlot;
 pub(super) enum Diagnosis {
     /// Helpers have bad stored ranges, which the volume table now lists.
     Damage(Vec<(SlotIndex, Range<u64>)>),
+    /// A part of the span was released after it was planned.
+    Released,
     /// A traced run failed at this node or edge.
     Suspect(Suspect),
     /// The run was not traced, or a helper is down.
@@ -44,6 +46,7 @@ impl Span<'_> {
                 .await?;
             Ok(match self.traces.get(failure.chain_index) {
                 _ if !damage.is_empty() => Diagnosis::Damage(damage),
+                _ if self.has_released_range() => Diagnosis::Released,
                 Some(&trace) => Diagnosis::Suspect(self.find_suspect(failure, trace).await),
                 None => Diagnosis::Unknown,
             })
@@ -53,6 +56,15 @@ impl Span<'_> {
             _ = self.wait_for_helper_failure(chain) => Ok(Diagnosis::Unknown),
             diagnosis = diagnosis => diagnosis,
         }
+    }
+
+    fn has_released_range(&self) -> bool {
+        let context = &self.coordinator.context;
+        let Range { start, end } = self.plan.range;
+        let range = start..end.min(start + get_batch_length(context.profile));
+        let view = context.cluster.get_view();
+        view.get_volume(self.volume.id)
+            .is_some_and(|volume| volume.released.overlaps(&range))
     }
 
     fn select_audited_hops<'a>(&self, chain: &'a Chain, failure: &SpanFailure) -> &'a [Hop] {

@@ -12,6 +12,7 @@
 //! | `throttle`, `pacer` | Bound the traffic per node and per pair of sites, and yield to reads |
 //! | `coordinator` | One volume: begin, transfer, commit, and retry |
 //! | `planning` | Choose its newcomers and certified rows |
+//! | `reverification` | Audit its lost and damaged slots, if the others do not suffice |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
 //! | `collector` | Delete slot files that can never be current again |
@@ -24,6 +25,7 @@ mod metrics;
 mod pacer;
 mod planning;
 mod queue;
+mod reverification;
 mod scheduler;
 mod span;
 mod stuck;

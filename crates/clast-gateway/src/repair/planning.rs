@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, Target, apply_targets,
-    choose_newcomers, draw_targets, list_draining_slots,
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target,
+    UnrepairableRange, apply_targets, choose_newcomers, draw_targets, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
 use parking_lot::Mutex;
 
 use super::RepairError;
+use super::reverification::ReverifiedRanges;
 use crate::context::Context;
 
 /// The number of rejected draws after which the rows are restored exactly.
@@ -100,52 +101,75 @@ impl TargetPlanner {
         }
     }
 
-    /// Assigns nodes to those of `slots` that can be repaired, and fails only if none can.
+    /// Returns those of `slots` that can be repaired, and the marked ranges that this relies on.
+    /// Fails only if there are none.
+    pub async fn select_repairable_slots(
+        &self,
+        topology: &Topology,
+        volume: &Volume,
+        mut slots: Vec<SlotIndex>,
+    ) -> Result<(Vec<SlotIndex>, ReverifiedRanges), UnrepairableRange> {
+        let check_slot = |volume: &Volume, slot| {
+            let planner = ChainPlanner {
+                profile: self.context.profile,
+                topology,
+                volume,
+                exclusions: &Exclusions::default(),
+            };
+            planner.check_slot(slot)
+        };
+        if slots.iter().all(|&slot| check_slot(volume, slot).is_ok()) {
+            return Ok((slots, ReverifiedRanges::default()));
+        }
+        let reverified = ReverifiedRanges::audit_volume(&self.context, topology, volume).await;
+        let (cleared, mut last_error) = (reverified.clear_marks(volume), None);
+        slots.retain(|&slot| {
+            check_slot(&cleared, slot)
+                .map_err(|error| last_error = Some(error))
+                .is_ok()
+        });
+        match last_error {
+            Some(error) if slots.is_empty() => Err(error),
+            _ => Ok((slots, reverified)),
+        }
+    }
+
+    /// Assigns nodes to `slots`, and fails only if none of them gets one.
     pub fn select_newcomers(
         &self,
         view: &ClusterView,
         volume: &Volume,
-        mut slots: Vec<SlotIndex>,
+        slots: Vec<SlotIndex>,
         failed_newcomers: &BTreeSet<NodeId>,
     ) -> Result<Vec<Newcomer>, RepairError> {
         let (profile, topology) = (self.context.profile, view.topology());
-        let planner = ChainPlanner {
-            profile,
-            topology,
-            volume,
-            exclusions: &Exclusions::default(),
-        };
-        let mut last_error = None;
-        slots.retain(|&slot| {
-            planner
-                .check_slot(slot)
-                .map_err(|error| last_error = Some(error))
-                .is_ok()
-        });
+        let space =
+            SpaceRequirements::new(volume, view.volumes_with_transfers().map(AsRef::as_ref));
         let newcomers = choose_newcomers(
             profile,
             topology,
             volume,
             &slots,
             |node| {
-                !failed_newcomers.contains(&node.id) && can_store(node, volume.get_stored_length())
+                !failed_newcomers.contains(&node.id)
+                    && can_store(node, space.get_required_bytes(node.id))
             },
             |node| view.count_node_volumes(node),
             &mut rand::rng(),
         );
-        match last_error {
-            Some(error) if slots.is_empty() => Err(error.into()),
-            _ if newcomers.is_empty() => Err(describe_missing_newcomer(topology, volume, slots[0])),
-            _ => Ok(newcomers),
+        if newcomers.is_empty() {
+            return Err(describe_missing_newcomer(topology, volume, slots[0]));
         }
+        Ok(newcomers)
     }
 
+    /// Restores the rows exactly as soon as `must_keep_rows` returns true.
     pub async fn draw_certified_targets(
         &self,
         view: &ClusterView,
         volume: &Volume,
         newcomers: &[Newcomer],
-        is_critical: bool,
+        must_keep_rows: impl Fn() -> bool,
     ) -> Vec<Target> {
         let Context {
             profile,
@@ -164,7 +188,7 @@ impl TargetPlanner {
             )
         };
         for draw_index in 0..MAX_DRAW_COUNT {
-            if is_critical && certifier.has_backlog() {
+            if must_keep_rows() {
                 break;
             }
             let targets = draw(Some(config.repair_mode), draw_index);

@@ -46,16 +46,21 @@ impl RepairQueue {
         }
     }
 
-    /// Removes and returns the volume with the highest priority among those due at `now`.
-    pub fn pop_due_volume(&mut self, now: Timestamp) -> Option<VolumeId> {
+    /// Removes and returns the volume with the highest priority among those due at `now`, if it
+    /// satisfies `may_start`.
+    pub fn pop_due_volume(
+        &mut self,
+        now: Timestamp,
+        may_start: impl Fn(&RepairPriority) -> bool,
+    ) -> Option<VolumeId> {
         while let Some(&(start_time, priority)) = self.waiting.first()
             && start_time <= now
         {
             self.waiting.pop_first();
             self.due.insert(priority);
         }
-        let volume = self.due.pop_first()?.volume;
-        self.entries.remove(&volume);
+        let volume = self.due.first().copied().filter(may_start)?.volume;
+        self.remove_volume(volume);
         Some(volume)
     }
 
@@ -104,7 +109,7 @@ mod tests {
     }
 
     fn drain_due_volumes(queue: &mut RepairQueue, now_ms: u64) -> Vec<u64> {
-        std::iter::from_fn(|| queue.pop_due_volume(Timestamp(now_ms)))
+        std::iter::from_fn(|| queue.pop_due_volume(Timestamp(now_ms), |_| true))
             .map(|id| id.0)
             .collect()
     }

@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, VolumeId};
@@ -23,6 +24,8 @@ use crate::context::Context;
 
 /// The number of volumes that one gateway repairs at a time.
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
+/// Further workers for critical volumes. The others may be paced by reads for hours.
+const RESERVED_WORKER_COUNT: usize = 8;
 /// A move starts only while fewer volumes are running, which leaves workers free for repair.
 const MAX_MOVING_VOLUME_COUNT: usize = 4;
 
@@ -159,15 +162,14 @@ impl Scheduler {
         }
     }
 
-    /// Fills the free workers. If one stays free, returns when the next volume is due.
+    /// Fills the free workers, and returns when the next volume is due.
     fn start_due_repairs(&mut self, now: Timestamp) -> Option<Timestamp> {
-        while self.tasks.len() < MAX_RUNNING_VOLUME_COUNT {
-            let Some(volume) = self.queue.pop_due_volume(now) else {
-                return self.queue.get_next_start_time();
-            };
+        while let Some(volume) = self.queue.pop_due_volume(now, |priority| {
+            has_free_worker(self.context.profile, priority, self.tasks.len())
+        }) {
             self.spawn_worker(volume);
         }
-        None
+        self.queue.get_next_start_time()
     }
 
     fn start_move(&mut self) {
@@ -234,6 +236,15 @@ impl Scheduler {
     }
 }
 
+fn has_free_worker(profile: Profile, priority: &RepairPriority, running_count: usize) -> bool {
+    let reserved_count = if priority.is_critical(profile) {
+        RESERVED_WORKER_COUNT
+    } else {
+        0
+    };
+    running_count < MAX_RUNNING_VOLUME_COUNT + reserved_count
+}
+
 /// Returns the nodes that are new in `view`, or whose liveness, membership or quarantine changed.
 fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
     if Arc::ptr_eq(view.topology(), previous.topology()) {
@@ -247,4 +258,30 @@ fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
         })
         .map(|node| node.id)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_critical_volume_starts_while_the_ordinary_workers_are_busy() {
+        let mut queue = RepairQueue::default();
+        for (id, available_slot_count) in [(1, 40), (2, 39)] {
+            let volume = VolumeId(id);
+            queue.insert_volume(
+                RepairPriority {
+                    available_slot_count,
+                    volume,
+                },
+                Timestamp(0),
+            );
+        }
+        let started = [16, 8, 8, 7].map(|running_count| {
+            queue.pop_due_volume(Timestamp(0), |priority| {
+                has_free_worker(Profile::DEFAULT, priority, running_count)
+            })
+        });
+        assert_eq!(started, [None, Some(VolumeId(2)), None, Some(VolumeId(1))]);
+    }
 }

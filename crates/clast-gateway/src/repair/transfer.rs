@@ -24,6 +24,7 @@ use super::RepairError;
 use super::coordinator::Coordinator;
 use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
+use super::reverification::ReverifiedRanges;
 use super::span::{Span, SpanFailure};
 use crate::audit::get_batch_length;
 
@@ -39,6 +40,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) async fn run_transfers(
     coordinator: &Coordinator,
     volume: &Arc<Volume>,
+    reverified: &ReverifiedRanges,
 ) -> Result<(), RepairError> {
     // An audited prefix is never written again, so only transfers with equal ones share a chain.
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
@@ -57,6 +59,7 @@ pub(super) async fn run_transfers(
         let transfer = GroupTransfer {
             coordinator,
             volume,
+            reverified,
             transfers,
             audited_length,
             checkpoint_time: Instant::now(),
@@ -73,6 +76,7 @@ pub(super) async fn run_transfers(
 struct GroupTransfer<'a> {
     coordinator: &'a Coordinator,
     volume: &'a Arc<Volume>,
+    reverified: &'a ReverifiedRanges,
     transfers: Vec<&'a Transfer>,
     audited_length: u64,
     checkpoint_time: Instant,
@@ -170,6 +174,7 @@ impl<'a> GroupTransfer<'a> {
         range: Range<u64>,
         is_traced: bool,
     ) -> Result<RangePlan, RepairError> {
+        let volume = &*self.reverified.clear_marks(volume);
         let plan_range = |exclusions| {
             let planner = ChainPlanner {
                 profile: self.coordinator.context.profile,
@@ -255,6 +260,7 @@ impl<'a> GroupTransfer<'a> {
                         .insert(range);
                 }
             }
+            Diagnosis::Released => {}
             Diagnosis::Suspect(suspect) => {
                 exclude_suspect(&mut self.exclusions, suspect, profile.tolerance())
             }

@@ -11,7 +11,7 @@ use clast_metadata::ChunkRef;
 use clast_node::protocol::{Append, Deallocate, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
 use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
-use clast_rpc::{Method, Payload, Peer};
+use clast_rpc::{CallError, Method, Payload, Peer};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -61,6 +61,7 @@ impl Batch {
 #[error("{cause}")]
 pub(super) struct HolderError {
     pub(super) nodes: Vec<NodeId>,
+    pub(super) is_disk_full: bool,
     cause: String,
 }
 
@@ -87,6 +88,7 @@ impl Appender {
             let peer = topology.get_node(slot.node).map(get_peer);
             peer.ok_or_else(|| HolderError {
                 nodes: vec![slot.node],
+                is_disk_full: false,
                 cause: format!("holder {} is not in the node table", slot.node),
             })
         });
@@ -205,7 +207,12 @@ impl Appender {
             match timeout_at(deadline, calls.next()).await {
                 Ok(None) => return Ok(()),
                 Ok(Some((slot, Ok(_)))) => pending_slots.remove(&slot),
-                Ok(Some((slot, Err(error)))) => return Err(self.describe_failure([slot], error)),
+                Ok(Some((slot, Err(error)))) => {
+                    return Err(HolderError {
+                        is_disk_full: error == CallError::Remote(SlotError::DiskFull),
+                        ..self.describe_failure([slot], error)
+                    });
+                }
                 Err(_) => {
                     let cause = format!("no response in {:.1?}", started_at.elapsed());
                     return Err(self.describe_failure(pending_slots, cause));
@@ -227,6 +234,7 @@ impl Appender {
             .unzip();
         HolderError {
             nodes,
+            is_disk_full: false,
             cause: format!("{}: {cause}", names.join(", ")),
         }
     }

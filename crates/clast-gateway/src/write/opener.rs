@@ -25,6 +25,13 @@ use crate::context::Context;
 /// How long a node that failed a probe or an append is kept out of volumes.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
 
+/// How long a volume with a slot on a full disk is not reopened. Its holder may have other disks, and
+/// then still reports free space.
+const FULL_DISK_PERIOD: Duration = Duration::from_hours(24);
+
+/// Bounds the volumes that one node can make a gateway abandon in that period.
+const MAX_FULL_VOLUMES_PER_NODE: usize = 16;
+
 /// A starting cluster is taken as complete when no node has come up for this long.
 const STARTUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
 
@@ -64,6 +71,8 @@ pub(super) struct Opener {
     context: Arc<Context>,
     /// The time of each node's latest failure.
     suspects: Mutex<HashMap<NodeId, Instant>>,
+    /// The holder that refused an append to each volume for lack of space, and when.
+    full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
     /// Volumes between their opening and their confirmed seal.
     owned_volumes: Arc<Mutex<HashSet<VolumeId>>>,
     startup: Mutex<Option<Startup>>,
@@ -74,6 +83,7 @@ impl Opener {
         Self {
             context,
             suspects: Mutex::default(),
+            full_volumes: Mutex::default(),
             owned_volumes: Arc::default(),
             startup: Mutex::new(Some(Startup {
                 node_count: 0,
@@ -86,6 +96,17 @@ impl Opener {
     pub(super) fn suspect_nodes(&self, nodes: &[NodeId]) {
         let failures = nodes.iter().map(|&node| (node, Instant::now()));
         self.suspects.lock().extend(failures);
+    }
+
+    pub(super) fn record_full_disk(&self, volume: VolumeId, node: NodeId) {
+        let mut volumes = self.full_volumes.lock();
+        let count = volumes
+            .values()
+            .filter(|(holder, _)| *holder == node)
+            .count();
+        if count < MAX_FULL_VOLUMES_PER_NODE {
+            volumes.insert(volume, (node, Instant::now()));
+        }
     }
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
@@ -152,6 +173,7 @@ impl Opener {
         let metadata = &self.context.metadata;
         let matrix = self.get_template_matrix().await?;
         (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
+        (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
         loop {
             let view = self.context.cluster.get_view();
             let Candidate {
@@ -227,7 +249,9 @@ impl Opener {
         view.volumes_by_length()
             .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
             .filter(|volume| {
-                volume.owner.is_none() && view.security().has_current_tag_key(volume.id)
+                volume.owner.is_none()
+                    && view.security().has_current_tag_key(volume.id)
+                    && !self.full_volumes.lock().contains_key(&volume.id)
             })
     }
 

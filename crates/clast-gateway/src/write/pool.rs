@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_node::record::ChunkKind;
+use clast_planner::VolumeId;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -211,16 +212,19 @@ impl VolumePool {
         self.context.spawn(async move {
             if let Err(error) = task.run(&pool.committer).await {
                 tracing::info!(%volume, %error, "closing a volume before it is full");
-                pool.handle_volume_error(&error);
+                pool.handle_volume_error(volume, &error);
             }
             pool.opener.seal_volume(volume, write_epoch);
             task.discard_uncommitted_records().await;
         });
     }
 
-    fn handle_volume_error(&self, error: &VolumeError) {
+    fn handle_volume_error(&self, volume: VolumeId, error: &VolumeError) {
         if let VolumeError::Holder(error) = error {
             self.opener.suspect_nodes(&error.nodes);
+            if error.is_disk_full {
+                self.opener.record_full_disk(volume, error.nodes[0]);
+            }
             // Otherwise a chunk could wait for the same stalled holder in one volume after another.
             let mut state = self.state.lock();
             (state.volumes).retain(|volume| !volume.has_any_holder(&error.nodes));

@@ -1,7 +1,6 @@
 //! The condition of slot files: what each node must hold, and reports of loss and damage.
 //!
-//! A report names a generation, so it has no effect once the slot has been replaced. A late
-//! duplicate can repeat a report that an audit has since withdrawn, which only costs a repair.
+//! A report names a generation, so it has no effect once the slot has been replaced.
 
 use std::ops::Range;
 
@@ -17,7 +16,8 @@ use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::{ExpectedSlot, ExpectedSlotState, NodeSlots, Rejection};
 
-const VOLUMES_PER_PAGE: usize = 512;
+/// A page fits in a message even if each volume has the most released ranges.
+const VOLUMES_PER_PAGE: usize = 128;
 
 pub(super) fn find_node_id(view: &ReadView, name: &str) -> Outcome<NodeId> {
     Ok(NodeId(

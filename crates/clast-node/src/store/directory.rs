@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use clast_planner::SlotFileId;
+use clast_planner::placement::compute_reserve_bytes;
 use clast_rpc::Identity;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -126,6 +127,21 @@ impl DataDirectory {
         self.free_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns the space that slot files may take, as of the last measurement.
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.free_bytes()
+            .saturating_sub(compute_enforced_reserve(self.capacity_bytes()))
+    }
+
+    /// Fails with `ENOSPC` unless slot files may take `length` more bytes. Blocks.
+    pub fn check_space(&self, length: u64) -> io::Result<()> {
+        self.measure_space()?;
+        if self.get_usable_bytes() < length {
+            return Err(rustix::io::Errno::NOSPC.into());
+        }
+        Ok(())
+    }
+
     pub fn is_failed(&self) -> bool {
         self.failed.load(Ordering::Relaxed)
     }
@@ -185,6 +201,12 @@ impl DataDirectory {
     }
 }
 
+/// Gateways stop at a node's reserve, but they act concurrently and do not see single disks. Half of
+/// it is therefore enforced on each disk, so that the Raft store can still grow.
+pub(super) fn compute_enforced_reserve(capacity_bytes: u64) -> u64 {
+    compute_reserve_bytes(capacity_bytes) / 2
+}
+
 fn ensure_stamp(directory: &Path, identity: &Identity) -> Result<(), DirectoryError> {
     let path = directory.join(STAMP_FILE_NAME);
     let Identity {
@@ -220,4 +242,29 @@ fn ensure_stamp(directory: &Path, identity: &Identity) -> Result<(), DirectoryEr
         });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::Profile;
+    use clast_rpc::{Authority, Role};
+
+    use super::*;
+
+    #[test]
+    fn slot_files_may_not_take_the_last_free_space() {
+        let path = tempfile::tempdir().unwrap();
+        let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+        let bundle = authority.issue(Role::Node, "node", "site").unwrap();
+        let directory = DataDirectory::open(path.path(), bundle.identity()).unwrap();
+        directory.check_space(1).unwrap();
+        let error = directory
+            .check_space(directory.capacity_bytes())
+            .unwrap_err();
+        assert_eq!(disk::classify_error(&error), FaultKind::Full);
+
+        directory.capacity_bytes.store(1 << 40, Ordering::Relaxed);
+        directory.free_bytes.store(600 << 20, Ordering::Relaxed);
+        assert_eq!(directory.get_usable_bytes(), 88 << 20);
+    }
 }

@@ -25,8 +25,8 @@ use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use rustix::process::{Resource, getrlimit};
 
-use self::directory::DataDirectory;
 pub use self::directory::DirectoryError;
+use self::directory::{DataDirectory, compute_enforced_reserve};
 pub use self::scanner::{RecordScanner, ScanEntry};
 use self::slot_file::SlotContext;
 pub use self::slot_file::SlotFile;
@@ -189,15 +189,15 @@ impl Store {
             .iter_usable_directories()
             .map(|directory| (directory.device(), directory))
             .collect();
+        let sum = |get_bytes: fn(&DataDirectory) -> u64| -> u64 {
+            devices.values().map(|directory| get_bytes(directory)).sum()
+        };
+        let capacity = sum(DataDirectory::capacity_bytes);
+        // Gateways subtract one reserve per node, so those of further disks must not count as free.
+        let max_free = sum(DataDirectory::get_usable_bytes) + compute_enforced_reserve(capacity);
         SpaceUsage {
-            capacity: devices
-                .values()
-                .map(|directory| directory.capacity_bytes())
-                .sum(),
-            free: devices
-                .values()
-                .map(|directory| directory.free_bytes())
-                .sum(),
+            capacity,
+            free: sum(DataDirectory::free_bytes).min(max_free),
             used: self.slots.read().values().map(|slot| slot.length()).sum(),
         }
     }
@@ -222,7 +222,7 @@ impl Store {
             if directory.is_failed() {
                 0
             } else {
-                directory.free_bytes() + 1
+                directory.get_usable_bytes() + 1
             }
         };
         let choice = self

@@ -240,6 +240,10 @@ impl SlotFile {
         records: &[&[u8]],
         offset: u64,
     ) -> Result<(), SlotError> {
+        let length = records.iter().map(|bytes| bytes.len() as u64).sum();
+        self.directory
+            .check_space(length)
+            .map_err(|error| self.handle_error(error))?;
         let mut position = HEADER_LENGTH + offset;
         let is_large = |bytes: &[u8]| bytes.len() >= MIN_DIRECT_WRITE_LENGTH;
         for run in records.chunk_by(|left, right| is_large(left) == is_large(right)) {

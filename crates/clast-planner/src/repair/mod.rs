@@ -29,7 +29,7 @@ pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
 pub use exclusions::Exclusions;
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
-pub use newcomers::{Newcomer, choose_newcomers};
+pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
 pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};
 

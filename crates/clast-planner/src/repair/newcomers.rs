@@ -1,5 +1,7 @@
 //! Assigns a node to each slot under repair.
 
+use std::collections::BTreeMap;
+
 use clast_codec::Profile;
 use rand::Rng;
 
@@ -14,6 +16,49 @@ pub struct Newcomer {
     pub slot: SlotIndex,
     /// Its next holder.
     pub node: NodeId,
+}
+
+/// The free space that each node needs in order to become a newcomer of one volume.
+pub struct SpaceRequirements {
+    slot_length: u64,
+    /// The nodes that have a transfer under way.
+    bytes_by_node: BTreeMap<NodeId, u64>,
+}
+
+impl SpaceRequirements {
+    /// A node needs room for a slot of `volume` and for the rest of its transfers in
+    /// `volumes_with_transfers`. To resume a transfer of `volume`, it needs room only for that one.
+    pub fn new<'a>(
+        volume: &Volume,
+        volumes_with_transfers: impl Iterator<Item = &'a Volume>,
+    ) -> Self {
+        let (slot_length, mut bytes_by_node) = (volume.get_stored_length(), BTreeMap::new());
+        for (node, length) in volumes_with_transfers.flat_map(iter_remaining_lengths) {
+            *bytes_by_node.entry(node).or_insert(slot_length) += length;
+        }
+        bytes_by_node.extend(iter_remaining_lengths(volume));
+        Self {
+            slot_length,
+            bytes_by_node,
+        }
+    }
+
+    /// Returns the bytes that `node` must be able to store.
+    pub fn get_required_bytes(&self, node: NodeId) -> u64 {
+        *self.bytes_by_node.get(&node).unwrap_or(&self.slot_length)
+    }
+}
+
+fn iter_remaining_lengths(volume: &Volume) -> impl Iterator<Item = (NodeId, u64)> {
+    volume.transfers.iter().map(|transfer| {
+        let gaps = volume
+            .released
+            .find_gaps(transfer.audited_length..volume.committed_length);
+        (
+            transfer.node,
+            gaps.iter().map(|gap| gap.end - gap.start).sum(),
+        )
+    })
 }
 
 /// Chooses a newcomer for each of `slots` within I3, and returns them in slot order. A slot for

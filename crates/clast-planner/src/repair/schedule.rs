@@ -50,6 +50,11 @@ impl RepairPriority {
             volume: volume.id,
         }
     }
+
+    /// Returns whether at most one more loss is tolerated.
+    pub fn is_critical(&self, profile: Profile) -> bool {
+        profile.slot_count() - self.available_slot_count + 1 >= profile.tolerance()
+    }
 }
 
 /// The repair that one volume needs.
@@ -101,8 +106,7 @@ impl<'a> RepairSchedule<'a> {
     /// depend on the time, so it holds until the volume or the topology changes.
     pub fn assess_volume(&self, volume: &Volume) -> Option<Assessment> {
         let priority = RepairPriority::new(volume, self.topology);
-        let down_slot_count = volume.slots.len() - priority.available_slot_count;
-        let is_critical = down_slot_count + 1 >= self.profile.tolerance();
+        let is_critical = priority.is_critical(self.profile);
         let due_times: Vec<_> = volume
             .iter_slots()
             .filter_map(|(slot, _)| Some((slot, self.get_due_time(volume, slot, is_critical)?)))

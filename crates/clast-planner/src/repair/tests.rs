@@ -546,3 +546,24 @@ fn repair_mode_parses_in_any_letter_case() {
             .contains("\"exact\"")
     );
 }
+
+#[test]
+fn required_space_counts_only_the_unfinished_part_of_transfers() {
+    let idle = Cluster::new(0).volume;
+    let mut staged = idle.clone();
+    staged.released.insert(900..VOLUME_LENGTH);
+    staged.transfers.push(Transfer {
+        slot: SlotIndex(0),
+        node: NodeId(98),
+        generation: Generation(2),
+        row: Vec::new(),
+        audited_length: 600,
+    });
+    for (volume, expected) in [(&staged, [300, 900]), (&idle, [1300, 1000])] {
+        let requirements = SpaceRequirements::new(volume, [&staged].into_iter());
+        assert_eq!(
+            [98, 99].map(|id| requirements.get_required_bytes(NodeId(id))),
+            expected
+        );
+    }
+}
