@@ -115,7 +115,22 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-          action: Issue a new bundle with `clast cluster issue`, and restart it. Check the nodes' bundles too.
+          action: Issue a new bundle with `clast cluster issue`, and restart it.
+      - alert: ClastNodeCertificateExpiring
+        expr: min by (node) (clast_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}"
+          action: Issue a new bundle with `clast cluster issue`, and restart the node.
+      - alert: ClastClockSkew
+        expr: >
+          max by (node) (abs(clast_node_time_seconds - timestamp(clast_node_time_seconds))) > 300
+          or abs(clast_cluster_gateway_time_seconds - timestamp(clast_cluster_gateway_time_seconds)) > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ or $labels.node $labels.instance }} is wrong by {{ $value | humanizeDuration }}"
+          action: Synchronize it. Above 15 minutes, a gateway refuses S3 requests and a node refuses repairs.
       - alert: ClastReadsFailing
         expr: sum(rate(clast_read_failures_total[5m])) / sum(rate(clast_read_requests_total[5m])) > 0.001
         for: 5m

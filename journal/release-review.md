@@ -6,7 +6,7 @@
 |---|---|
 | `cargo install --locked --git file://...`, then `clast demo` elsewhere, with 2 cores, a hard limit of 1,024 descriptors and the portable kernel | 34 s on a loaded machine; at most 199 descriptors in a process, and 1.0 GiB PSS in all. Memory was sampled, not limited. It was 0.6 GiB before mimalloc |
 | That program under `qemu-x86_64 -cpu qemu64,-sse3,-cx16,-lahf-lm`: 10 nodes, a gateway and the client, with TLS | Upload, degraded read, time query, fresh repair and scrub pass. `demo` would prove nothing here, because its child processes leave the emulator |
-| `systemd-analyze verify`, and both `ExecStart` lines as the `clast` user with the manual's files and a read-only `/etc` | Pass. A removed node exits with 1, so its unit must be disabled. The units did not run under systemd itself |
+| `systemd-analyze verify`, and both `ExecStart` lines as the `clast` user with the manual's files and a read-only `/etc` | Pass. A removed node exits with 1, so its unit must be disabled. |
 | The manual's client and operator commands | Pass. The `pip install` of the waveform benchmark downgraded a package of the tests |
 
 The tests needed micromamba, which few users have.
@@ -45,7 +45,7 @@ All are now refused. An expired key got 503 from the FDSN services, which asks f
 | The two versions of ListObjects share 13 lines | Kept: they fill different generated types |
 | Nodes and Raft each have their own atomic file write | Kept: they share no crate whose job is files |
 
-## Installation
+## Under systemd
 
 Both units ran under systemd 252 in private namespaces: a killed node was restarted, a file survived a restart of the
 gateway, and both stopped with status 0. `clast demo` passed on 2 cores with 1,024 descriptors under a memory limit of

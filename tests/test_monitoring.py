@@ -4,7 +4,9 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
+from urllib.parse import quote
 
 import pytest
 from selenium import webdriver
@@ -113,6 +115,44 @@ def test_every_named_metric_exists(small_cluster, path):
     actual = {series.partition("{")[0] for series in fetch_metrics(small_cluster)}
     assert len(expected) > 15
     assert expected - actual == set()
+
+
+@pytest.fixture
+def prometheus_url(small_cluster, tmp_path):
+    """A Prometheus server that scrapes the gateway and evaluates the alert rules."""
+    targets = [{"targets": [small_cluster.admin_endpoint.removeprefix("http://")]}]
+    config = {
+        "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
+        "rule_files": [str(REPOSITORY_ROOT / "deploy/alerts.yml")],
+        "scrape_configs": [
+            {"job_name": path, "metrics_path": path, "static_configs": targets}
+            for path in ("/metrics", "/metrics/nodes")
+        ],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    command = [REPOSITORY_ROOT / ".tools/bin/prometheus", f"--web.listen-address={address}"]
+    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
+        assert any("Server is ready" in line for line in process.stderr)
+        yield f"http://{address}/api/v1"
+        process.kill()
+
+
+def test_prometheus_scrapes_the_cluster_and_evaluates_every_rule(prometheus_url):
+    def count_series(query):
+        response = send_request("GET", f"{prometheus_url}/query?query={quote(query)}")
+        return len(response.json()["data"]["result"])
+
+    def are_rules_healthy():
+        groups = send_request("GET", f"{prometheus_url}/rules").json()["data"]["groups"]
+        return {rule["health"] for group in groups for rule in group["rules"]} == {"ok"}
+
+    wait_until(lambda: count_series("up == 1") == 2, "both paths are scraped")
+    wait_until(are_rules_healthy, "every rule has been evaluated without an error")
+    assert count_series("abs(clast_cluster_gateway_time_seconds - time()) < 300") == 1
+    assert count_series("abs(clast_node_time_seconds - time()) < 300") == 9
+    assert count_series("clast_node_certificate_expiry_timestamp_seconds > time() + 86400") == 9
 
 
 def test_logs_are_json_lines(small_cluster):

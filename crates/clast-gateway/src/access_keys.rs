@@ -164,7 +164,7 @@ pub(crate) async fn install_initial_key(context: &Context) -> Result<(), Metadat
     if stored.revoked || !has_same_secret {
         tracing::warn!(
             access_key = pair.access_key,
-            "initial_access_key is ignored: its ID was revoked or has another secret"
+            "admin_key_file is ignored: its access_key was revoked or has another secret_key"
         );
     }
     Ok(())

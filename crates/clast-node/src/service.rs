@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_codec::Profile;
-use clast_planner::SlotFileId;
+use clast_planner::{SlotFileId, Timestamp};
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
@@ -18,8 +18,8 @@ use crate::metrics::RequestCounters;
 use crate::protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Deallocate, DeleteSlot,
     Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlotHeaders, ListSlots, MAX_READ_LENGTH,
-    NodeMetrics, NodeReport, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain, SlotError,
-    SurveySlot,
+    NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain,
+    SlotError, SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
@@ -88,7 +88,15 @@ impl StorageNode {
         });
         self.register_method(router, async |node, _, _: GetMetrics, _| {
             let (report, operations) = (node.build_report(), node.request_counters.get_totals());
-            add_empty_payload(Ok(NodeMetrics { report, operations }))
+            let times = Some(NodeTimes {
+                now: Timestamp::now(),
+                certificate_expiry: node.bundle.certificate().expires_at.into(),
+            });
+            add_empty_payload(Ok(NodeMetrics {
+                report,
+                operations,
+                times,
+            }))
         });
         self.register_method(router, async |node, _, request: OpenSlot, _| {
             add_empty_payload(node.open_slot(request).await)

@@ -27,6 +27,9 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use runtime::run_async;
 
+/// Tells a service manager not to restart a gateway, which would supersede its replacement.
+const SUPERSEDED_EXIT_STATUS: u8 = 3;
+
 /// An S3-compatible archive that stores files as network-coded fragments
 #[derive(Parser)]
 #[command(name = "clast", version, args_override_self = true)]
@@ -140,5 +143,8 @@ fn main() -> ExitCode {
     if !is_output_closed {
         eprintln!("error: {error:#}");
     }
-    ExitCode::FAILURE
+    match error.downcast_ref() {
+        Some(clast_api::ServeError::Superseded) => ExitCode::from(SUPERSEDED_EXIT_STATUS),
+        _ => ExitCode::FAILURE,
+    }
 }

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use clast_node::protocol::{GetMetrics, NodeMetrics, NodeReport, OperationCounters};
-use clast_planner::Membership;
+use clast_node::protocol::{GetMetrics, NodeMetrics, NodeReport, NodeTimes, OperationCounters};
+use clast_planner::{Membership, Timestamp};
 use clast_rpc::Payload;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -25,6 +25,7 @@ struct Definition<T>(&'static str, MetricType, &'static str, fn(&T) -> f64);
 #[rustfmt::skip]
 const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("metadata_available", Gauge, "Whether the cluster group answered", |status| status.is_current.into()),
+    Definition("gateway_time_seconds", Gauge, "Unix time on this gateway's clock", |_| (Timestamp::now().0 / 1000) as f64),
     Definition("tolerance", Gauge, "Node losses that a healthy volume survives", |status| status.profile.tolerance() as f64),
     Definition("loss_margin", Gauge, "Further node losses that the weakest volume survives", |status| status.durability.min_loss_margin as f64),
     Definition("volumes", Gauge, "Volumes", |status| status.volume_count as f64),
@@ -65,6 +66,12 @@ const NODE_METRICS: &[Definition<NodeReport>] = &[
     Definition("lost_slots", Gauge, "Slot files that are missing, stale or on a failed disk", |node| node.lost_slots.len() as f64),
     Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |node| node.repair_traffic.transferred_bytes as f64),
     Definition("repair_cross_site_bytes", Counter, "Bytes sent to other sites in recode chains", |node| node.repair_traffic.cross_site_bytes as f64),
+];
+
+#[rustfmt::skip]
+const TIME_METRICS: &[Definition<NodeTimes>] = &[
+    Definition("time_seconds", Gauge, "Unix time on the node's clock", |times| (times.now.0 / 1000) as f64),
+    Definition("certificate_expiry_timestamp_seconds", Gauge, "Unix time at which the node's certificate expires", |times| (times.certificate_expiry.0 / 1000) as f64),
 ];
 
 #[rustfmt::skip]
@@ -130,13 +137,9 @@ impl Collector for StatusReport {
 }
 
 fn get_group_state(status: &StatusReport, group: &RaftGroupReport) -> GroupState {
-    let live_voters = status
-        .nodes
-        .iter()
-        .filter(|node| node.is_up && group.voters.contains(&node.name));
     GroupState {
         has_leader: group.leader.is_some(),
-        quorum_margin: live_voters.count() as f64 - (group.voters.len() / 2 + 1) as f64,
+        quorum_margin: group.compute_quorum_margin(&status.nodes) as f64,
     }
 }
 
@@ -153,6 +156,10 @@ impl Collector for NodeResponses {
         let nodes = responses.filter_map(|(labels, response)| Some((labels, response.as_ref()?)));
         let reports = nodes.clone().map(|(labels, node)| (labels, &node.report));
         encode_families(&mut encoder, NODE_METRICS, reports)?;
+        let times = nodes
+            .clone()
+            .filter_map(|(labels, node)| Some((labels, node.times.as_ref()?)));
+        encode_families(&mut encoder, TIME_METRICS, times)?;
         let operations = nodes.flat_map(|(labels, node)| {
             node.operations.iter().map(move |(operation, counters)| {
                 (

@@ -93,6 +93,16 @@ pub struct RaftGroupReport {
     pub voters: Vec<String>,
 }
 
+impl RaftGroupReport {
+    /// Returns the number of voters that are up in `nodes`, minus a majority.
+    pub(super) fn compute_quorum_margin(&self, nodes: &[NodeReport]) -> i64 {
+        let live_voters = nodes
+            .iter()
+            .filter(|node| node.is_up && self.voters.contains(&node.name));
+        live_voters.count() as i64 - (self.voters.len() / 2 + 1) as i64
+    }
+}
+
 /// The state of one storage node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {

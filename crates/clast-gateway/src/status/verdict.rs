@@ -35,7 +35,7 @@ pub enum Safety {
     AtRisk,
     /// The usable slots cannot decode some chunk.
     Unreadable,
-    /// The `cluster` group did not answer.
+    /// The `cluster` group did not answer, or a catalog shard has lost its quorum.
     #[default]
     Unknown,
 }
@@ -51,7 +51,10 @@ impl Verdict {
             Safety::Unknown => "The state of the data is unknown",
         };
         let mut actions = Vec::from_iter(advise_on_quorum(report));
-        if matches!(safety, Safety::AtRisk | Safety::Unreadable) {
+        if matches!(
+            safety,
+            Safety::AtRisk | Safety::Unreadable | Safety::Unknown
+        ) {
             actions.push("Do not stop, wipe or remove any node, even one that is down.".into());
         }
         actions.extend(advise_on_nodes(report, repair_delay));
@@ -97,11 +100,19 @@ fn explain_safety(report: &StatusReport) -> (Safety, String) {
             "Every volume is readable, but one more node loss may change that.".into(),
         ),
     };
-    if report.is_current {
+    if is_metadata_available(report) {
         return (safety, explanation);
     }
     let explanation = format!("The metadata does not answer. Last known state: {explanation}");
     (Safety::Unknown, explanation)
+}
+
+/// A group with a live majority but no leader is only holding an election.
+fn is_metadata_available(report: &StatusReport) -> bool {
+    let has_quorum = |group: &RaftGroupReport| {
+        group.leader.is_some() || group.compute_quorum_margin(&report.nodes) >= 0
+    };
+    report.is_current && report.raft_groups.iter().all(has_quorum)
 }
 
 fn advise_on_quorum(report: &StatusReport) -> Option<String> {
@@ -139,9 +150,13 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
         find_nodes(|node| node.is_quarantined).map(|names| {
             format!("Inspect {names}, in quarantine. `clast integrity findings` says why.")
         }),
-        find_nodes(|node| !node.is_up && node.slot_count == 0).map(|names| {
-            format!("No data depends on {names}. Restart each, or run `clast cluster remove NAME`.")
-        }),
+        find_nodes(|node| !node.is_up && node.slot_count == 0)
+            .filter(|_| is_metadata_available(report))
+            .map(|names| {
+                format!(
+                    "No data depends on {names}. Restart each, or run `clast cluster remove NAME`."
+                )
+            }),
         format_names(stopped_gateways.map(|gateway| &gateway.name)).map(|names| {
             format!("Restart {names} if clients still use it, or run `clast cluster remove NAME`.")
         }),

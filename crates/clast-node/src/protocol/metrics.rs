@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{NodeReport, SlotError};
@@ -19,6 +20,16 @@ define_method!(GetMetrics => Result<NodeMetrics, SlotError>,
 pub struct NodeMetrics {
     pub report: NodeReport,
     pub operations: BTreeMap<Operation, OperationCounters>,
+    /// Absent in the answer of a 0.1.0 node.
+    #[serde(default)]
+    pub times: Option<NodeTimes>,
+}
+
+/// The times that decide whether a node's certificate and the gateways' tickets are accepted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeTimes {
+    pub now: Timestamp,
+    pub certificate_expiry: Timestamp,
 }
 
 /// A class of methods.

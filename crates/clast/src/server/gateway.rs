@@ -61,7 +61,7 @@ pub struct GatewayArguments {
         default_value = "8192"
     )]
     max_connections: std::num::NonZeroU32,
-    /// TOML file with the `access_key` and `secret_key` of the first administrator, installed once per cluster
+    /// TOML file with an administrator's `access_key` and `secret_key`, which is added to the cluster if it is new
     #[arg(long, env = "CLAST_ADMIN_KEY_FILE", value_name = "FILE")]
     admin_key_file: Option<PathBuf>,
     /// Time for which a gateway that cannot reach the metadata keeps honouring access keys and anonymous reads

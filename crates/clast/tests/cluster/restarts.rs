@@ -1,10 +1,11 @@
-//! Nodes that restart with their data, with an old copy of it, or with none.
+//! Nodes that restart with their data, with an old copy of it, or with none, and duplicate processes.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use bytes::Bytes;
+use clast_gateway::status::{SlotStatus, VolumeReport};
 use clast_harness::{Content, TestCluster, wait_until};
 use serde_json::Value;
 
@@ -120,6 +121,55 @@ async fn a_node_with_an_old_disk_has_exactly_its_outdated_slots_refilled() {
 }
 
 #[tokio::test]
+async fn slot_files_that_return_after_being_reported_lost_are_read_and_repaired() {
+    let cluster = start_cluster().await;
+    // The other three nodes hold less than one chunk's rank.
+    for (source, destination) in [("volumes", "unmounted"), ("unmounted", "volumes")] {
+        let nodes = Vec::from_iter((0..6).map(|index| format!("node-{index}")));
+        cluster.run_dev("kill", &nodes);
+        for node in &nodes {
+            let directory = cluster.get_data_directory(node);
+            fs::create_dir_all(directory.join(destination)).unwrap();
+            for entry in fs::read_dir(directory.join(source)).unwrap() {
+                let entry = entry.unwrap();
+                fs::rename(
+                    entry.path(),
+                    directory.join(destination).join(entry.file_name()),
+                )
+                .unwrap();
+            }
+        }
+        cluster.run_dev("start", &nodes);
+        if destination == "unmounted" {
+            wait_until(
+                "a volume has lost more slots than it tolerates",
+                async || {
+                    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+                    volumes.iter().any(|volume| {
+                        let lost_slots = volume
+                            .slots
+                            .iter()
+                            .filter(|slot| slot.state == SlotStatus::Lost);
+                        volume.committed_length > 0 && lost_slots.count() >= 4
+                    })
+                },
+            )
+            .await;
+            assert!(
+                cluster
+                    .create_client(0)
+                    .get_object(BUCKET, "0")
+                    .await
+                    .is_err()
+            );
+        }
+    }
+    cluster.wait_until_repaired().await;
+    cluster.run_dev("kill", &["node-6", "node-7", "node-8"]);
+    assert_readable(&cluster, 0).await;
+}
+
+#[tokio::test]
 async fn a_second_process_on_a_data_directory_is_refused() {
     let cluster = start_cluster().await;
     let config_path = cluster.directory().join(format!("config/{NODE}.toml"));
@@ -128,6 +178,34 @@ async fn a_second_process_on_a_data_directory_is_refused() {
     assert!(!output.status.success());
     assert!(message.contains("another process is using it"), "{message}");
     assert_readable(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_superseded_gateway_exits_with_the_status_that_systemd_does_not_restart() {
+    let cluster = start_cluster().await;
+    cluster.run_dev("kill", &["gateway-0"]);
+    let start_gateway = |options: &[&str]| {
+        tokio::process::Command::new(cluster.program())
+            .args(["gateway", "--config", "config/gateway-0.toml"])
+            .args(options)
+            .current_dir(cluster.directory())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    };
+    let mut gateway = start_gateway(&[]);
+    let client = cluster.create_client(0);
+    wait_until("the gateway serves", async || {
+        client.list_buckets().await.is_ok()
+    })
+    .await;
+    let _replacement = start_gateway(&["--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+    let status = gateway.wait().await.unwrap().code().unwrap();
+    let unit = include_str!("../../../../deploy/systemd/clast-gateway.service");
+    assert!(
+        unit.contains(&format!("RestartPreventExitStatus={status}\n")),
+        "{status}"
+    );
 }
 
 async fn wait_until_restored(cluster: &TestCluster, length: usize) {
