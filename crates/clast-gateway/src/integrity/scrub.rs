@@ -165,10 +165,10 @@ async fn scrub_batch(
                 .await
         }))
         .await?;
-        if volume.count_available_slots(view.topology()) > 0
+        if volume.count_available_slots(view.topology()) >= context.profile.symbol_count()
             && inspections.iter().all(Option::is_none)
         {
-            // Without any answer the next record boundary is unknown, so the batch is repeated.
+            // So many holders fail together only while this gateway cannot reach them.
             sleep(RETRY_TIMEOUT).await;
             return Ok(());
         }

@@ -14,7 +14,7 @@ use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
 use parking_lot::Mutex;
 
 use super::RepairError;
-use super::reverification::ReverifiedRanges;
+use super::reverification::{ReverifiedRanges, Reverifier};
 use crate::context::Context;
 
 /// The number of rejected draws after which the rows are restored exactly.
@@ -31,6 +31,7 @@ pub(super) struct TargetPlanner {
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
     /// The highest number of volumes, and when it was first seen.
     volume_count_peak: Mutex<(usize, Instant)>,
+    reverifier: Reverifier,
 }
 
 impl TargetPlanner {
@@ -39,6 +40,7 @@ impl TargetPlanner {
             context,
             newcomer_failure_times: Mutex::default(),
             volume_count_peak: Mutex::new((0, Instant::now())),
+            reverifier: Reverifier::default(),
         }
     }
 
@@ -118,10 +120,17 @@ impl TargetPlanner {
             };
             planner.check_slot(slot)
         };
-        if slots.iter().all(|&slot| check_slot(volume, slot).is_ok()) {
+        // Beyond the tolerance, a single helper that stalls could make the remaining ones insufficient.
+        let unavailable_count = volume.slots.len() - volume.count_available_slots(topology);
+        if unavailable_count <= self.context.profile.tolerance()
+            && slots.iter().all(|&slot| check_slot(volume, slot).is_ok())
+        {
             return Ok((slots, ReverifiedRanges::default()));
         }
-        let reverified = ReverifiedRanges::audit_volume(&self.context, topology, volume).await;
+        let reverified = self
+            .reverifier
+            .audit_volume(&self.context, topology, volume)
+            .await;
         let (cleared, mut last_error) = (reverified.clear_marks(volume), None);
         slots.retain(|&slot| {
             check_slot(&cleared, slot)
