@@ -15,6 +15,7 @@ use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_raft::GroupId;
 use futures::{TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::objects::get_record_range;
 use super::volumes::Holes;
@@ -25,8 +26,10 @@ use crate::object::{ManifestAssembler, ManifestCopy};
 use crate::read::Reader;
 use crate::waveform::{derive_rows, read_directory};
 
-const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
-const MAX_CONCURRENT_COPY_COUNT: usize = 8;
+const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
+/// The scan of a volume keeps one disk busy, so a larger cluster scans more of them at once.
+const NODES_PER_CONCURRENT_VOLUME: usize = 4;
+const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
 /// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
 pub(super) async fn scan_volumes(
@@ -48,13 +51,15 @@ pub(super) async fn scan_volumes(
         context,
         epochs,
         holes: Mutex::new(holes),
+        copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
         reader: Reader::new(context.clone()),
         assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
         report: Mutex::new(report),
     };
     let view = retry_request(|| context.cluster.refresh()).await?;
+    let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     stream::iter(view.volumes().map(Ok))
-        .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |volume| {
+        .try_for_each_concurrent(concurrency.max(MIN_CONCURRENT_VOLUME_COUNT), |volume| {
             rebuild.scan_volume(volume)
         })
         .await
@@ -64,6 +69,7 @@ struct Rebuild<'a> {
     context: &'a Context,
     epochs: &'a BTreeMap<GroupId, u32>,
     holes: Mutex<&'a mut Holes>,
+    copy_permits: Semaphore,
     reader: Reader,
     assembler: Mutex<ManifestAssembler>,
     report: Mutex<&'a mut RecoveryReport>,
@@ -164,6 +170,7 @@ impl Rebuild<'_> {
     }
 
     async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
+        let _permit = self.copy_permits.acquire().await;
         let (address, hash) = (record.address, record.chunk_hash);
         let segment = self.reader.read_chunk(&ChunkRef { address, hash }).await;
         match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {

@@ -19,7 +19,8 @@ use super::gateways::{seal_gateway_volumes, store_gateway};
 use super::nodes::{RegisterNode, load_node, store_node};
 use super::registration::{CallerDescription, RegistrationClaim};
 use super::schema::{
-    GATEWAYS, NODE_REGISTRATIONS, NODES, Registration, SITES, Sequence, VOLUMES, issue_generation,
+    GATEWAYS, NODE_REGISTRATIONS, NODES, RETIRED_NODES, Registration, SITES, Sequence, VOLUMES,
+    issue_generation,
 };
 use super::security::restore_rotation;
 use super::volume_store::{release_matrix, retain_matrix, store_volume};
@@ -119,10 +120,18 @@ impl Command for RestoreNodes {
             store_node(transaction, node)?;
         }
         for (name, (site, address)) in self.reachable {
+            // Only a retired node has a registration but no entry.
+            let latest = NODE_REGISTRATIONS.get(transaction, &name)?;
+            if let Some(latest) = &latest
+                && let Some(node) = RETIRED_NODES.get(transaction, NodeId(latest.id))?
+                && node.membership == Membership::Removed
+            {
+                continue;
+            }
             let caller = CallerDescription {
                 name,
                 site,
-                registration_count: 0,
+                registration_count: latest.map_or(0, |latest| latest.number),
             };
             let request = self.request;
             let command = RegisterNode {

@@ -2,9 +2,11 @@
 
 use clast_metadata::*;
 use clast_planner::*;
+use clast_raft::{GroupId, SurveyedNode};
 use clast_rpc::Role;
 
 use crate::fixture::*;
+use crate::transport::Proposal;
 
 async fn load_node(fixture: &Fixture, id: u32) -> Node {
     fixture
@@ -246,4 +248,36 @@ async fn late_duplicates_do_not_revert_settings() {
         assert_eq!(fixture.load_view().await.settings().rebalance, rebalance);
     }
     fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn a_recovery_restores_a_reachable_retired_node_unless_it_was_removed() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    client
+        .set_node_membership(NodeId(8), Membership::Removing)
+        .await
+        .unwrap();
+    let mut reachable = Vec::new();
+    for (id, site) in [(4, "site-0"), (8, "site-1")] {
+        let node = load_node(&fixture, id).await;
+        assert!(client.retire_node(&node).await.unwrap());
+        reachable.push(SurveyedNode {
+            name: node.name,
+            site: site.to_owned(),
+            address: node.address,
+            may_vote: true,
+        });
+    }
+    let start = Proposal {
+        group: GroupId::Cluster,
+        caller: build_identity(Role::Gateway, "gateway-1", "site-0"),
+        command: encode_recovery_start(GroupId::Cluster, 1),
+    };
+    fixture.groups.apply_proposal(&start).unwrap();
+    client.restore_nodes(1, reachable).await.unwrap();
+    client.finish_recovery(GroupId::Cluster, 1).await.unwrap();
+    let view = fixture.load_view().await;
+    assert!(view.topology().is_readable(NodeId(4)));
+    assert_eq!(view.topology().get_node(NodeId(8)), None);
 }
