@@ -53,3 +53,10 @@ alternate gateways, with the same number of attempts.
 
 Connections are limited as a whole, not per address or key, so idle connections of one client can
 use them all until they time out.
+
+With the load generator on the servers' 8 cores, write successes under fivefold overload were 17% to 53% of the peak, where
+0.1.0 once had 82%. We suspected a regression or the disk. But in alternating runs commit `f34a392`
+gave 47% and 36% against 37% and 47%, and tmpfs was no better (34% and 24%). With the generator on other cores the share was
+113% and 115%. A profile of the shared case had 78% of its samples clearing new pages, 24 points of them in the gateway, and
+up to 262 bodies had arrived slowly enough to be spooled. Spooled bodies wait for memory a second time, so a limit on their
+number may help. That was not tried.

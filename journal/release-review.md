@@ -50,3 +50,30 @@ All are now refused. An expired key got 503 from the FDSN services, which asks f
 Both units ran under systemd 252 in private namespaces: a killed node was restarted, a file survived a restart of the
 gateway, and both stopped with status 0. `clast demo` passed on 2 cores with 1,024 descriptors under a memory limit of
 4 GiB, and used at most 1.1 GiB.
+
+## Defects that small clusters do not show
+
+Hundreds of fault schedules had passed, and a review of the latest changes found nothing in them. Model reviewers who read
+whole subsystems, with production sizes or one question in mind, then found about 25 defects. The harness stays within the
+tolerance, and has no 256 MiB hole, nearly full disk or hour-long repair. CHANGELOG.md lists the defects; these needed a choice.
+
+| Defect | Rejected | Chosen |
+|---|---|---|
+| Marks for lost and damaged slots are permanent, so briefly absent disks could make a volume unreadable | A Raft command that withdraws a mark, which old replicas cannot apply during an upgrade. Using marked helpers without a check, which lets one real loss fail the repairable slots too | Reads try lost slots last. Repair audits marked ranges when the others do not suffice, and copies from those that pass |
+| A release during an audit marked the rest of all 48 slots as damaged | Dropping the range, which skips live records for a whole scrub interval | The inspection ends before the range, and the caller plans again |
+| A critical volume waited for a worker, by calculation for up to 18 hours | Preemption, which discards work since the checkpoint | Eight reserved workers |
+| Concurrent transfers filled a disk, and its voter could not start | Accounting in gateways alone, which do not see single disks | That, and a reserve that the node enforces |
+| A visible key could lack its manifest copy | A new copy for each file that `put` skips, at 72 KiB per file and run | A detached commit, and retries in the background. A gateway crash in between remains a documented limit |
+
+The first fixes had defects of their own, which two further reviews found:
+
+- Three full disks together still reported more than the node's reserve, so the node never appeared full.
+- A node that answered `DiskFull` could make gateways create volumes without limit.
+- Manifest copy retries and scrub retries were unbounded.
+- A lying node could stretch the new audit of lost slots without end.
+
+Left alone: after a recovery, the collector may delete the files of a holder that was unreachable during it, before their
+replacements exist. Only a second recovery could have used them.
+
+A black-box check of `448e5a4`, by a model that had not read the code, found no violation in 20,361 requests, 35 faults and two
+upgrades. A volume that `f34a392` left unreadable after its disks returned was safe 2 s after the upgrade.
