@@ -11,10 +11,10 @@ use std::time::Duration;
 use clast_codec::{AuditSeed, Profile};
 use clast_node::protocol::{Audit, AuditReport, RecordSpan, SlotError};
 use clast_node::record::{ChunkIdentity, get_record_length};
-use clast_planner::{SlotFileId, Volume};
+use clast_planner::{Node, SlotFileId, SlotIndex, Volume};
 use clast_rpc::{CallError, Payload, Peer};
 
-use crate::context::Context;
+use crate::context::{Context, get_peer};
 
 /// How long a node may take for the proof of one batch.
 pub const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,6 +34,18 @@ pub struct AuditSubject<'a> {
     pub row: &'a [u8],
     /// The volume that the file belongs to.
     pub volume: &'a Volume,
+}
+
+impl<'a> AuditSubject<'a> {
+    /// Describes the committed file of `slot`, which is on `holder`.
+    pub fn for_slot(volume: &'a Volume, slot: SlotIndex, holder: &Node) -> Self {
+        Self {
+            peer: get_peer(holder),
+            slot_file: volume.get_slot_file(slot),
+            row: volume.matrix.row(slot.as_usize()),
+            volume,
+        }
+    }
 }
 
 /// The result of an audit in which everything that the node vouched for is valid.

@@ -25,7 +25,7 @@ use crate::read::CircuitBreakers;
 use crate::read::Reader;
 use crate::security::{self, AccessClock};
 use crate::status::ActivityLog;
-use crate::waveform::SectionCache;
+use crate::waveform::{QueryAdmission, SectionCache};
 use crate::write::Writer;
 
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
@@ -65,6 +65,7 @@ pub struct Gateway {
     reader: Reader,
     objects: Objects,
     pub(crate) index_sections: SectionCache,
+    pub(crate) query_admission: QueryAdmission,
 }
 
 impl Gateway {
@@ -92,6 +93,7 @@ impl Gateway {
             reader,
             objects,
             index_sections: SectionCache::new(),
+            query_admission: QueryAdmission::default(),
         }))
     }
 

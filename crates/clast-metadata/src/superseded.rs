@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use clast_planner::{NodeId, SlotFileId};
 
 use crate::ClusterView;
+use crate::cluster::recovery::get_recovery_epoch;
 
 /// The slot files that were superseded between two views.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -25,6 +26,21 @@ impl ClusterView {
             && self
                 .get_volume(file.volume)
                 .is_some_and(|volume| volume.iter_files().all(|(current, _)| current != file))
+    }
+
+    /// Returns whether `file` is superseded and its deletion cannot reduce redundancy.
+    ///
+    /// A recovery marks a slot as lost if its file was on an unreachable node. That file is kept
+    /// until the slot has been repaired.
+    pub fn is_deletable(&self, file: SlotFileId) -> bool {
+        let precedes_recovery =
+            get_recovery_epoch(file.generation) < get_recovery_epoch(self.next_generation());
+        let slot = self
+            .get_volume(file.volume)
+            .and_then(|volume| volume.slots.get(file.slot.as_usize()));
+        self.is_superseded(file)
+            && (!precedes_recovery
+                || slot.is_none_or(|slot| slot.is_intact() && slot.is_available(self.topology())))
     }
 
     /// Returns what has been superseded since `older`.

@@ -1,13 +1,15 @@
 //! fdsnws-availability: joins the spans of all files into the rows of an answer.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_gateway::waveform::{AvailableSpan, Search};
+use clast_gateway::waveform::{AvailableSpan, QueryPermit, Search};
 use clast_mseed::{Channel, Interval, join_spans, merge_spans};
 use s3s::HttpResponse;
 
-use super::admission::Permit;
+use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
 use super::table::{Format, Layout, Row};
@@ -126,16 +128,28 @@ impl Options {
     }
 }
 
+/// An answer that counts as a query in progress until it has been sent.
+struct AdmittedText {
+    text: String,
+    _permit: Arc<QueryPermit>,
+}
+
+impl AsRef<[u8]> for AdmittedText {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
 /// Returns the spans or extents of `search`, or `None` if there are none.
 pub(super) async fn list_availability(
     gateway: &Gateway,
     search: &Search,
     query: Query,
     is_extent: bool,
-    permit: Permit,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let options = Options::parse(query, is_extent)?;
     let mut channels = gateway.find_spans(search).await?;
+    let permit = search.permit.clone();
     let build_response = move || {
         let mut rows = Vec::from_iter(
             channels
@@ -144,7 +158,16 @@ pub(super) async fn list_availability(
         );
         rows.sort_by(options.order);
         rows.truncate(options.limit);
-        (!rows.is_empty()).then(|| options.layout.format_rows(&rows, permit))
+        (!rows.is_empty()).then(|| {
+            let (content_type, text) = options.layout.format_rows(&rows);
+            create_response(
+                content_type,
+                Bytes::from_owner(AdmittedText {
+                    text,
+                    _permit: permit,
+                }),
+            )
+        })
     };
     tokio::task::spawn_blocking(build_response)
         .await

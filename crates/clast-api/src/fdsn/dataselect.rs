@@ -14,7 +14,6 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse};
 
-use super::admission::Permit;
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
@@ -28,7 +27,6 @@ pub(super) async fn select_records(
     search: &Search,
     mut query: Query,
     http_version: Version,
-    permit: Permit,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let formats = [("miniseed", true), ("mseed", true), ("original", false)];
     let options = RecordOptions {
@@ -51,19 +49,16 @@ pub(super) async fn select_records(
         }
         return Ok(Some(create_response(
             CONTENT_TYPE,
-            stream_records(buffer.into(), records, permit),
+            stream_records(buffer.into(), records),
         )));
     }
     Ok((!buffer.is_empty()).then(|| create_response(CONTENT_TYPE, buffer)))
 }
 
-fn stream_records(first_records: Bytes, later_records: RecordStream, permit: Permit) -> Body {
+fn stream_records(first_records: Bytes, later_records: RecordStream) -> Body {
     let frames = stream::iter([Ok(first_records)])
         .chain(later_records)
         .map_ok(Frame::data)
-        .inspect_err(move |error| {
-            let _permit = &permit;
-            tracing::warn!(%error, "aborting a dataselect response");
-        });
+        .inspect_err(|error| tracing::warn!(%error, "aborting a dataselect response"));
     Body::http_body_unsync(StreamBody::new(frames))
 }

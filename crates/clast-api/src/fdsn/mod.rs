@@ -1,6 +1,5 @@
 //! The FDSN web services: dataselect, availability, and a proxy for station.
 
-mod admission;
 mod availability;
 mod dataselect;
 mod digest;
@@ -18,7 +17,6 @@ use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::{Body, HttpRequest, HttpResponse};
 
-use self::admission::Admission;
 use self::digest::DigestAuthenticator;
 use self::error::FdsnError;
 use self::request::Query;
@@ -41,7 +39,6 @@ enum Operation {
 pub(crate) struct FdsnServices {
     gateway: Arc<Gateway>,
     authenticator: DigestAuthenticator,
-    admission: Arc<Admission>,
     station_proxy: Option<StationProxy>,
 }
 
@@ -50,7 +47,6 @@ impl FdsnServices {
         Self {
             authenticator: DigestAuthenticator::new(gateway.clone()),
             gateway,
-            admission: Arc::default(),
             station_proxy,
         }
     }
@@ -121,7 +117,7 @@ impl FdsnServices {
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
-        let permit = self.admission.admit_query(access_key)?;
+        let permit = self.gateway.admit_query(access_key)?;
         let buckets = self.list_readable_buckets(key.as_ref()).await?;
         let http_version = request.version();
         let mut query = Query::receive(request).await?;
@@ -132,11 +128,10 @@ impl FdsnServices {
                 ("404", StatusCode::NOT_FOUND),
             ],
         )?;
-        let search = query.take_search(access_key, buckets, operation == Operation::Records)?;
+        let search = query.take_search(permit, buckets, operation == Operation::Records)?;
         let response = match operation {
             Operation::Records => {
-                dataselect::select_records(&self.gateway, &search, query, http_version, permit)
-                    .await?
+                dataselect::select_records(&self.gateway, &search, query, http_version).await?
             }
             _ => {
                 availability::list_availability(
@@ -144,7 +139,6 @@ impl FdsnServices {
                     &search,
                     query,
                     operation == Operation::Extents,
-                    permit,
                 )
                 .await?
             }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_gateway::waveform::{Search, Selector};
+use clast_gateway::waveform::{QueryPermit, Search, Selector};
 use clast_mseed::{Interval, Time};
 use http::{Method, StatusCode};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -185,7 +186,7 @@ impl Query {
     /// Takes the channels, times and quality.
     pub(super) fn take_search(
         &mut self,
-        access_key: &str,
+        permit: Arc<QueryPermit>,
         buckets: Vec<String>,
         requires_times: bool,
     ) -> Result<Search, FdsnError> {
@@ -196,7 +197,7 @@ impl Query {
             .zip(codes)
             .filter(|&(_, is_listed)| is_listed || accepts_all);
         Ok(Search {
-            access_key: access_key.to_owned(),
+            permit,
             buckets,
             selectors: self
                 .take_selectors(requires_times)

@@ -2,11 +2,9 @@
 
 use clast_mseed::{Channel, Interval};
 use clast_planner::Timestamp;
-use s3s::HttpResponse;
 use serde_json::{Map, Value, json};
 
-use super::admission::Permit;
-use super::{TEXT_TYPE, create_response};
+use super::TEXT_TYPE;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {
@@ -125,7 +123,8 @@ impl Layout {
         columns
     }
 
-    pub(super) fn format_rows(&self, rows: &[Row<'_>], permit: Permit) -> HttpResponse {
+    /// Returns the content type and the text.
+    pub(super) fn format_rows(&self, rows: &[Row<'_>]) -> (&'static str, String) {
         let columns = self.list_columns();
         let separator = if self.format == Format::GeoCsv {
             "|"
@@ -137,12 +136,7 @@ impl Layout {
         };
         let titles = join_cells(&|column| column.title.into());
         let (content_type, mut text) = match self.format {
-            Format::Json => {
-                return create_response(
-                    "application/json",
-                    permit.attach_text(self.format_json(&columns, rows)),
-                );
-            }
+            Format::Json => return ("application/json", self.format_json(&columns, rows)),
             Format::Request => (TEXT_TYPE, String::new()),
             Format::Text => (TEXT_TYPE, format!("#{titles}")),
             Format::GeoCsv => {
@@ -158,7 +152,7 @@ impl Layout {
             rows.iter()
                 .map(|row| join_cells(&|column| column.format_cell(row, self.format))),
         );
-        create_response(content_type, permit.attach_text(text))
+        (content_type, text)
     }
 
     fn format_json(&self, columns: &[Column], rows: &[Row<'_>]) -> String {

@@ -15,7 +15,6 @@ use tokio::time::Instant;
 
 use super::ObservedSlot;
 use crate::audit::{AuditError, AuditSubject, audit_batch};
-use crate::context::get_peer;
 
 /// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
 const MAX_INVALID_PROOF_COUNT: usize = 64;
@@ -130,12 +129,7 @@ impl ObservedSlot<'_> {
         let Some(node) = self.view.topology().get_node(self.volume.slots[index].node) else {
             return Ok(None);
         };
-        let subject = &AuditSubject {
-            peer: get_peer(node),
-            slot_file: self.volume.get_slot_file(self.slot),
-            row: self.volume.matrix.row(index),
-            volume: self.volume,
-        };
+        let subject = &AuditSubject::for_slot(self.volume, self.slot, node);
         let deadline = Instant::now() + timeout;
         let audit = |range, length_limit| async move {
             let timeout = deadline - Instant::now();

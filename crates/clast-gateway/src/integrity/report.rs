@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use clast_metadata::{ClusterView, Finding, FindingKind};
+use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -102,7 +103,8 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
             .iter()
             .filter(|slot| !slot.damaged.is_empty())
             .count();
-        report.active_transfer_count += volume.transfers.len();
+        report.active_transfer_count +=
+            list_active_transfers(context.profile, view.topology(), volume).len();
         if let Some(progress) = progress {
             let remaining_length = volume
                 .committed_length

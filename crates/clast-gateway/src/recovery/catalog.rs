@@ -21,7 +21,7 @@ use super::objects::get_record_range;
 use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
-use crate::context::{Context, get_peer};
+use crate::context::Context;
 use crate::object::{ManifestAssembler, ManifestCopy};
 use crate::read::Reader;
 use crate::waveform::{derive_rows, read_directory};
@@ -99,12 +99,7 @@ impl Rebuild<'_> {
             let Some(node) = node.filter(|_| slot.is_available(view.topology())) else {
                 continue;
             };
-            let subject = AuditSubject {
-                peer: get_peer(node),
-                slot_file: volume.get_slot_file(SlotIndex::from_usize(index)),
-                row: volume.matrix.row(index),
-                volume,
-            };
+            let subject = AuditSubject::for_slot(volume, SlotIndex::from_usize(index), node);
             let mut absent = RangeSet::default();
             for range in scanned.find_gaps(committed.clone()) {
                 self.scan_range(&subject, range, &mut scanned, &mut absent)

@@ -91,12 +91,12 @@ async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError
         .call(&peer, &ListSlots, Payload::empty(), REQUEST_TIMEOUT)
         .await?;
     let cached_view = context.cluster.get_view();
-    summaries.retain(|summary| cached_view.is_superseded(summary.slot_file));
+    summaries.retain(|summary| cached_view.is_deletable(summary.slot_file));
     if summaries.is_empty() {
         return Ok(());
     }
     let view = context.cluster.refresh().await?;
-    summaries.retain(|summary| view.is_superseded(summary.slot_file));
+    summaries.retain(|summary| view.is_deletable(summary.slot_file));
     for summary in summaries {
         let slot_file = summary.slot_file;
         context

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target,
-    UnrepairableRange, apply_targets, choose_newcomers, draw_targets, list_draining_slots,
+    MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target, UnrepairableRange,
+    apply_targets, check_repairable, choose_newcomers, draw_targets, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
 use parking_lot::Mutex;
@@ -111,15 +111,8 @@ impl TargetPlanner {
         volume: &Volume,
         mut slots: Vec<SlotIndex>,
     ) -> Result<(Vec<SlotIndex>, ReverifiedRanges), UnrepairableRange> {
-        let check_slot = |volume: &Volume, slot| {
-            let planner = ChainPlanner {
-                profile: self.context.profile,
-                topology,
-                volume,
-                exclusions: &Exclusions::default(),
-            };
-            planner.check_slot(slot)
-        };
+        let check_slot =
+            |volume: &Volume, slot| check_repairable(self.context.profile, topology, volume, slot);
         // Beyond the tolerance, a single helper that stalls could make the remaining ones insufficient.
         let unavailable_count = volume.slots.len() - volume.count_available_slots(topology);
         if unavailable_count <= self.context.profile.tolerance()

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_range, get_batch_length};
-use crate::context::{Context, get_peer};
+use crate::context::Context;
 
 /// How long the retries of a repair rely on an earlier audit instead of reading the file again.
 const RESULT_LIFETIME: Duration = Duration::from_hours(1);
@@ -79,12 +79,8 @@ impl Reverifier {
         index: SlotIndex,
     ) -> Option<(SlotIndex, RangeSet)> {
         let (slot, slot_file) = (&volume.slots[index.as_usize()], volume.get_slot_file(index));
-        let subject = AuditSubject {
-            peer: get_peer(topology.get_node(slot.node).filter(|node| node.is_up())?),
-            slot_file,
-            row: volume.matrix.row(index.as_usize()),
-            volume,
-        };
+        let holder = topology.get_node(slot.node).filter(|node| node.is_up())?;
+        let subject = AuditSubject::for_slot(volume, index, holder);
         let (time, verified) = self.results.lock().get(&slot_file).cloned().unzip();
         let mut verified = verified.unwrap_or_default();
         let marked = get_marked_ranges(volume, slot);

@@ -5,6 +5,7 @@ mod durability;
 mod metrics;
 mod report;
 mod verdict;
+mod volume;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,9 +13,8 @@ use std::time::Duration;
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
-use clast_planner::{
-    Membership, Node, SiteId, Slot, SlotIndex, SlotState, Topology, Volume, VolumeId,
-};
+use clast_planner::repair::list_active_transfers;
+use clast_planner::{Membership, Node, SiteId, Topology, VolumeId};
 use clast_raft::GroupDescription;
 
 pub(crate) use self::activity::ActivityLog;
@@ -25,10 +25,11 @@ pub use self::report::{
     StatReport, StatusReport, VolumeReport,
 };
 pub use self::verdict::{Safety, Verdict};
+use self::volume::describe_volume;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::integrity::{describe_findings, describe_scrub};
-use crate::membership::{describe_stuck_volumes, describe_transfers};
+use crate::membership::describe_stuck_volumes;
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -142,7 +143,7 @@ fn describe_cluster(
         recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
-        repair: describe_repair(&view, remaining_seconds),
+        repair: describe_repair(context.profile, &view, remaining_seconds),
         raft_groups: groups.into_iter().map(describe_group).collect(),
         nodes,
         gateways: view
@@ -189,7 +190,11 @@ fn describe_group(group: GroupDescription) -> RaftGroupReport {
     }
 }
 
-fn describe_repair(view: &ClusterView, remaining_seconds: Option<u64>) -> RepairReport {
+fn describe_repair(
+    profile: Profile,
+    view: &ClusterView,
+    remaining_seconds: Option<u64>,
+) -> RepairReport {
     let counters = view.repair_counters();
     RepairReport {
         remaining_seconds,
@@ -203,57 +208,7 @@ fn describe_repair(view: &ClusterView, remaining_seconds: Option<u64>) -> Repair
         chain_count: counters.chain_count,
         active_transfer_count: view
             .volumes_with_transfers()
-            .map(|volume| volume.transfers.len())
+            .map(|volume| list_active_transfers(profile, view.topology(), volume).len())
             .sum(),
-    }
-}
-
-fn describe_volume(profile: Profile, view: &ClusterView, volume: &Volume) -> VolumeReport {
-    let topology = view.topology();
-    let describe_slot = |(index, slot): (SlotIndex, &Slot)| {
-        let holder = topology.get_node(slot.node);
-        SlotReport {
-            node: holder.map(|node| node.name.clone()).unwrap_or_default(),
-            site: holder
-                .map(|node| get_site_name(topology, node.site))
-                .unwrap_or_default(),
-            group: profile.group_of(index.as_usize()),
-            state: get_slot_status(topology, volume, index, slot),
-            generation: slot.generation.0,
-            coefficients: hex::encode(volume.matrix.row(index.as_usize())),
-            damaged_bytes: slot.damaged.total_length(),
-        }
-    };
-    let owner = volume
-        .owner
-        .and_then(|session| view.get_gateway(session.gateway));
-    VolumeReport {
-        id: volume.id.0,
-        epoch: volume.epoch.0,
-        committed_length: volume.committed_length,
-        released: volume.released.iter().collect(),
-        owner: owner.map(|record| record.name.clone()),
-        transfers: describe_transfers(topology, volume),
-        slots: volume.iter_slots().map(describe_slot).collect(),
-    }
-}
-
-fn get_slot_status(
-    topology: &Topology,
-    volume: &Volume,
-    index: SlotIndex,
-    slot: &Slot,
-) -> SlotStatus {
-    match slot.state {
-        SlotState::Active if topology.is_readable(slot.node) => SlotStatus::Active,
-        _ if volume
-            .transfers
-            .iter()
-            .any(|transfer| transfer.slot == index) =>
-        {
-            SlotStatus::Repairing
-        }
-        SlotState::Active => SlotStatus::Down,
-        SlotState::Lost => SlotStatus::Lost,
     }
 }

@@ -10,6 +10,9 @@ use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT, Source};
 use super::{Search, WaveformError};
 use crate::Gateway;
 
+/// The estimated memory of a span, with its row and text in the answer.
+const SPAN_BYTES: usize = 384;
+
 /// Samples without a gap in one file, cut to a query's window.
 #[derive(Clone, Copy, Debug)]
 pub struct AvailableSpan {
@@ -32,7 +35,9 @@ impl Gateway {
         let channels = self.find_channels(search).await?;
         let loads = channels.iter().flat_map(|(channel, found)| {
             found.sources.iter().map(move |source| async move {
-                let spans = self.load_spans(found, source, &search.access_key).await?;
+                let spans = self
+                    .load_spans(found, source, &search.permit.access_key)
+                    .await?;
                 Ok::<_, WaveformError>((channel, source, spans))
             })
         });
@@ -41,6 +46,7 @@ impl Gateway {
         while let Some((channel, source, spans)) = loads.try_next().await? {
             span_count += spans.len() as u64;
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
+            search.permit.reserve_memory(spans.len() * SPAN_BYTES)?;
             let is_open = self.has_anonymous_grant(&source.bucket);
             let spans = spans.into_iter().map(|span| AvailableSpan {
                 span,

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `ingest` | Builds and stores the index of an upload |
 //! | `attachment` | Reads a stored index, and derives its catalog rows |
+//! | `admission` | Limits the number and the memory of queries |
 //! | `search` | Finds the files that a query touches |
 //! | `plan`, `batch`, `records` | Choose the blocks, combine them into reads, and merge their records |
 //! | `availability` | Lists the times that have samples |
@@ -11,6 +12,7 @@
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
 //! catalog shard. Every failure after that fails the query, so no answer omits an acknowledged file.
 
+mod admission;
 mod attachment;
 mod availability;
 mod batch;
@@ -24,6 +26,8 @@ mod search;
 use clast_metadata::{MetadataError, Rejection};
 use clast_mseed::{Channel, ConversionError, Time};
 
+pub(crate) use self::admission::QueryAdmission;
+pub use self::admission::QueryPermit;
 pub(crate) use self::attachment::{SectionCache, derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
 pub use self::plan::RecordOptions;
@@ -50,6 +54,18 @@ pub enum WaveformError {
         /// The limit.
         limit: u64,
         /// What the limit counts.
+        unit: &'static str,
+    },
+    /// The queries in progress exceed a limit together. A retry may succeed.
+    #[error(
+        "the queries in progress exceed {key_limit} {unit} per access key or {gateway_limit} per gateway; run fewer at once"
+    )]
+    Overloaded {
+        /// The limit of one access key.
+        key_limit: usize,
+        /// The limit of all access keys.
+        gateway_limit: usize,
+        /// What the limits count.
         unit: &'static str,
     },
     /// A selected miniSEED 3 record has no version 2 form.

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::batch::MAX_READ_GAP;
 use super::planned_file::PlannedFile;
 use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT};
-use super::{Search, WaveformError};
+use super::{QueryPermit, Search, WaveformError};
 use crate::Gateway;
 
 const MAX_SELECTED_BYTES: u64 = 10 << 30;
@@ -122,9 +122,7 @@ impl Gateway {
                 .sources
                 .dedup_by(|left, right| left.get_series_key() == right.get_series_key());
         }
-        let (candidates, files) = self
-            .collect_candidates(&channels, &search.access_key)
-            .await?;
+        let (candidates, files) = self.collect_candidates(&channels, &search.permit).await?;
         let plans = channels
             .into_iter()
             .zip(candidates)
@@ -135,7 +133,7 @@ impl Gateway {
     async fn collect_candidates(
         &self,
         channels: &BTreeMap<Channel, ChannelMatch>,
-        access_key: &str,
+        permit: &QueryPermit,
     ) -> Result<(Vec<Candidates>, Vec<PlannedFile>), WaveformError> {
         let mut sources = Vec::new();
         for (index, found) in channels.values().enumerate() {
@@ -151,7 +149,7 @@ impl Gateway {
         let loads = sources
             .into_iter()
             .map(|(index, windows, source)| async move {
-                let loaded = self.load_series(source, access_key).await;
+                let loaded = self.load_series(source, &permit.access_key).await;
                 loaded.map(|(manifest, series)| (index, windows, source.quality, manifest, series))
             });
         let (mut files, mut previous_mac) = (Vec::new(), None);
@@ -167,6 +165,7 @@ impl Gateway {
                 ));
             }
             let (file_index, first_block_index) = (files.len() - 1, blocks.len());
+            let first_span_index = spans.len();
             for &span in &series.spans {
                 if span.interval.intersect_all(windows).next().is_some() {
                     span_count += 1;
@@ -193,6 +192,9 @@ impl Gateway {
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
             WaveformError::check_limit(block_count, MAX_BLOCK_COUNT, "byte ranges")?;
             WaveformError::check_limit(byte_count, MAX_SELECTED_BYTES, "bytes")?;
+            permit.reserve_memory(
+                size_of_val(&blocks[first_block_index..]) + size_of_val(&spans[first_span_index..]),
+            )?;
         }
         Ok((candidates, files))
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use super::batch::{BlockRead, RangeRead, list_batches};
 use super::plan::PlannedBlock;
 use super::planned_file::PlannedFile;
-use super::{RecordOptions, Search, WaveformError};
+use super::{QueryPermit, RecordOptions, Search, WaveformError};
 use crate::Gateway;
 use crate::compute::start_task;
 use crate::object::ObjectError;
@@ -38,7 +38,7 @@ impl Gateway {
         let (plans, files) = self.plan_reads(search, options).await?;
         let reader = Arc::new(BlockReader {
             gateway: self.clone(),
-            access_key: search.access_key.as_str().into(),
+            permit: search.permit.clone(),
             files,
             options,
         });
@@ -65,7 +65,7 @@ struct BlockRecords {
 /// What all reads of one query share.
 struct BlockReader {
     gateway: Arc<Gateway>,
-    access_key: Arc<str>,
+    permit: Arc<QueryPermit>,
     files: Vec<PlannedFile>,
     options: RecordOptions,
 }
@@ -94,7 +94,7 @@ impl BlockReader {
     ) -> Result<Vec<BlockRecords>, WaveformError> {
         let (file, start) = (&self.files[read.file_index], read.range.start);
         let (chunks, range) = file.locate_range(read.range);
-        let (reader, access_key) = (self.gateway.reader(), &self.access_key);
+        let (reader, access_key) = (self.gateway.reader(), &self.permit.access_key);
         let bytes = if is_first_batch {
             reader.read_bytes(chunks, range, access_key).await?
         } else {

@@ -9,12 +9,14 @@ use clast_mseed::{Channel, Interval, Quality, SeriesIndex, Span, Time};
 use clast_planner::Timestamp;
 use clast_rpc::encoding::decode;
 
-use super::WaveformError;
 use super::attachment::RowValue;
+use super::{QueryPermit, WaveformError};
 use crate::Gateway;
 use crate::object::ObjectError;
 
 const MAX_ROW_COUNT: usize = 200_000;
+/// The estimated memory of a row and its [`Source`].
+const ROW_BYTES: usize = 768;
 /// The most spans that one query may hold in memory.
 pub(super) const MAX_SPAN_COUNT: u64 = 1_000_000;
 /// The index sections that one query loads at once.
@@ -32,8 +34,8 @@ pub struct Selector {
 /// What a query selects, and on whose behalf.
 #[derive(Clone, Debug)]
 pub struct Search {
-    /// The access key whose memory share the reads use.
-    pub access_key: String,
+    /// The query's share of the gateway.
+    pub permit: Arc<QueryPermit>,
     /// Patterns of the buckets that the caller may read.
     pub buckets: Vec<String>,
     /// The query selects the union of these.
@@ -121,10 +123,12 @@ impl Gateway {
             patterns: selector.patterns.clone(),
             interval: selector.window.start.0..=selector.window.end.0,
         }));
-        let rows =
-            self.context
-                .metadata
-                .find_secondary_rows(&search.buckets, &selectors, MAX_ROW_COUNT);
+        let rows = self.context.metadata.find_secondary_rows(
+            &search.buckets,
+            &selectors,
+            MAX_ROW_COUNT,
+            |row_count| search.permit.reserve_memory(row_count * ROW_BYTES),
+        );
         let mut channels = BTreeMap::<_, ChannelMatch>::new();
         for (selector_index, row) in rows.await? {
             let (channel, source) = Source::from_row(row)?;

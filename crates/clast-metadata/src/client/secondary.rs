@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::secondary::{Cursor, FindSecondaryRows, GetExclusion, SetExclusion};
-use crate::{Exclusion, ObjectRow, Rejection, RowSelector};
+use crate::{Exclusion, MetadataError, ObjectRow, Rejection, RowSelector};
 
 const SELECTORS_PER_REQUEST: usize = 500;
 /// Bounds the work of a search that examines many rows but selects few.
@@ -14,13 +14,16 @@ const MAX_PAGE_COUNT_PER_SHARD: usize = 250;
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns every row that matches a pattern in `buckets` and one of `selectors`, with the index
-    /// of that selector. Fails if any shard does, or with [`Rejection::TooManyRows`].
-    pub async fn find_secondary_rows(
+    /// of that selector. Fails if any shard does, if `admit_page` does for the row count of a page,
+    /// or with [`Rejection::TooManyRows`].
+    pub async fn find_secondary_rows<E: From<MetadataError>>(
         &self,
         buckets: &[String],
         selectors: &[RowSelector],
         max_row_count: usize,
-    ) -> Result<Vec<(usize, ObjectRow)>> {
+        admit_page: impl Fn(usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Vec<(usize, ObjectRow)>, E> {
+        let admit_page = &admit_page;
         let row_count = &AtomicUsize::new(0);
         let search_shard = |shard| async move {
             let (mut rows, mut page_count) = (Vec::new(), 0);
@@ -38,8 +41,11 @@ impl<T: Transport> MetadataClient<T> {
                         || row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
                             > max_row_count
                     {
-                        return Err(Rejection::TooManyRows { max_row_count }.into());
+                        return Err(
+                            MetadataError::from(Rejection::TooManyRows { max_row_count }).into(),
+                        );
                     }
+                    admit_page(page.rows.len())?;
                     let offset = batch_index * SELECTORS_PER_REQUEST;
                     rows.extend(
                         page.rows
@@ -49,7 +55,7 @@ impl<T: Transport> MetadataClient<T> {
                     next_cursor = page.next_cursor;
                 }
             }
-            Result::<_>::Ok(rows)
+            Ok::<_, E>(rows)
         };
         let shards = 0..self.transport.get_catalog_shard_count();
         Ok(try_join_all(shards.map(search_shard))

@@ -40,6 +40,11 @@ const COUNTER_VALUES_PER_EPOCH: u64 = 1 << 40;
 /// One row: gateway sessions with a lower number were ended by a recovery.
 const MIN_SESSION_NUMBER: Table<u64> = Table::new(201);
 
+/// Returns the recovery epoch in which `generation` was issued.
+pub(crate) fn get_recovery_epoch(generation: Generation) -> u64 {
+    generation.0 / COUNTER_VALUES_PER_EPOCH
+}
+
 pub(super) fn get_min_session_number(view: &ReadView) -> Outcome<u64> {
     Ok(MIN_SESSION_NUMBER.get(view, ())?.unwrap_or(0))
 }

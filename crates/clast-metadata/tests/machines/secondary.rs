@@ -69,7 +69,9 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
     }
     let find_rows = async |bucket: &str, limit| {
         client
-            .find_secondary_rows(&[bucket.to_owned()], &selectors, limit)
+            .find_secondary_rows(&[bucket.to_owned()], &selectors, limit, |_| {
+                Ok::<_, clast_metadata::MetadataError>(())
+            })
             .await
     };
     let rows = find_rows(BUCKET, expected.len()).await.unwrap();

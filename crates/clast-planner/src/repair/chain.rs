@@ -126,8 +126,7 @@ impl ChainPlanner<'_> {
         Ok(RangePlan { range, chains })
     }
 
-    /// Checks that the usable helpers span the row of `slot` in every unreleased range.
-    pub fn check_slot(&self, slot: SlotIndex) -> Result<(), UnrepairableRange> {
+    pub(super) fn check_slot(&self, slot: SlotIndex) -> Result<(), UnrepairableRange> {
         for gap in self
             .volume
             .released

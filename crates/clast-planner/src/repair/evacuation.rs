@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use clast_codec::Profile;
 use rand::Rng;
 
-use super::{ChainPlanner, Exclusions, UnrepairableRange, choose_newcomers, get_site};
+use super::{UnrepairableRange, check_repairable, choose_newcomers, get_site};
 use crate::placement::can_store;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
 
@@ -72,12 +72,6 @@ pub fn plan_evacuation<'a>(
             |node| slot_counts.get(&node).copied().unwrap_or(0),
             rng,
         );
-        let planner = ChainPlanner {
-            profile,
-            topology,
-            volume,
-            exclusions: &Exclusions::default(),
-        };
         for slot in slots {
             let Some(newcomer) = newcomers.iter().find(|newcomer| newcomer.slot == slot) else {
                 return Err(EvacuationError::NoDestination {
@@ -87,7 +81,7 @@ pub fn plan_evacuation<'a>(
                 });
             };
             if !volume.is_healthy(topology) {
-                planner.check_slot(slot)?;
+                check_repairable(profile, topology, volume, slot)?;
             }
             *slot_counts.entry(newcomer.node).or_default() += 1;
             *received_bytes.entry(newcomer.node).or_default() += length;

@@ -13,6 +13,7 @@
 mod chain;
 mod evacuation;
 mod exclusions;
+mod feasibility;
 mod helper_order;
 mod hops;
 #[cfg(test)]
@@ -27,6 +28,7 @@ mod tests;
 pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
 pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
 pub use exclusions::Exclusions;
+pub use feasibility::{check_repairable, list_active_transfers};
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};

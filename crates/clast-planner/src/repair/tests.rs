@@ -441,6 +441,25 @@ fn a_range_without_enough_rank_is_reported() {
 }
 
 #[test]
+fn a_transfer_without_enough_helpers_is_not_active() {
+    let mut cluster = Cluster::new(1);
+    cluster.volume.slots[0].state = SlotState::Lost;
+    cluster.volume.transfers.push(crate::Transfer {
+        slot: SlotIndex(0),
+        node: cluster.volume.slots[0].node,
+        generation: crate::Generation(99),
+        row: DEFAULT_MATRIX.row(0).to_vec(),
+        audited_length: 0,
+    });
+    let list_slots = |cluster: &Cluster| {
+        list_active_transfers(Profile::DEFAULT, &cluster.topology, &cluster.volume)
+    };
+    assert_eq!(list_slots(&cluster), [SlotIndex(0)]);
+    cluster.fail_holders(1..20);
+    assert_eq!(list_slots(&cluster), []);
+}
+
+#[test]
 fn a_failed_node_waits_for_the_repair_delay_and_a_lost_file_does_not() {
     let mut cluster = Cluster::new(2);
     assert_eq!(cluster.assess_volume(), None);

@@ -151,7 +151,7 @@ pub async fn measure_queries(client: &MetadataClient, file_count: u64) -> anyhow
             interval: get_start_time(index)..=get_start_time(index) + FILE_DURATION_NS / 2,
         };
         let rows = client
-            .find_secondary_rows(&[BUCKET.to_owned()], &[selector], 1)
+            .find_secondary_rows(&[BUCKET.to_owned()], &[selector], 1, |_| anyhow::Ok(()))
             .await?;
         ensure!(
             rows.first()

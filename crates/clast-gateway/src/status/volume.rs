@@ -1,0 +1,49 @@
+//! The report on one volume.
+
+use clast_codec::Profile;
+use clast_metadata::ClusterView;
+use clast_planner::repair::list_active_transfers;
+use clast_planner::{Slot, SlotIndex, SlotState, Volume};
+
+use super::{SlotReport, SlotStatus, VolumeReport, get_site_name};
+use crate::membership::describe_transfers;
+
+pub(super) fn describe_volume(
+    profile: Profile,
+    view: &ClusterView,
+    volume: &Volume,
+) -> VolumeReport {
+    let topology = view.topology();
+    let active_transfers = list_active_transfers(profile, topology, volume);
+    let describe_slot = |(index, slot): (SlotIndex, &Slot)| {
+        let holder = topology.get_node(slot.node);
+        SlotReport {
+            node: holder.map(|node| node.name.clone()).unwrap_or_default(),
+            site: holder
+                .map(|node| get_site_name(topology, node.site))
+                .unwrap_or_default(),
+            group: profile.group_of(index.as_usize()),
+            state: match slot.state {
+                SlotState::Active if topology.is_readable(slot.node) => SlotStatus::Active,
+                _ if active_transfers.contains(&index) => SlotStatus::Repairing,
+                SlotState::Active => SlotStatus::Down,
+                SlotState::Lost => SlotStatus::Lost,
+            },
+            generation: slot.generation.0,
+            coefficients: hex::encode(volume.matrix.row(index.as_usize())),
+            damaged_bytes: slot.damaged.total_length(),
+        }
+    };
+    let owner = volume
+        .owner
+        .and_then(|session| view.get_gateway(session.gateway));
+    VolumeReport {
+        id: volume.id.0,
+        epoch: volume.epoch.0,
+        committed_length: volume.committed_length,
+        released: volume.released.iter().collect(),
+        owner: owner.map(|record| record.name.clone()),
+        transfers: describe_transfers(topology, volume),
+        slots: volume.iter_slots().map(describe_slot).collect(),
+    }
+}
