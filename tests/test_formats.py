@@ -5,11 +5,8 @@ the fixture. The fixture's credentials are public test values.
 """
 
 import json
-import random
-import socket
 import subprocess
 import tarfile
-from collections.abc import Iterator
 from hashlib import sha256
 from pathlib import Path
 
@@ -17,23 +14,10 @@ import pytest
 from obspy import UTCDateTime
 from obspy.clients.fdsn import Client
 
-from support.cluster import COMMAND_TIMEOUT_SECONDS, start_cluster
+from support.cluster import COMMAND_TIMEOUT_SECONDS, iterate_free_addresses, start_cluster
 from support.s3 import MIB, expect_error, generate_bytes, read_object
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
-# Below the ephemeral ports, which an outgoing connection could take before a server starts.
-SERVER_PORTS = range(20_000, 32_768)
-
-
-def iterate_free_addresses() -> Iterator[str]:
-    """Yield free ports of a random loopback address, so that concurrent runs do not collide."""
-    host = ".".join(["127", *(str(random.randrange(1, 255)) for _ in range(3))])
-    for port in SERVER_PORTS:
-        try:
-            socket.create_server((host, port)).close()
-        except OSError:
-            continue
-        yield f"{host}:{port}"
 
 
 @pytest.fixture(scope="module")

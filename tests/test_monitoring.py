@@ -4,15 +4,15 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
+from datetime import UTC, datetime
 from urllib.parse import quote
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from support.cluster import REPOSITORY_ROOT, start_cluster, wait_until
+from support.cluster import REPOSITORY_ROOT, iterate_free_addresses, start_cluster, wait_until
 from support.raw_http import send_request
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
@@ -122,7 +122,7 @@ def prometheus_url(small_cluster, tmp_path):
     """A Prometheus server that scrapes the gateway and evaluates the alert rules."""
     targets = [{"targets": [small_cluster.admin_endpoint.removeprefix("http://")]}]
     config = {
-        "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
+        "global": {"scrape_interval": "6s", "evaluation_interval": "1s"},
         "rule_files": [str(REPOSITORY_ROOT / "deploy/alerts.yml")],
         "scrape_configs": [
             {"job_name": path, "metrics_path": path, "static_configs": targets}
@@ -130,29 +130,48 @@ def prometheus_url(small_cluster, tmp_path):
         ],
     }
     (tmp_path / "prometheus.yml").write_text(json.dumps(config))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = next(iterate_free_addresses())
     command = [REPOSITORY_ROOT / ".tools/bin/prometheus", f"--web.listen-address={address}"]
-    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
-        assert any("Server is ready" in line for line in process.stderr)
-        yield f"http://{address}/api/v1"
-        process.kill()
+    log_path = tmp_path / "prometheus.log"
+    with log_path.open("w") as log, subprocess.Popen(command, cwd=tmp_path, stderr=log) as process:
+        try:
+            wait_until(lambda: "Server is ready" in log_path.read_text(), f"{log_path} says ready")
+            yield f"http://{address}/api/v1"
+        finally:
+            process.kill()
+
+
+def count_series(prometheus_url, query):
+    response = send_request("GET", f"{prometheus_url}/query?query={quote(query)}")
+    return len(response.json()["data"]["result"])
+
+
+def wait_for_series(prometheus_url, query, expected_count):
+    wait_until(
+        lambda: count_series(prometheus_url, query) == expected_count,
+        f"{query} has {expected_count} series",
+    )
 
 
 def test_prometheus_scrapes_the_cluster_and_evaluates_every_rule(prometheus_url):
-    def count_series(query):
-        response = send_request("GET", f"{prometheus_url}/query?query={quote(query)}")
-        return len(response.json()["data"]["result"])
+    wait_for_series(prometheus_url, "up == 1", 2)
+    for query, expected_count in [
+        ("abs(clast_cluster_gateway_time_seconds - time()) < 300", 1),
+        ("abs(clast_node_time_seconds - time()) < 300", 9),
+        ("clast_node_certificate_expiry_timestamp_seconds > time() + 86400", 9),
+    ]:
+        assert count_series(prometheus_url, query) == expected_count
+    scrape_time = datetime.now(UTC)
 
     def are_rules_healthy():
         groups = send_request("GET", f"{prometheus_url}/rules").json()["data"]["groups"]
-        return {rule["health"] for group in groups for rule in group["rules"]} == {"ok"}
+        return all(
+            rule["health"] == "ok" and datetime.fromisoformat(rule["lastEvaluation"]) > scrape_time
+            for group in groups
+            for rule in group["rules"]
+        ) and bool(groups)
 
-    wait_until(lambda: count_series("up == 1") == 2, "both paths are scraped")
-    wait_until(are_rules_healthy, "every rule has been evaluated without an error")
-    assert count_series("abs(clast_cluster_gateway_time_seconds - time()) < 300") == 1
-    assert count_series("abs(clast_node_time_seconds - time()) < 300") == 9
-    assert count_series("clast_node_certificate_expiry_timestamp_seconds > time() + 86400") == 9
+    wait_until(are_rules_healthy, "every rule has been evaluated on the metrics without an error")
 
 
 def test_logs_are_json_lines(small_cluster):
@@ -193,7 +212,9 @@ def test_page_says_when_it_is_out_of_date(page):
     wait_for_text(page, "#error:not([hidden])", "out of date")
 
 
-def test_node_losses_reach_the_page_the_metrics_and_the_status_command(page, small_cluster):
+def test_node_losses_reach_the_page_the_alerts_and_the_status_command(
+    page, small_cluster, prometheus_url
+):
     wait_for_status_output(small_cluster, r"The data is safe\..* any 3 of .*What to do")
     for name, safety, margin in [("node-7", "degraded", 2), ("node-8", "at_risk", 1)]:
         small_cluster.run_dev_command("kill", name)
@@ -202,7 +223,12 @@ def test_node_losses_reach_the_page_the_metrics_and_the_status_command(page, sma
     assert len(get_texts(page, "#sites button.down")) == 2
     assert sum_series(fetch_metrics(small_cluster), "clast_node_ready") == 7
     wait_for_status_output(small_cluster, r"The data is at risk.* Restart node-[78], node-[78] ")
+    wait_for_series(prometheus_url, 'ALERTS{alertname="ClastNodeDown"}', 2)
+    metadata_alert = 'count(ALERTS{alertname="ClastMetadataUnavailable"})'
+    wait_for_series(prometheus_url, "up == 1", 2)
+    assert count_series(prometheus_url, metadata_alert) == 0
 
     small_cluster.run_dev_command("kill", "node-4", "node-5", "node-6")
     wait_for_status_output(small_cluster, r"The state .* unknown.* 1\. Restore the metadata quorum")
+    wait_for_series(prometheus_url, metadata_alert, 1)
     small_cluster.run_dev_command("start", *(f"node-{index}" for index in range(4, 9)))

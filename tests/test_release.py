@@ -25,7 +25,11 @@ def cluster(start_small_cluster):
 def measure_disk_usage(cluster) -> int:
     directories = [Path(node["data_directory"]) for node in cluster.description["nodes"]]
     paths = [path for directory in directories for path in directory.glob("volumes/**/*")]
-    return sum(path.stat().st_blocks * 512 for path in paths)
+    try:
+        return sum(path.stat().st_blocks * 512 for path in paths)
+    except FileNotFoundError:
+        # A node has renamed a new slot file since the listing.
+        return measure_disk_usage(cluster)
 
 
 @pytest.fixture

@@ -2,7 +2,9 @@
 
 import json
 import os
+import random
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -15,6 +17,8 @@ from botocore.config import Config
 REPOSITORY_ROOT = Path(__file__).parents[2]
 COMMAND_TIMEOUT_SECONDS = 300
 CONDITION_TIMEOUT_SECONDS = 180
+# Below the ephemeral ports, which an outgoing connection could take before a server starts.
+SERVER_PORTS = range(20_000, 32_768)
 
 
 def build_binary() -> Path:
@@ -33,6 +37,17 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError(f"not true after {CONDITION_TIMEOUT_SECONDS} s: {description}")
         time.sleep(0.2)
+
+
+def iterate_free_addresses() -> Iterator[str]:
+    """Yield free ports of a random loopback address, so that concurrent runs do not collide."""
+    host = ".".join(["127", *(str(random.randrange(1, 255)) for _ in range(3))])
+    for port in SERVER_PORTS:
+        try:
+            socket.create_server((host, port)).close()
+        except OSError:
+            continue
+        yield f"{host}:{port}"
 
 
 class Cluster:

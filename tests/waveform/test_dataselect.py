@@ -196,9 +196,9 @@ def test_unreadable_file_fails_the_whole_query(clast_binary, tmp_path):
     with start_cluster(clast_binary, tmp_path, *options) as cluster:
         archive = Archive(cluster, "00")
         archive.store_file("intact", archive.pack_records(0, generate_samples(2_000_000)))
-        intact_sizes = {path: path.stat().st_size for path in tmp_path.glob("data/*/volumes/**/*")}
+        intact_sizes = {path: path.stat().st_size for path in tmp_path.glob("data/**/*.slot")}
         archive.store_file("lost", archive.pack_records(20_000, generate_samples(1000)))
-        for path in filter(lambda path: path.is_file(), tmp_path.glob("data/*/volumes/**/*")):
+        for path in tmp_path.glob("data/**/*.slot"):
             with path.open("r+b") as file:
                 file.seek(intact_sizes.get(path, 0))
                 file.write(bytes(path.stat().st_size - file.tell()))

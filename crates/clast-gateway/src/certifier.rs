@@ -63,11 +63,6 @@ impl Certifier {
         verdict
     }
 
-    /// Returns whether a new certification would have to wait for a thread.
-    pub fn has_backlog(&self) -> bool {
-        self.thread_permits.available_permits() == 0
-    }
-
     /// Runs `compute` on one of the certifier's threads.
     pub(crate) async fn run_blocking<T: Send + 'static>(
         &self,
@@ -110,10 +105,8 @@ mod tests {
                 .certify_update(certified.clone(), swapped.clone())
                 .await
         );
-        assert!(!certifier.has_backlog());
 
         certifier.thread_permits.forget_permits(usize::MAX);
-        assert!(certifier.has_backlog());
         for (matrix, expected) in [
             (duplicated, false),
             (swapped, true),

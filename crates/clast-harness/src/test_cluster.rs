@@ -137,6 +137,11 @@ impl TestCluster {
         self.run_command(&command_line)
     }
 
+    /// Keeps each slot on its holder, unless a repair or a drain moves it.
+    pub fn disable_rebalancing(&self) {
+        self.run_command(&["cluster", "set", "--rebalance", "off"]);
+    }
+
     /// Sends `signal` to the named nodes or gateways.
     pub fn signal_processes(&self, names: &[impl AsRef<str>], signal: Signal) {
         let file = self.load_cluster_file();

@@ -1,11 +1,10 @@
 //! fdsnws-availability: joins the spans of all files into the rows of an answer.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_gateway::waveform::{AvailableSpan, QueryPermit, Search};
+use clast_gateway::waveform::{AvailableSpan, Search};
 use clast_mseed::{Channel, Interval, join_spans, merge_spans};
 use s3s::HttpResponse;
 
@@ -128,13 +127,20 @@ impl Options {
     }
 }
 
-/// An answer that counts as a query in progress until it has been sent.
-struct AdmittedText {
-    text: String,
-    _permit: Arc<QueryPermit>,
+/// Returns `text` as a buffer that keeps `permit` until it has been sent.
+fn attach_permit(text: String, permit: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(AdmittedText {
+        text,
+        _permit: permit,
+    })
 }
 
-impl AsRef<[u8]> for AdmittedText {
+struct AdmittedText<P> {
+    text: String,
+    _permit: P,
+}
+
+impl<P> AsRef<[u8]> for AdmittedText<P> {
     fn as_ref(&self) -> &[u8] {
         self.text.as_bytes()
     }
@@ -160,16 +166,27 @@ pub(super) async fn list_availability(
         rows.truncate(options.limit);
         (!rows.is_empty()).then(|| {
             let (content_type, text) = options.layout.format_rows(&rows);
-            create_response(
-                content_type,
-                Bytes::from_owner(AdmittedText {
-                    text,
-                    _permit: permit,
-                }),
-            )
+            permit.shrink_memory(text.capacity());
+            create_response(content_type, attach_permit(text, permit))
         })
     };
     tokio::task::spawn_blocking(build_response)
         .await
         .map_err(FdsnError::from_unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn unsent_text_keeps_its_permit() {
+        let permit = Arc::new(());
+        let unsent = attach_permit("answer".into(), permit.clone()).slice(1..);
+        assert_eq!(Arc::strong_count(&permit), 2);
+        drop(unsent);
+        assert_eq!(Arc::strong_count(&permit), 1);
+    }
 }

@@ -33,6 +33,9 @@ pub struct ScrubReport {
     pub unrepaired_slot_count: usize,
     /// The number of slots that are being repaired or moved now.
     pub active_transfer_count: usize,
+    /// The sum of the checkpoints of all transfers.
+    #[serde(default)]
+    pub checkpointed_bytes: u64,
 }
 
 /// The quarantined nodes and each node's latest findings.
@@ -105,6 +108,11 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
             .count();
         report.active_transfer_count +=
             list_active_transfers(context.profile, view.topology(), volume).len();
+        report.checkpointed_bytes += volume
+            .transfers
+            .iter()
+            .map(|transfer| transfer.audited_length)
+            .sum::<u64>();
         if let Some(progress) = progress {
             let remaining_length = volume
                 .committed_length

@@ -28,6 +28,8 @@ use crate::context::Context;
 /// The number of plans tried before the volume returns to the queue, beyond those that
 /// `tolerance` colluding newcomers can fail.
 const MAX_ATTEMPT_COUNT: usize = 8;
+/// How long a critical volume waits for fresh rows before it restores the old ones.
+const CRITICAL_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state that all repairs of this gateway share.
@@ -112,12 +114,16 @@ impl Coordinator {
                     self.planner
                         .select_newcomers(&view, volume, slots, failed_newcomers)
                 })?;
-                // A reverified slot spans its own row, but perhaps not a fresh one.
-                let must_keep_rows = || {
-                    !reverified.is_empty()
-                        || (assessment.is_critical && context.certifier.has_backlog())
+                let certification_timeout = if !reverified.is_empty() {
+                    // A reverified slot spans its own row, but perhaps not a fresh one.
+                    Duration::ZERO
+                } else if assessment.is_critical {
+                    CRITICAL_CERTIFICATION_TIMEOUT
+                } else {
+                    Duration::MAX
                 };
-                let planned = self.begin_transfers(&view, volume, &newcomers, must_keep_rows);
+                let planned =
+                    self.begin_transfers(&view, volume, &newcomers, certification_timeout);
                 (planned.await?, reverified)
             }
             None => match self.begin_moves(volume).await? {
@@ -162,7 +168,7 @@ impl Coordinator {
             return Ok(None);
         }
         let planned = self
-            .begin_transfers(&view, volume, &newcomers, || false)
+            .begin_transfers(&view, volume, &newcomers, Duration::MAX)
             .await?;
         self.context.cluster.refresh().await?;
         Ok(Some(planned))
@@ -188,11 +194,11 @@ impl Coordinator {
         view: &ClusterView,
         volume: &Volume,
         newcomers: &[Newcomer],
-        must_keep_rows: impl Fn() -> bool,
+        certification_timeout: Duration,
     ) -> Result<Arc<Volume>, MetadataError> {
         let targets = self
             .planner
-            .draw_certified_targets(view, volume, newcomers, must_keep_rows)
+            .draw_certified_targets(view, volume, newcomers, certification_timeout)
             .await;
         let targets = targets
             .into_iter()

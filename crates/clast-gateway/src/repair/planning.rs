@@ -165,13 +165,13 @@ impl TargetPlanner {
         Ok(newcomers)
     }
 
-    /// Restores the rows exactly as soon as `must_keep_rows` returns true.
+    /// Restores the rows exactly if no draw is certified within `timeout`.
     pub async fn draw_certified_targets(
         &self,
         view: &ClusterView,
         volume: &Volume,
         newcomers: &[Newcomer],
-        must_keep_rows: impl Fn() -> bool,
+        timeout: Duration,
     ) -> Vec<Target> {
         let Context {
             profile,
@@ -189,18 +189,23 @@ impl TargetPlanner {
                 draw_index,
             )
         };
-        for draw_index in 0..MAX_DRAW_COUNT {
-            if must_keep_rows() {
-                break;
+        let search = async {
+            for draw_index in 0..MAX_DRAW_COUNT {
+                let targets = draw(Some(config.repair_mode), draw_index);
+                let updated = apply_targets(&volume.matrix, &targets);
+                if certifier
+                    .certify_update(Arc::clone(&volume.matrix), updated)
+                    .await
+                {
+                    return Some(targets);
+                }
             }
-            let targets = draw(Some(config.repair_mode), draw_index);
-            let updated = apply_targets(&volume.matrix, &targets);
-            if certifier
-                .certify_update(Arc::clone(&volume.matrix), updated)
-                .await
-            {
-                return targets;
-            }
+            None
+        };
+        if !timeout.is_zero()
+            && let Ok(Some(targets)) = tokio::time::timeout(timeout, search).await
+        {
+            return targets;
         }
         draw(None, 0)
     }

@@ -57,6 +57,15 @@ pub struct StatusReport {
     pub gateways: Vec<GatewayReport>,
 }
 
+impl StatusReport {
+    /// Returns the Raft groups for which no leader answered.
+    pub fn iter_leaderless_groups(&self) -> impl Iterator<Item = &RaftGroupReport> {
+        self.raft_groups
+            .iter()
+            .filter(|group| group.leader.is_none())
+    }
+}
+
 /// Repair work since the cluster was created.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairReport {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{NodeReport, RaftGroupReport, StatusReport};
+use super::{NodeReport, StatusReport};
 
 const MAX_LISTED_NAME_COUNT: usize = 5;
 const MIN_FREE_SPACE_PERCENT: u64 = 10;
@@ -107,17 +107,13 @@ fn explain_safety(report: &StatusReport) -> (Safety, String) {
     (Safety::Unknown, explanation)
 }
 
-/// A group with a live majority but no leader is only holding an election.
+/// Only a leader proves a quorum: voters that are up may have lost their replicas.
 fn is_metadata_available(report: &StatusReport) -> bool {
-    let has_quorum = |group: &RaftGroupReport| {
-        group.leader.is_some() || group.compute_quorum_margin(&report.nodes) >= 0
-    };
-    report.is_current && report.raft_groups.iter().all(has_quorum)
+    report.is_current && report.iter_leaderless_groups().next().is_none()
 }
 
 fn advise_on_quorum(report: &StatusReport) -> Option<String> {
-    let is_leaderless = |group: &&RaftGroupReport| group.leader.is_none();
-    let groups = report.raft_groups.iter().filter(is_leaderless);
+    let groups = report.iter_leaderless_groups();
     let names = format_names(groups.map(|group| &group.name))
         .or_else(|| (!report.is_current).then(|| "cluster".into()))?;
     Some(format!(

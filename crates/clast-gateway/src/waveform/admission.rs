@@ -14,11 +14,12 @@ use crate::Gateway;
 
 const GATEWAY_LIMIT: Usage = Usage {
     query_count: 512,
-    byte_count: 2 << 30,
+    byte_count: 1536 << 20,
 };
+/// Enough memory for the largest query.
 const KEY_LIMIT: Usage = Usage {
     query_count: 128,
-    byte_count: 1 << 30,
+    byte_count: 640 << 20,
 };
 /// A query up to this size is never refused for the memory of others.
 const GUARANTEED_BYTES: usize = 1 << 20;
@@ -92,16 +93,24 @@ impl QueryPermit {
         }
         Ok(())
     }
+
+    /// Releases all of the query's memory above `retained_bytes`.
+    pub fn shrink_memory(&self, retained_bytes: usize) {
+        let previous_bytes = self.byte_count.fetch_min(retained_bytes, Ordering::Relaxed);
+        if let Some(usage) = self.admission.0.lock().get_mut(&self.access_key) {
+            usage.byte_count -= previous_bytes.saturating_sub(retained_bytes);
+        }
+    }
 }
 
 impl Drop for QueryPermit {
     fn drop(&mut self) {
+        self.shrink_memory(0);
         let mut usages = self.admission.0.lock();
         if let Some((access_key, mut usage)) = usages.remove_entry(&self.access_key)
             && usage.query_count > 1
         {
             usage.query_count -= 1;
-            usage.byte_count -= *self.byte_count.get_mut();
             usages.insert(access_key, usage);
         }
     }
@@ -130,8 +139,10 @@ mod tests {
         };
         let first = start_query("first", KEY_LIMIT.byte_count).unwrap();
         assert!(start_query("first", GUARANTEED_BYTES + 1).is_err());
-        let _second = start_query("second", KEY_LIMIT.byte_count).unwrap();
-        assert!(start_query("third", GUARANTEED_BYTES + 1).is_err());
+        let second = start_query("second", KEY_LIMIT.byte_count).unwrap();
+        assert!(start_query("third", KEY_LIMIT.byte_count).is_err());
+        second.shrink_memory(1);
+        assert!(start_query("third", KEY_LIMIT.byte_count).is_ok());
         let _small = start_query("first", GUARANTEED_BYTES).unwrap();
         drop(first);
         assert!(start_query("first", KEY_LIMIT.byte_count - GUARANTEED_BYTES).is_ok());

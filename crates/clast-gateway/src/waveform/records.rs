@@ -23,6 +23,10 @@ use crate::object::ObjectError;
 const MAX_CONCURRENT_BATCHES: usize = 2;
 const MAX_CONCURRENT_READS: usize = 16;
 const MAX_PENDING_BYTES: u64 = 256 << 20;
+/// A refusal would abort the response, so only records far out of time order need a reservation.
+const UNRESERVED_PENDING_BYTES: usize = 1 << 20;
+/// The estimated memory of a planned channel or file, without its blocks.
+const PLAN_ENTRY_BYTES: usize = 768;
 const SEQUENCE_NUMBER_LENGTH: usize = 6;
 
 /// Nonempty runs of whole records. The answer is incomplete if an item is an error.
@@ -36,20 +40,26 @@ impl Gateway {
         options: RecordOptions,
     ) -> Result<RecordStream, WaveformError> {
         let (plans, files) = self.plan_reads(search, options).await?;
+        let block_bytes = plans
+            .iter()
+            .map(|plan| plan.blocks.capacity() * size_of::<PlannedBlock>());
+        search.permit.shrink_memory(
+            block_bytes.sum::<usize>() + (plans.len() + files.len()) * PLAN_ENTRY_BYTES,
+        );
         let reader = Arc::new(BlockReader {
             gateway: self.clone(),
             permit: search.permit.clone(),
             files,
             options,
         });
-        let mut merger = Merger::default();
+        let (mut merger, permit) = (Merger::default(), search.permit.clone());
         // Each batch is a task, so that it completes while a slow client does not poll the stream.
         let start_batch =
             move |(index, reads)| start_task(reader.clone().read_batch(reads, index == 0));
         let records = stream::iter(list_batches(plans).enumerate())
             .map(start_batch)
             .buffered(MAX_CONCURRENT_BATCHES)
-            .and_then(move |blocks| future::ready(merger.merge_blocks(blocks)))
+            .and_then(move |blocks| future::ready(merger.merge_blocks(blocks, &permit)))
             .try_filter(|bytes| future::ready(!bytes.is_empty()));
         Ok(records.boxed())
     }
@@ -214,13 +224,23 @@ struct Merger {
     pending: BTreeMap<SelectedRecord, u64>,
     arrival_count: u64,
     pending_bytes: usize,
+    reserved_bytes: usize,
 }
 
 impl Merger {
-    fn merge_blocks(&mut self, blocks: Vec<BlockRecords>) -> Result<Bytes, WaveformError> {
+    fn merge_blocks(
+        &mut self,
+        blocks: Vec<BlockRecords>,
+        permit: &QueryPermit,
+    ) -> Result<Bytes, WaveformError> {
         let mut output = Vec::new();
         for block in blocks {
             self.merge_records(block.records, block.next_start, &mut output)?;
+        }
+        let required_bytes = self.pending_bytes.saturating_sub(UNRESERVED_PENDING_BYTES);
+        if required_bytes > self.reserved_bytes {
+            permit.reserve_memory(required_bytes - self.reserved_bytes)?;
+            self.reserved_bytes = required_bytes;
         }
         Ok(output.concat().into())
     }

@@ -119,6 +119,15 @@ impl Gateway {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        let codes = search
+            .selectors
+            .iter()
+            .flat_map(|selector| selector.patterns.iter().flatten());
+        let code_bytes: usize = codes.map(|code| size_of_val(code) + code.len()).sum();
+        // The catalog's selectors are a second copy.
+        search
+            .permit
+            .reserve_memory(2 * (size_of_val(&search.selectors[..]) + code_bytes))?;
         let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
             patterns: selector.patterns.clone(),
             interval: selector.window.start.0..=selector.window.end.0,

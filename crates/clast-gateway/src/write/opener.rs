@@ -13,7 +13,7 @@ use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
     PlacementError, accepts_data, has_one_site_per_group, place_volume,
 };
-use clast_planner::{Node, NodeId, Volume, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_planner::{Node, NodeId, Slot, Volume, VolumeEpoch, VolumeId, WriteEpoch};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
@@ -111,7 +111,7 @@ impl Opener {
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
     ///
-    /// Unless `is_urgent`, no volume is created while a sealed one with room cannot be reopened.
+    /// Unless `is_urgent`, no volume is created while one with room awaits repair.
     pub(super) async fn open_volume(&self, is_urgent: bool) -> Result<Appender, OpenError> {
         self.seal_orphaned_volumes();
         let (view, volume) = self.acquire_volume(is_urgent).await.inspect_err(|error| {
@@ -188,7 +188,7 @@ impl Opener {
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
-                if !is_urgent && self.iter_reusable_volumes(&view).next().is_some() {
+                if !is_urgent && self.has_reusable_volume(&view) {
                     return Err(OpenError::Deferred);
                 }
                 let volume = metadata.create_volume(session, matrix, holders).await?;
@@ -213,10 +213,15 @@ impl Opener {
         self.context.metadata.set_template_matrix(matrix).await
     }
 
-    fn choose_candidate(&self, view: &ClusterView) -> Result<Candidate, OpenError> {
+    /// Returns whether a node may take new records, as of this call.
+    fn build_node_filter(&self) -> impl Fn(&Node) -> bool + use<> {
         let suspects = self.suspects.lock().clone();
-        let is_usable = |node: &Node| accepts_data(node) && !suspects.contains_key(&node.id);
-        if let Some(volume) = self.choose_sealed_volume(view, is_usable) {
+        move |node| accepts_data(node) && !suspects.contains_key(&node.id)
+    }
+
+    fn choose_candidate(&self, view: &ClusterView) -> Result<Candidate, OpenError> {
+        let is_usable = self.build_node_filter();
+        if let Some(volume) = self.choose_sealed_volume(view, &is_usable) {
             return Ok(Candidate {
                 existing: Some((volume.id, volume.epoch)),
                 holders: volume.iter_nodes().collect(),
@@ -241,7 +246,7 @@ impl Opener {
         })
     }
 
-    /// Returns the volumes that can be reopened once their slots and holders are healthy.
+    /// Returns the volumes that can be reopened once they are sealed and healthy.
     fn iter_reusable_volumes<'view>(
         &self,
         view: &'view ClusterView,
@@ -249,10 +254,19 @@ impl Opener {
         view.volumes_by_length()
             .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
             .filter(|volume| {
-                volume.owner.is_none()
-                    && view.security().has_current_tag_key(volume.id)
+                view.security().has_current_tag_key(volume.id)
                     && !self.full_volumes.lock().contains_key(&volume.id)
             })
+    }
+
+    /// A volume of this gateway with a failed holder counts before its seal has been committed.
+    fn has_reusable_volume(&self, view: &ClusterView) -> bool {
+        let is_usable = self.build_node_filter();
+        self.iter_reusable_volumes(view).any(|volume| {
+            volume.owner.is_none_or(|owner| {
+                owner == self.context.session && !has_usable_holders(view, volume, &is_usable)
+            })
+        })
     }
 
     /// Chooses at random, so that gateways seldom compete for one volume.
@@ -262,11 +276,11 @@ impl Opener {
         is_usable: impl Fn(&Node) -> bool,
     ) -> Option<&'view Arc<Volume>> {
         let is_reopenable = |volume: &&Arc<Volume>| {
-            volume.transfers.is_empty()
+            volume.owner.is_none()
+                && volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
-                && volume.slots.iter().all(|slot| {
-                    slot.is_intact() && view.topology().get_node(slot.node).is_some_and(&is_usable)
-                })
+                && volume.slots.iter().all(Slot::is_intact)
+                && has_usable_holders(view, volume, &is_usable)
         };
         self.iter_reusable_volumes(view)
             .filter(is_reopenable)
@@ -283,4 +297,14 @@ impl Opener {
             startup.grown_at.elapsed() < STARTUP_QUIET_PERIOD
         })
     }
+}
+
+fn has_usable_holders(
+    view: &ClusterView,
+    volume: &Volume,
+    is_usable: impl Fn(&Node) -> bool,
+) -> bool {
+    volume
+        .iter_nodes()
+        .all(|id| view.topology().get_node(id).is_some_and(&is_usable))
 }

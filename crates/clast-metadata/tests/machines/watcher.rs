@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::RepairCounters;
+use clast_metadata::{RepairCounters, Transport, encode_recovery_start};
 use clast_planner::*;
+use clast_raft::GroupId;
+use clast_rpc::Role;
 
 use crate::fixture::*;
 use crate::repair::{begin_repair, commit_repair};
+use crate::transport::LocalTransport;
 
 #[tokio::test]
 async fn incremental_view_equals_a_new_load() {
@@ -75,6 +78,39 @@ async fn superseded_files_are_found_even_if_no_view_showed_their_transfer() {
             expected
         );
     }
+}
+
+#[tokio::test]
+async fn file_that_a_recovery_missed_is_kept_until_its_slot_is_repaired() {
+    let fixture = Fixture::start().await;
+    let volume = fixture.create_volume(512).await;
+    let missed_file = volume.get_slot_file(SlotIndex(0));
+    let volume = begin_repair(&fixture, &volume, &[(0, 4)]).await.unwrap();
+    let volume = commit_repair(&fixture, &volume).await.unwrap();
+    let transport = LocalTransport {
+        groups: Arc::clone(&fixture.groups),
+        caller: build_identity(Role::Gateway, "gateway-1", "site-0"),
+    };
+    let (client, group) = (&fixture.client, GroupId::Cluster);
+    transport
+        .propose(group, encode_recovery_start(group, 1))
+        .await
+        .unwrap();
+    client.finish_recovery(group, 1).await.unwrap();
+    client
+        .mark_slots_lost(vec![volume.get_slot_file(SlotIndex(0))])
+        .await
+        .unwrap();
+    let volume = fixture.reload_volume(&volume).await;
+
+    let volume = begin_repair(&fixture, &volume, &[(0, 1)]).await.unwrap();
+    let abandoned_file = volume.get_transfer_file(&volume.transfers[0]);
+    let volume = begin_repair(&fixture, &volume, &[(0, 4)]).await.unwrap();
+    let view = fixture.load_view().await;
+    assert!(!view.is_deletable(missed_file));
+    assert!(view.is_deletable(abandoned_file));
+    commit_repair(&fixture, &volume).await.unwrap();
+    assert!(fixture.load_view().await.is_deletable(missed_file));
 }
 
 #[tokio::test]

@@ -21,14 +21,18 @@ pub fn check_repairable(
     planner.check_slot(slot)
 }
 
-/// Returns the slots whose transfer has the helpers that it needs. One without them stays in the
-/// volume table, so that it resumes when they return.
+/// Returns the slots whose transfer has its newcomer and enough unmarked helpers. Any other
+/// transfer stays in the volume table, so that it resumes when they return.
 pub fn list_active_transfers(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
 ) -> Vec<SlotIndex> {
-    let slots = volume.transfers.iter().map(|transfer| transfer.slot);
+    let slots = volume
+        .transfers
+        .iter()
+        .filter(|transfer| topology.is_readable(transfer.node))
+        .map(|transfer| transfer.slot);
     slots
         .filter(|&slot| check_repairable(profile, topology, volume, slot).is_ok())
         .collect()

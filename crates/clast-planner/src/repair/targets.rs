@@ -75,8 +75,8 @@ impl From<&Transfer> for Target {
 /// Draws a row for each newcomer. The result is not certified.
 ///
 /// With `mode` set to `None` every row stays as it is, which needs no certification: the fallback
-/// for a critical volume while the certifier has a backlog. A slot that is only damaged also keeps
-/// its row, because its intact ranges can then be copied.
+/// for a critical volume whose certification takes too long. A slot that is only damaged also
+/// keeps its row, because its intact ranges can then be copied.
 ///
 /// A fresh row depends only on the matrix, the slots and `draw_index`, so volumes with one history
 /// share one draw and one certification. Draw 0 keeps the rows of the transfers under way.

@@ -31,7 +31,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ROUTE_AGE: Duration = Duration::from_secs(10);
 /// How often a pending request checks whether another node has become the leader.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A state machine's response.
 #[derive(Clone, Debug)]
@@ -138,11 +138,18 @@ impl RaftClient {
             .await
     }
 
-    /// Describes every group, as far as that is possible within two seconds.
+    /// Describes every group, after waiting up to `DESCRIBE_TIMEOUT` for an election.
     pub async fn describe_groups(&self) -> Vec<GroupDescription> {
         join_all(self.list_groups().map(|group| async move {
-            let search = self.discovery.find_leader(group, Duration::ZERO);
-            let leader = timeout(DESCRIBE_TIMEOUT, search).await.ok().flatten();
+            let search = async {
+                loop {
+                    match self.discovery.find_leader(group, Duration::ZERO).await {
+                        Some(leader) => return leader,
+                        None => sleep(RETRY_INTERVAL).await,
+                    }
+                }
+            };
+            let leader = timeout(DESCRIBE_TIMEOUT, search).await.ok();
             let voters = self.discovery.list_voters(group);
             GroupDescription {
                 group,

@@ -76,11 +76,7 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
         let voters = status.raft_groups.iter().flat_map(|group| &group.voters);
         let seat_count = voters.filter(|voter| names.contains(voter)).count();
         // The voters of a group without a leader may be unknown.
-        let leaderless_count = status
-            .raft_groups
-            .iter()
-            .filter(|group| group.leader.is_none())
-            .count();
+        let leaderless_count = status.iter_leaderless_groups().count();
         if status.is_current {
             if let Some(node) = find_node("active") {
                 anyhow::bail!("node {} was activated again", node.name);

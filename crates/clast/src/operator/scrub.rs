@@ -55,8 +55,12 @@ async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Res
         && activity_time.elapsed() < REPAIR_IDLE_TIMEOUT
     {
         tokio::time::sleep(POLL_INTERVAL).await;
+        let previous_bytes = report.checkpointed_bytes;
         report = client.get_report("scrub", &[]).await?;
-        if report.pending_volume_count + report.active_transfer_count > 0 {
+        // A repair from reverified slots shows only in its checkpoints.
+        if report.pending_volume_count + report.active_transfer_count > 0
+            || report.checkpointed_bytes != previous_bytes
+        {
             activity_time = Instant::now();
         }
     }

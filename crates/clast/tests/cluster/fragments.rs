@@ -17,6 +17,7 @@ async fn exported_fragments_are_recoded_and_decoded_without_the_cluster() {
     let contents = Content::new(1).generate_bytes(CHUNK_SIZE + 1001);
     let (url, output) = ("s3://archive/a b&c", get_path("output"));
     fs::write(get_path("input"), &contents).unwrap();
+    cluster.disable_rebalancing();
     cluster.run_command(&["bucket", "create", "archive"]);
     cluster.run_command(&["put", &get_path("input"), url]);
 

@@ -277,6 +277,7 @@ async fn a_failed_disk_takes_out_only_its_own_slots() {
         let entries = fs::read_dir(directories[index].join("volumes")).unwrap();
         entries
             .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .filter(|name| name.ends_with(".slot"))
             .collect()
     };
     let (lost_files, surviving_files) = (list_files(0), list_files(1));

@@ -25,6 +25,8 @@ struct Fixture {
 
 impl Fixture {
     async fn store_object(cluster: TestCluster, size: usize) -> Self {
+        // These tests choose their victims among the holders, which must not change.
+        cluster.disable_rebalancing();
         let (writer, content) = (
             cluster.create_client(1),
             Content::new(1).generate_bytes(size),

@@ -410,6 +410,28 @@ async fn service_resumes_after_a_majority_of_voters_is_destroyed() {
 }
 
 #[tokio::test]
+async fn status_is_unknown_while_a_catalog_shard_has_no_quorum() {
+    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
+    let victims = &list_running_nodes(&cluster)[3..];
+    cluster.run_dev("kill", victims);
+    delete_replicas(&cluster, victims, "catalog");
+    cluster.run_dev("start", victims);
+    let wait_for_safety = async |expected: &str| {
+        wait_until(&format!("the safety is {expected}"), async || {
+            let status: Value = cluster.get_report("status", &[]).await;
+            status["is_current"] == true
+                && status["nodes_up"] == 9
+                && status["verdict"]["safety"] == expected
+        })
+        .await;
+    };
+    wait_for_safety("unknown").await;
+    wait_for_nodes(&cluster).await;
+    run_recovery(&cluster, &["--apply"]);
+    wait_for_safety("safe").await;
+}
+
+#[tokio::test]
 async fn idle_sole_voter_remains_the_leader() {
     let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
     cluster.run_dev("kill", &["--all"]);

@@ -33,7 +33,7 @@ struct Fixture {
 impl Fixture {
     async fn store_objects(cluster: TestCluster, object_length: usize) -> Self {
         // These tests account for every slot that changes its holder.
-        cluster.run_command(&["cluster", "set", "--rebalance", "off"]);
+        cluster.disable_rebalancing();
         let fixture = Self {
             cluster,
             object_length,

@@ -73,10 +73,7 @@ async fn a_node_costs_no_repair_with_its_data_and_is_refilled_without() {
     let directory = cluster.get_data_directory(NODE);
 
     cluster.run_dev("kill", &[NODE]);
-    wait_until("the holder counts as down", async || {
-        cluster.get_report::<Value>("status", &[]).await["nodes_down"] == 1
-    })
-    .await;
+    wait_until_node_is_down(&cluster).await;
     cluster.run_dev("start", &[NODE]);
     cluster.wait_until_repaired().await;
     assert_eq!(get_restored_bytes(&cluster).await, 0);
@@ -96,6 +93,7 @@ async fn a_node_with_an_old_disk_has_exactly_its_outdated_slots_refilled() {
     let directory = cluster.get_data_directory(NODE);
     let old_directory = cluster.directory().join("old-disk");
     cluster.run_dev("kill", &[NODE]);
+    wait_until_node_is_down(&cluster).await;
     let copy = Command::new("cp")
         .arg("-R")
         .args([&directory, &old_directory])
@@ -200,12 +198,23 @@ async fn a_superseded_gateway_exits_with_the_status_that_systemd_does_not_restar
     })
     .await;
     let _replacement = start_gateway(&["--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+    wait_until("the first gateway exits", async || {
+        gateway.try_wait().unwrap().is_some()
+    })
+    .await;
     let status = gateway.wait().await.unwrap().code().unwrap();
     let unit = include_str!("../../../../deploy/systemd/clast-gateway.service");
     assert!(
         unit.contains(&format!("RestartPreventExitStatus={status}\n")),
         "{status}"
     );
+}
+
+async fn wait_until_node_is_down(cluster: &TestCluster) {
+    wait_until("the holder counts as down", async || {
+        cluster.get_report::<Value>("status", &[]).await["nodes_down"] == 1
+    })
+    .await;
 }
 
 async fn wait_until_restored(cluster: &TestCluster, length: usize) {

@@ -67,7 +67,7 @@ impl Fixture {
             "3s",
         ];
         let cluster = TestCluster::start(crate::PROGRAM, &[options, &common_options].concat());
-        cluster.run_command(&["cluster", "set", "--rebalance", "off"]);
+        cluster.disable_rebalancing();
         let client = cluster.create_client(0);
         client.create_bucket(BUCKET).await.unwrap();
         let objects = Vec::from_iter(
