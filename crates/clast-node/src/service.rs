@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use crate::chain::{self, TicketLog, TraceTable};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Deallocate, DeleteSlot,
-    Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlotHeaders, ListSlots, MAX_READ_LENGTH,
-    NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode, RepairTraffic, RunChain,
-    SlotError, SurveySlot,
+    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, CountHoleBytes, Deallocate,
+    DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlotHeaders, ListSlots,
+    MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode,
+    RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
@@ -125,6 +125,9 @@ impl StorageNode {
         });
         self.register_method(router, async |node, _, request: SurveySlot, _| {
             add_empty_payload(run_blocking(move || node.survey_slot(request)).await)
+        });
+        self.register_method(router, async |node, _, request: CountHoleBytes, _| {
+            add_empty_payload(run_blocking(move || node.count_hole_bytes(request)).await)
         });
         self.register_chain_methods(router);
         self.register_trace_methods(router);

@@ -1,7 +1,9 @@
 //! Describes a slot file's records without a volume entry.
 
 use crate::StorageNode;
-use crate::protocol::{SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot};
+use crate::protocol::{
+    CountHoleBytes, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
+};
 use crate::record::get_record_length;
 use crate::store::{RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;
@@ -17,6 +19,11 @@ impl StorageNode {
             write_epoch: slot.get_write_epoch(),
         });
         Ok(headers.collect())
+    }
+
+    /// Implements [`CountHoleBytes`]. Blocks.
+    pub(crate) fn count_hole_bytes(&self, request: CountHoleBytes) -> Result<u64, SlotError> {
+        self.get_slot(request.slot_file)?.count_hole_bytes()
     }
 
     /// Implements [`SurveySlot`]. Blocks.

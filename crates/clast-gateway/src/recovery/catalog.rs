@@ -11,13 +11,14 @@ use std::sync::Arc;
 use clast_metadata::{ChunkRef, Manifest, ManifestInsert, MetadataError, RestoreOutcome};
 use clast_node::protocol::SURVEY_WINDOW_LENGTH;
 use clast_node::record::{ChunkIdentity, ChunkKind};
-use clast_planner::{RangeSet, SlotIndex, Volume};
+use clast_planner::{RangeSet, Volume};
 use clast_raft::GroupId;
 use futures::{TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::objects::get_record_range;
+use super::releases::{Absences, sort_by_hole_bytes};
 use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
@@ -80,13 +81,18 @@ impl Rebuild<'_> {
         self.epochs.keys().any(|&group| group != GroupId::Cluster)
     }
 
-    /// Scans one slot, and further slots for the ranges that it could not prove.
+    /// Scans one slot, and further slots for the ranges that any could not prove.
     async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = RangeSet::default();
-        let mut absences = Vec::new();
-        let slot_count = volume.slots.len();
-        for index in (0..slot_count).map(|index| (id.0 as usize + index) % slot_count) {
+        let mut absences = Absences::default();
+        let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster);
+        let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
+        slots.rotate_left(id.0 as usize % volume.slots.len());
+        if may_lack_releases {
+            sort_by_hole_bytes(self.context, volume, &mut slots).await;
+        }
+        for index in slots {
             // Repairs and releases continue while only shards are rebuilt.
             let view = self.context.cluster.get_view();
             let volume = view.get_volume(id).map_or(volume, Arc::as_ref);
@@ -94,33 +100,43 @@ impl Rebuild<'_> {
                 .released
                 .iter()
                 .for_each(|range| scanned.insert(range));
-            let slot = &volume.slots[index];
+            let slot = &volume.slots[index.as_usize()];
             let node = view.topology().get_node(slot.node);
             let Some(node) = node.filter(|_| slot.is_available(view.topology())) else {
                 continue;
             };
-            let subject = AuditSubject::for_slot(volume, SlotIndex::from_usize(index), node);
-            let mut absent = RangeSet::default();
-            for range in scanned.find_gaps(committed.clone()) {
-                self.scan_range(&subject, range, &mut scanned, &mut absent)
-                    .await?;
+            let subject = AuditSubject::for_slot(volume, index, node);
+            let mut undisputed = scanned.clone();
+            if may_lack_releases {
+                absences
+                    .iter_ranges()
+                    .for_each(|range| undisputed.remove(range));
             }
-            absences.push(absent);
+            for range in undisputed.find_gaps(committed.clone()) {
+                self.scan_range(
+                    &subject,
+                    range,
+                    &mut scanned,
+                    absences.get_slot_ranges(index),
+                )
+                .await?;
+            }
         }
-        // A hole in which no holder has a record was released, and copies are never released.
         let mut holes = self.holes.lock();
+        if may_lack_releases {
+            for range in absences
+                .find_released_ranges(self.context.profile, &volume.matrix, &scanned)
+                .iter()
+            {
+                holes.entry(id).or_default().insert(range);
+            }
+        }
+        // Copies are never released, so a hole does not hide one.
         for hole in holes.get(&id).into_iter().flat_map(RangeSet::iter) {
             scanned.insert(hole);
         }
-        for range in scanned.find_gaps(committed) {
-            let lacking_slots = absences
-                .iter()
-                .filter(|absent| absent.find_gaps(range.clone()).is_empty());
-            if self.epochs.contains_key(&GroupId::Cluster)
-                && lacking_slots.count() > self.context.profile.tolerance()
-            {
-                holes.entry(id).or_default().insert(range);
-            } else if self.has_shards() {
+        if self.has_shards() {
+            for range in scanned.find_gaps(committed) {
                 self.report.lock().losses.add_range(id, range);
             }
         }
@@ -146,7 +162,14 @@ impl Rebuild<'_> {
             .await
         {
             range.start = outcome.end;
+            let mut copies = Vec::new();
             for record in &outcome.records {
+                if self.has_shards()
+                    && record.kind == ChunkKind::ManifestCopy
+                    && !scanned.contains(record.address.offset)
+                {
+                    copies.push(record);
+                }
                 scanned.insert(get_record_range(self.context.profile, record.address));
             }
             for damaged in outcome.damaged {
@@ -155,9 +178,7 @@ impl Rebuild<'_> {
                     absent.insert(damaged);
                 }
             }
-            let copies = (outcome.records.iter())
-                .filter(|record| self.has_shards() && record.kind == ChunkKind::ManifestCopy);
-            stream::iter(copies.map(Ok))
+            stream::iter(copies.into_iter().map(Ok))
                 .try_for_each_concurrent(MAX_CONCURRENT_COPY_COUNT, |copy| self.restore_copy(copy))
                 .await?;
         }

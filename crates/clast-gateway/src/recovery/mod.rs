@@ -15,6 +15,7 @@ mod catalog;
 mod matrix;
 mod objects;
 mod reconcile;
+mod releases;
 mod report;
 mod volumes;
 

@@ -47,3 +47,12 @@ pub struct SlotSurvey {
     /// The runs of consecutive valid records of one write epoch, ascending.
     pub runs: Vec<(WriteEpoch, Range<u64>)>,
 }
+
+/// Counts the bytes of a slot file that the file system reports as holes. Reads no record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CountHoleBytes {
+    pub slot_file: SlotFileId,
+}
+
+define_method!(CountHoleBytes => Result<u64, SlotError>,
+    id: 372, lane: Bulk, caller: Gateway, cancellable: true);

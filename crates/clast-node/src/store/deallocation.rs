@@ -16,11 +16,16 @@ impl SlotFile {
                     HEADER_LENGTH.saturating_add(range.start),
                     range.end - range.start,
                 )
-                .map_err(|error| SlotError::Disk {
-                    message: error.to_string(),
-                })?;
+                .map_err(convert_disk_error)?;
         }
         Ok(())
+    }
+
+    /// Blocks.
+    pub fn count_hole_bytes(&self) -> Result<u64, SlotError> {
+        self.open_file()?
+            .count_hole_bytes()
+            .map_err(convert_disk_error)
     }
 
     /// Extends a file that lacks only released records to `committed_length` with a hole, so that
@@ -32,5 +37,11 @@ impl SlotFile {
             .map_err(|error| self.handle_error(error))?;
         self.publish_length(committed_length);
         Ok(())
+    }
+}
+
+fn convert_disk_error(error: std::io::Error) -> SlotError {
+    SlotError::Disk {
+        message: error.to_string(),
     }
 }

@@ -65,6 +65,20 @@ impl DiskFile {
         Ok(fallocate(self.as_reader(), flags, offset, length)?)
     }
 
+    pub fn count_hole_bytes(&self) -> io::Result<u64> {
+        use rustix::fs::{SeekFrom, seek};
+        let (mut offset, mut data_bytes) = (0, 0);
+        loop {
+            let start = match seek(&self.0, SeekFrom::Data(offset)) {
+                Err(rustix::io::Errno::NXIO) => break,
+                result => result?,
+            };
+            offset = seek(&self.0, SeekFrom::Hole(start))?;
+            data_bytes += offset - start;
+        }
+        Ok(self.0.metadata()?.len().saturating_sub(data_bytes))
+    }
+
     /// Makes the content and the length durable.
     pub fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()

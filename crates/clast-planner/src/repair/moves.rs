@@ -46,7 +46,8 @@ impl Site<'_> {
 pub enum Rebalancing {
     /// None.
     Disabled,
-    /// New volumes are expected soon, so a small imbalance is left to their placement.
+    /// New volumes are expected soon, so a small imbalance is left to their placement. An open
+    /// volume is not moved, because its seal would make the owner create another.
     Deferred,
     /// Every imbalance above the tolerance is corrected.
     Immediate,
@@ -100,11 +101,16 @@ impl<'a> MovePlanner<'a> {
 
     /// Returns the next moves of `volume`, which must be healthy. Together they satisfy I3.
     pub fn plan_moves(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
+        let may_rebalance = match self.rebalancing {
+            Rebalancing::Disabled => false,
+            Rebalancing::Deferred => volume.owner.is_none(),
+            Rebalancing::Immediate => true,
+        };
         let mut moves = self.plan_drain(volume, rng);
-        if moves.is_empty() && self.rebalancing != Rebalancing::Disabled {
+        if moves.is_empty() && may_rebalance {
             moves = self.plan_returns(volume, rng);
         }
-        if moves.is_empty() && self.rebalancing != Rebalancing::Disabled {
+        if moves.is_empty() && may_rebalance {
             let sites = self.sites.keys();
             moves.extend(sites.filter_map(|&site| self.plan_balancing_move(volume, site, rng)));
         }

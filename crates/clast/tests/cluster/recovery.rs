@@ -14,6 +14,8 @@ use clast_harness::{Content, TestCluster, wait_until};
 use http::Method;
 use serde_json::{Value, json};
 
+use crate::restarts::{copy_directory, read_slot_files};
+
 const BUCKET: &str = "archive";
 const RECOVER: [&str; 3] = ["cluster", "recover", "--json"];
 
@@ -180,11 +182,7 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     let survivor_directory = cluster.get_data_directory("node-4").join("raft");
     let backup_directory = cluster.directory().join("old-raft");
     cluster.run_dev("kill", &["node-4"]);
-    let copy = Command::new("cp")
-        .arg("-R")
-        .args([&survivor_directory, &backup_directory])
-        .status();
-    assert!(copy.unwrap().success());
+    copy_directory(&survivor_directory, &backup_directory);
     cluster.run_dev("start", &["node-4"]);
 
     // The backup misses revocations, appends, volumes, a key rotation, a bucket, a node and repairs.
@@ -270,6 +268,47 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     cluster.run_dev("kill", &["node-0", "node-1", "node-2"]);
     verify_objects(&cluster, BUCKET, 0..12).await;
     verify_objects(&cluster, "late", 12..32).await;
+}
+
+#[tokio::test]
+async fn release_that_the_survivor_missed_is_found_although_it_has_the_records() {
+    let cluster = start_cluster(&["--nodes=9"]).await;
+    let client = cluster.create_client(0);
+    let upload = client.create_upload(BUCKET, "aborted").await.unwrap();
+    // The part spans enough volumes for the survivor to be the default choice for some scan.
+    let part = Content::new(99).generate_bytes(24 << 20);
+    client
+        .upload_part(BUCKET, "aborted", &upload, 1, part)
+        .await
+        .unwrap();
+    cluster.run_dev("kill", &["node-4"]);
+
+    wait_until("the upload is aborted", async || {
+        client
+            .abort_upload(BUCKET, "aborted", &upload)
+            .await
+            .is_ok()
+    })
+    .await;
+    let nodes = list_running_nodes(&cluster);
+    wait_until("the other holders have deallocated the part", async || {
+        nodes.iter().all(|node| {
+            let bytes = read_slot_files(&cluster.get_data_directory(node)).concat();
+            bytes.iter().filter(|&&byte| byte != 0).count() < 450_000
+        })
+    })
+    .await;
+    cluster.run_dev("kill", &["--all"]);
+    delete_replicas(&cluster, &nodes, "");
+    cluster.run_dev("start", &[&nodes[..], &["node-4".to_owned()]].concat());
+    wait_for_nodes(&cluster).await;
+    run_recovery(&cluster, &["--apply"]);
+
+    cluster.run_dev("start", &["gateway-0"]);
+    verify_objects(&cluster, BUCKET, 0..4).await;
+    let scrub: Value =
+        serde_json::from_str(&cluster.run_command(&["scrub", "--wait", "--json"])).unwrap();
+    assert_eq!(scrub["damaged_slot_count"], 0);
 }
 
 #[tokio::test]

@@ -57,11 +57,21 @@ async fn get_restored_bytes(cluster: &TestCluster) -> u64 {
     status["repair"]["restored_bytes"].as_u64().unwrap()
 }
 
+pub fn copy_directory(source: &Path, destination: &Path) {
+    let status = Command::new("cp")
+        .arg("-R")
+        .args([source, destination])
+        .status();
+    assert!(status.unwrap().success());
+}
+
 /// Returns the records of each nonempty slot file of a data directory.
 pub fn read_slot_files(directory: &Path) -> Vec<Vec<u8>> {
     fs::read_dir(directory.join("volumes"))
         .unwrap()
-        .map(|entry| fs::read(entry.unwrap().path()).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension() == Some("slot".as_ref()))
+        .map(|path| fs::read(path).unwrap())
         .filter(|file| file.len() > SLOT_HEADER_LENGTH)
         .map(|mut file| file.split_off(SLOT_HEADER_LENGTH))
         .collect()
@@ -94,11 +104,7 @@ async fn a_node_with_an_old_disk_has_exactly_its_outdated_slots_refilled() {
     let old_directory = cluster.directory().join("old-disk");
     cluster.run_dev("kill", &[NODE]);
     wait_until_node_is_down(&cluster).await;
-    let copy = Command::new("cp")
-        .arg("-R")
-        .args([&directory, &old_directory])
-        .status();
-    assert!(copy.unwrap().success());
+    copy_directory(&directory, &old_directory);
     cluster.run_dev("start", &[NODE]);
     cluster.wait_until_repaired().await;
 
