@@ -5,7 +5,7 @@
 //! the lost history of `cluster` released in files that otherwise match the volume table.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use clast_metadata::{ChunkRef, Manifest, ManifestInsert, MetadataError, RestoreOutcome};
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::objects::get_record_range;
-use super::releases::{Absences, sort_by_hole_bytes};
+use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
@@ -85,7 +85,7 @@ impl Rebuild<'_> {
     async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = RangeSet::default();
-        let mut absences = Absences::default();
+        let mut evidence = ReleaseEvidence::default();
         let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster);
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
         slots.rotate_left(id.0 as usize % volume.slots.len());
@@ -108,24 +108,24 @@ impl Rebuild<'_> {
             let subject = AuditSubject::for_slot(volume, index, node);
             let mut undisputed = scanned.clone();
             if may_lack_releases {
-                absences
-                    .iter_ranges()
+                evidence
+                    .iter_disputed_ranges()
                     .for_each(|range| undisputed.remove(range));
             }
             for range in undisputed.find_gaps(committed.clone()) {
-                self.scan_range(
-                    &subject,
-                    range,
-                    &mut scanned,
-                    absences.get_slot_ranges(index),
-                )
-                .await?;
+                if self
+                    .scan_range(&subject, range, &mut scanned, &mut evidence)
+                    .await?
+                    .is_break()
+                {
+                    break;
+                }
             }
         }
         let mut holes = self.holes.lock();
         if may_lack_releases {
-            for range in absences
-                .find_released_ranges(self.context.profile, &volume.matrix, &scanned)
+            for range in evidence
+                .find_released_ranges(self.context.profile, &volume.matrix)
                 .iter()
             {
                 holes.entry(id).or_default().insert(range);
@@ -143,13 +143,14 @@ impl Rebuild<'_> {
         Ok(())
     }
 
+    /// Breaks if the slot fails an audit.
     async fn scan_range(
         &self,
         subject: &AuditSubject<'_>,
         mut range: Range<u64>,
         scanned: &mut RangeSet,
-        absent: &mut RangeSet,
-    ) -> Result<(), MetadataError> {
+        evidence: &mut ReleaseEvidence,
+    ) -> Result<ControlFlow<()>, MetadataError> {
         let batch_length = get_batch_length(self.context.profile);
         while !range.is_empty()
             && let Ok((outcome, _)) = audit_batch(
@@ -170,19 +171,25 @@ impl Rebuild<'_> {
                 {
                     copies.push(record);
                 }
-                scanned.insert(get_record_range(self.context.profile, record.address));
+                let record_range = get_record_range(self.context.profile, record.address);
+                evidence.add_proven_record(record.kind, record_range.clone());
+                scanned.insert(record_range);
             }
             for damaged in outcome.damaged {
                 // A node stops reading in a long run of damage, so its end may hold records.
                 if damaged.end - damaged.start <= SURVEY_WINDOW_LENGTH {
-                    absent.insert(damaged);
+                    evidence.add_absence(subject.slot_file.slot, damaged);
                 }
             }
             stream::iter(copies.into_iter().map(Ok))
                 .try_for_each_concurrent(MAX_CONCURRENT_COPY_COUNT, |copy| self.restore_copy(copy))
                 .await?;
         }
-        Ok(())
+        Ok(if range.is_empty() {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        })
     }
 
     async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use clast_codec::{Matrix, Profile};
 use clast_node::protocol::CountHoleBytes;
+use clast_node::record::ChunkKind;
 use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::join_all;
@@ -50,44 +51,55 @@ pub(super) async fn sort_by_hole_bytes(
     slots.sort_by_key(|slot| Reverse(hole_bytes[slot.as_usize()]));
 }
 
-/// The ranges in which the audited slots of one volume have no valid record.
+/// What the audited slots of one volume have shown.
 #[derive(Default)]
-pub(super) struct Absences(BTreeMap<SlotIndex, RangeSet>);
+pub(super) struct ReleaseEvidence {
+    /// The ranges in which each slot claims to have no valid record.
+    absences: BTreeMap<SlotIndex, RangeSet>,
+    /// The records that one slot has proven and another lacks. Further slots are audited on these
+    /// and not on `absences`, because honest nodes would confirm a claim that splits a record.
+    disputed: RangeSet,
+    /// The manifest copies among them, which are never released.
+    disputed_copies: RangeSet,
+}
 
-impl Absences {
-    pub fn get_slot_ranges(&mut self, slot: SlotIndex) -> &mut RangeSet {
-        self.0.entry(slot).or_default()
+impl ReleaseEvidence {
+    pub fn add_absence(&mut self, slot: SlotIndex, range: Range<u64>) {
+        self.absences.entry(slot).or_default().insert(range);
     }
 
-    pub fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.values().flat_map(RangeSet::iter)
+    pub fn add_proven_record(&mut self, kind: ChunkKind, range: Range<u64>) {
+        if self.absences.values().any(|absent| absent.overlaps(&range)) {
+            self.disputed.insert(range.clone());
+            if kind == ChunkKind::ManifestCopy {
+                self.disputed_copies.insert(range);
+            }
+        }
     }
 
-    /// Returns the ranges that more slots lack than failures can explain, unless they are `proven`
-    /// by some slot and the other slots may still decode them.
-    pub fn find_released_ranges(
-        &self,
-        profile: Profile,
-        matrix: &Matrix,
-        proven: &RangeSet,
-    ) -> RangeSet {
-        let ranges = self.iter_ranges().chain(proven.iter());
+    pub fn iter_disputed_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.disputed.iter()
+    }
+
+    /// Returns the ranges that cannot be decoded even with every slot that was not audited. By I1,
+    /// more slots lack them than failures can explain.
+    pub fn find_released_ranges(&self, profile: Profile, matrix: &Matrix) -> RangeSet {
+        let ranges = self.absences.values().flat_map(RangeSet::iter);
         let boundaries = BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]));
         let mut released = RangeSet::default();
         for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
             let other_slots = (0..profile.slot_count()).filter(|&index| {
-                self.0
+                self.absences
                     .get(&SlotIndex::from_usize(index))
                     .is_none_or(|absent| !absent.contains(start))
             });
-            let lacking_count = profile.slot_count() - other_slots.clone().count();
-            if lacking_count > profile.tolerance()
-                && !(proven.contains(start)
-                    && has_full_rank(profile, other_slots.map(|index| matrix.row(index))))
-            {
+            if !has_full_rank(profile, other_slots.map(|index| matrix.row(index))) {
                 released.insert(start..end);
             }
         }
+        self.disputed_copies
+            .iter()
+            .for_each(|range| released.remove(range));
         released
     }
 }
@@ -97,24 +109,35 @@ mod tests {
     use super::*;
 
     #[test]
-    fn range_is_released_only_if_many_slots_lack_it_and_it_cannot_be_decoded() {
+    fn only_an_undecodable_range_without_a_manifest_copy_is_released() {
         let matrix = clast_codec::draw_certified_matrix(Profile::SMALL, &mut rand::rng());
-        let mut absences = Absences::default();
+        let mut evidence = ReleaseEvidence::default();
+        let all_but_one = [1, 2, 3, 4, 5, 6, 7, 8];
         for (start, slots) in [
             (0, &[0, 1, 2][..]),
             (10, &[2, 5, 6, 7, 8]),
-            (20, &[1, 2, 3, 4, 5, 6, 7, 8]),
-            (30, &[0, 1, 2]),
-            (40, &[0, 1, 2, 3]),
+            (20, &all_but_one),
+            (30, &all_but_one),
         ] {
             for &slot in slots {
-                absences
-                    .get_slot_ranges(SlotIndex(slot))
-                    .insert(start..start + 10);
+                evidence.add_absence(SlotIndex(slot), start..start + 10);
             }
         }
-        let released =
-            absences.find_released_ranges(Profile::SMALL, &matrix, &vec![(0, 30)].into());
-        assert_eq!(released, vec![(20, 30), (40, 50)].into());
+        evidence.add_proven_record(ChunkKind::Attachment, 20..30);
+        evidence.add_proven_record(ChunkKind::ManifestCopy, 30..40);
+        assert_eq!(
+            evidence.find_released_ranges(Profile::SMALL, &matrix),
+            vec![(20, 30)].into()
+        );
+    }
+
+    #[test]
+    fn absence_inside_a_record_disputes_the_whole_record() {
+        let mut evidence = ReleaseEvidence::default();
+        evidence.add_absence(SlotIndex(0), 10..15);
+        for range in [0..10, 10..20, 20..30] {
+            evidence.add_proven_record(ChunkKind::Attachment, range);
+        }
+        assert_eq!(evidence.disputed, vec![(10, 20)].into());
     }
 }

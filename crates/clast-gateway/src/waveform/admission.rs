@@ -140,10 +140,12 @@ mod tests {
         let first = start_query("first", KEY_LIMIT.byte_count).unwrap();
         assert!(start_query("first", GUARANTEED_BYTES + 1).is_err());
         let second = start_query("second", KEY_LIMIT.byte_count).unwrap();
-        assert!(start_query("third", KEY_LIMIT.byte_count).is_err());
-        second.shrink_memory(1);
-        assert!(start_query("third", KEY_LIMIT.byte_count).is_ok());
+        let remaining_bytes = GATEWAY_LIMIT.byte_count - 2 * KEY_LIMIT.byte_count;
+        let _third = start_query("third", remaining_bytes).unwrap();
+        assert!(start_query("fourth", GUARANTEED_BYTES + 1).is_err());
         let _small = start_query("first", GUARANTEED_BYTES).unwrap();
+        second.shrink_memory(1);
+        assert!(start_query("fourth", GUARANTEED_BYTES + 1).is_ok());
         drop(first);
         assert!(start_query("first", KEY_LIMIT.byte_count - GUARANTEED_BYTES).is_ok());
     }

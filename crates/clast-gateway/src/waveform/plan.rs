@@ -57,6 +57,19 @@ pub(super) struct ChannelPlan {
     pub blocks: Vec<PlannedBlock>,
 }
 
+impl ChannelPlan {
+    /// Returns the bytes of the blocks and time intervals.
+    pub fn get_memory_size(&self) -> usize {
+        let lists = self
+            .filter
+            .superseded
+            .values()
+            .chain([&self.filter.windows]);
+        self.blocks.capacity() * size_of::<PlannedBlock>()
+            + lists.map(Vec::capacity).sum::<usize>() * size_of::<Interval>()
+    }
+}
+
 /// The index entries of one channel that overlap its windows.
 #[derive(Default)]
 struct Candidates {

@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
 use super::batch::{BlockRead, RangeRead, list_batches};
-use super::plan::PlannedBlock;
+use super::plan::{ChannelPlan, PlannedBlock};
 use super::planned_file::PlannedFile;
 use super::{QueryPermit, RecordOptions, Search, WaveformError};
 use crate::Gateway;
@@ -40,11 +40,9 @@ impl Gateway {
         options: RecordOptions,
     ) -> Result<RecordStream, WaveformError> {
         let (plans, files) = self.plan_reads(search, options).await?;
-        let block_bytes = plans
-            .iter()
-            .map(|plan| plan.blocks.capacity() * size_of::<PlannedBlock>());
+        let plan_bytes = plans.iter().map(ChannelPlan::get_memory_size);
         search.permit.shrink_memory(
-            block_bytes.sum::<usize>() + (plans.len() + files.len()) * PLAN_ENTRY_BYTES,
+            plan_bytes.sum::<usize>() + (plans.len() + files.len()) * PLAN_ENTRY_BYTES,
         );
         let reader = Arc::new(BlockReader {
             gateway: self.clone(),

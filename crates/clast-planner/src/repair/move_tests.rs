@@ -159,7 +159,8 @@ fn new_volumes_need_no_moves_although_free_space_differs() {
 fn small_imbalance_is_left_to_expected_volumes() {
     let mut cluster = Cluster::new(6, 10);
     cluster.add_volumes(1);
-    let mut count_moves = |volume_count, rebalancing| {
+    let mut count_moves = |volume_count, rebalancing, owner| {
+        cluster.volumes[0].owner = owner;
         cluster
             .volumes
             .resize(volume_count, cluster.volumes[0].clone());
@@ -169,9 +170,15 @@ fn small_imbalance_is_left_to_expected_volumes() {
             .plan_moves(&cluster.volumes[0], &mut cluster.rng)
             .len()
     };
-    assert_eq!(count_moves(2, Deferred), 0);
-    assert_eq!(count_moves(2, Immediate), 6);
-    assert_eq!(count_moves(3, Deferred), 6);
+    assert_eq!(count_moves(2, Deferred, None), 0);
+    assert_eq!(count_moves(2, Immediate, None), 6);
+    assert_eq!(count_moves(3, Deferred, None), 6);
+    let owner = Some(crate::GatewaySession {
+        gateway: crate::GatewayId(1),
+        number: 1,
+    });
+    assert_eq!(count_moves(3, Deferred, owner), 0);
+    assert_eq!(count_moves(3, Immediate, owner), 6);
 }
 
 #[test]

@@ -306,9 +306,11 @@ async fn release_that_the_survivor_missed_is_found_although_it_has_the_records()
 
     cluster.run_dev("start", &["gateway-0"]);
     verify_objects(&cluster, BUCKET, 0..4).await;
+    cluster.wait_until_repaired().await;
     let scrub: Value =
         serde_json::from_str(&cluster.run_command(&["scrub", "--wait", "--json"])).unwrap();
     assert_eq!(scrub["damaged_slot_count"], 0);
+    assert_eq!(scrub["skipped_slot_count"], 0);
 }
 
 #[tokio::test]
