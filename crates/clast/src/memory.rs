@@ -11,7 +11,9 @@ use clast_codec::{
     PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
 };
 use mimalloc::MiMalloc;
-use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+};
 use rustix::thread::disable_transparent_huge_pages;
 
 /// A server that acquires fewer buffer bytes in one [`TRIM_INTERVAL`] releases all free buffers.
@@ -39,6 +41,9 @@ pub fn allow_huge_pages(is_allowed: bool) {
 /// Configures a node, of which one machine may run many.
 pub fn configure_node_memory() {
     allow_huge_pages(false);
+    // A burst of repair starts dozens of threads, each with its own sparsely used allocator pages of
+    // 512 KiB. Taken from freed memory that is still mapped, those would be resident in full.
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, 512);
     // Batches vary in length, and would otherwise map new pages for every size class.
     set_buffer_pool_limits(PoolLimits {
         max_idle_bytes: 160 << 20,

@@ -62,12 +62,18 @@ async fn get_object_volumes(cluster: &TestCluster, key: &str) -> Vec<VolumeRepor
     volumes
 }
 
-/// Returns a holder of the open volume with the most data.
+/// Returns a holder of the open volume with the most data. Volumes may fill faster than they are
+/// opened, so at times none is open.
 async fn get_busy_holder(cluster: &TestCluster) -> String {
-    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
-    let open_volumes = volumes.iter().filter(|volume| volume.owner.is_some());
-    let volume = open_volumes.max_by_key(|volume| volume.committed_length);
-    volume.expect("a volume is open").slots[0].node.clone()
+    let mut busiest = None;
+    wait_until("a volume is open", async || {
+        let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+        let open_volumes = volumes.into_iter().filter(|volume| volume.owner.is_some());
+        busiest = open_volumes.max_by_key(|volume| volume.committed_length);
+        busiest.is_some()
+    })
+    .await;
+    busiest.unwrap().slots.remove(0).node
 }
 
 /// Concurrent writers that store indexed objects until they are stopped or get an error.
