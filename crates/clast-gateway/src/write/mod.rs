@@ -17,6 +17,7 @@ mod memory;
 mod opener;
 mod pool;
 mod probe;
+mod smoothing;
 mod volume_task;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use clast_metadata::ChunkRef;
 use clast_node::record::ChunkKind;
 use prometheus_client::metrics::counter::Counter;
+use tokio::time::Instant;
 
 pub(crate) use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
@@ -33,14 +35,19 @@ use self::md5::Md5Scheduler;
 use self::memory::{ChunkData, MemoryBudget, Reservation};
 use self::pool::VolumePool;
 pub(crate) use self::probe::probe_nodes;
+use self::smoothing::IngestSmoother;
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::Context;
 use crate::metrics::AddMetric;
+use crate::read::ReadLoad;
 use crate::release::PendingChunk;
 
 /// The time within which a chunk must be committed, over all attempts. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.
 const STORE_TIMEOUT: Duration = Duration::from_secs(50);
+
+/// Ingest is smoothed for this long after reads were congested.
+const SMOOTHING_DURATION: Duration = Duration::from_secs(1);
 
 /// Why bytes could not be stored. A retry may succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -59,6 +66,7 @@ pub struct Writer {
     memory: MemoryBudget,
     md5_scheduler: Arc<Md5Scheduler>,
     pool: Arc<VolumePool>,
+    smoother: IngestSmoother,
     written_bytes: Counter,
     retry_count: Counter,
 }
@@ -74,6 +82,7 @@ impl Writer {
             memory,
             md5_scheduler: Md5Scheduler::new(),
             pool,
+            smoother: IngestSmoother::new(),
             written_bytes: registry.add_metric(
                 "written_bytes",
                 "Chunk bytes committed to volumes, before coding",
@@ -123,6 +132,22 @@ impl Writer {
         Ok(self.store_pending_chunk(kind, data).await?.into_retained())
     }
 
+    /// Only full chunks wait, because a request awaits each of the others.
+    async fn smooth_ingest(&self, chunk_length: usize) {
+        let are_reads_congested = || {
+            let load = self
+                .context
+                .fragment_latency
+                .assess_load(Instant::now() - SMOOTHING_DURATION);
+            matches!(load, ReadLoad::Congested | ReadLoad::Overloaded)
+        };
+        if chunk_length == self.context.profile.chunk_size() {
+            self.smoother
+                .admit_chunk(chunk_length, are_reads_congested)
+                .await;
+        }
+    }
+
     /// Like [`Self::store_chunk`], but the chunk is released unless the caller retains it.
     pub(crate) async fn store_pending_chunk(
         &self,
@@ -131,6 +156,7 @@ impl Writer {
     ) -> Result<PendingChunk, WriteError> {
         let attempts = async {
             loop {
+                self.smooth_ingest(data.bytes.len()).await;
                 match self.pool.submit_chunk(kind, &data).await?.await {
                     Ok(result) => return result,
                     Err(_volume_failed) => self.retry_count.inc(),
