@@ -50,3 +50,25 @@ wherever it was. With a quarter instead of a half, it ran at 1,600 MB/s on a fas
 
 Hedging added 6.6% when the delay began, because the latency estimate rose from near zero by 2% per sample. With a minimum
 step it added 1.6%.
+
+## Bursts of ingest
+
+Runs of 20 s at 750 reads/s had their worst seconds 4 s after the failure, with a p99 near 1 s. `448e5a4` had that peak in one run
+of three and later builds in nearly all; the profiles differ in no way that we could attribute to a change.
+
+| Guess | Result |
+|---|---|
+| The hedge tokens run out, so reads wait for the 1 s limit | Wrong: 4,045 of 4,096 were left, and all 20 breakers opened within 200 ms |
+| Uploads that a paused holder blocked arrive all at once | The profile agrees: up to 40% of the CPU time maps new buffers in nodes and gateways |
+| The volume opener's 4 s probe is what blocks them | A probe timeout of 0.4 s left the peak where it was in three runs. Reverted. The probe before an upload's commit also takes 4 s, and was not shortened |
+
+`write/smoothing.rs` limits full chunks to twice their recent rate while reads are congested. A fixed rate would starve an
+ingest that has to catch up. Adjacent runs, by itself and before the 1.5 s limit on its delay was added:
+
+| | Without | With |
+|---|---|---|
+| Read p50, ms | 76, 74, 147, 250 | 41, 38, 352, 46, 41 |
+| Read p99, ms | 1,114, 922, 791, 1,720 | 864, 651, 1,163, 1,008, 778 |
+| p50 of a 64 MiB PUT, s | 0.9, 0.9, 1.1, 1.1 | 1.1, 1.0, 1.5, 1.0, 1.3 |
+
+It is kept for the median. The gain in p99 is within the noise.

@@ -1,0 +1,46 @@
+# Intermittent test failures
+
+CI failed on a test that had passed locally. Sixteen concurrent copies of it failed three times. We then ran the whole cluster
+suite repeatedly on a 32-core machine, in groups of 8 cores: 3 of the first 12 runs failed, and 2 of the next 24. Model reviewers who
+only read the tests predicted one of those failing tests, with another cause.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Slots never showed as `lost` | Nodes report losses one by one, so a repair began and then lost its helpers. Its transfers stayed, and counted as running. `scrub --wait` waited for them forever | A transfer is active only with helpers and a newcomer. Aborting it instead would discard its checkpoint |
+| A volume stayed unrepairable after a recovery | One holder had missed a deallocation, and its proof hid the release | Below |
+| A sixth volume | The balancer sealed a new volume to move a slot to a node that had just died. Our first fix, for seals that are still pending, did not cover this | Open volumes are not rebalanced while volumes are being created |
+| Nodes grew from 217 to 504 MiB in the churn test | Below | |
+| No volume was open | Volumes filled faster than they were opened, so the test was wrong | It waits for one. A model reviewer compared the changed tests with the old ones |
+
+A missing test, once written, found another defect: status said "safe" when a shard's voters were up but had lost their replicas.
+It now requires a leader, and so may say "unknown" for a moment during an election.
+
+## Releases that a holder missed
+
+Auditing 11 slots would find every such release, at 11 times the cost of the scan. Instead, nodes count the holes in their files, the
+slot with the most is audited, and the others are asked about what it lacks. A range is released if it cannot be decoded.
+
+The first version asked the others about the very range that the first slot had named. A review showed that one lying node could name
+half a record, which every honest node would confirm as damaged, and so destroy it. Only whole, proven records are disputed now.
+
+## Memory of nodes
+
+We suspected the buffer pool, then the memtables. Samples per process showed each new node jump from 4 to about 38 MiB in its first
+burst of repair, with up to 35 threads, and stay there. The sum rose as such nodes replaced the original ones.
+
+| Setting, by itself | MiB of 12 nodes after five rounds |
+|---|---|
+| None | 423, 434 |
+| No buffer pool | 436 |
+| A purge delay of 10, 100 or 300 ms | 440, 438, 420 |
+| No purge delay | 238 |
+| Immediate purge from 4 MiB; from 1 MiB | 450; 385 |
+| Immediate purge from 512 KiB (kept) | 223 |
+
+Since 10 ms is as bad as 1 s, we infer that freed memory is reused at once for sparsely filled pages. In two alternating runs, a PUT
+took 612 and 650 ms of CPU time without the setting and 680 and 619 with it; a refill took 11.4 and 11.5 s/GB against 11.3 and 8.9.
+
+## Memory of waveform queries
+
+Thirty-two concurrent availability queries of 864,000 spans each took a gateway to 5.6 GiB. With a shared budget it peaked at 918 MiB,
+answered two and refused the others. Waiting for the budget was rejected: a query learns its size in steps, so queries would deadlock.
