@@ -2,7 +2,7 @@
 
 CI failed on a test that had passed locally. Sixteen concurrent copies of it failed three times. We then ran the whole cluster
 suite repeatedly on a 32-core machine, in groups of 8 cores: 3 of the first 12 runs failed, and 2 of the next 24. Model reviewers who
-only read the tests predicted one of those failing tests, with another cause.
+only read the tests predicted one of those failing tests, with another cause. After the last fix, 16 of 16 runs passed.
 
 | Symptom | Cause | Fix |
 |---|---|---|

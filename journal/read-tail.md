@@ -72,3 +72,6 @@ ingest that has to catch up. Adjacent runs, by itself and before the 1.5 s limit
 | p50 of a 64 MiB PUT, s | 0.9, 0.9, 1.1, 1.1 | 1.1, 1.0, 1.5, 1.0, 1.3 |
 
 It is kept for the median. The gain in p99 is within the noise.
+
+With 600 nodes at 1,700 reads/s, the first run of `a47926d` had a p99 of 444 ms. Alternating runs on that VM then gave 57 and 54 ms for
+`448e5a4`, and 54 and 68 ms for `a47926d`, so we attribute the first to the host.
