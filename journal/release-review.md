@@ -73,7 +73,7 @@ The first fixes had defects of their own, which two further reviews found:
 - A lying node could stretch the new audit of lost slots without end.
 
 Left alone: after a recovery, the collector may delete the files of a holder that was unreachable during it, before their
-replacements exist. Only a second recovery could have used them.
+replacements exist. Only a second recovery could have used them. `ClusterView::is_deletable` has since fixed this.
 
 A black-box check of `448e5a4`, by a model that had not read the code, found no violation in 20,361 requests, 35 faults and two
 upgrades. A volume that `f34a392` left unreadable after its disks returned was safe 2 s after the upgrade.
