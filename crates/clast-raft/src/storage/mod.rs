@@ -1,5 +1,7 @@
 //! A replica's persistent state, and openraft's storage traits on top of it.
 
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod file;
 mod log;
 mod log_writer;

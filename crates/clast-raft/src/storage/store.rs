@@ -138,6 +138,8 @@ impl Store {
             }
         }
         batch.commit()?;
+        #[cfg(feature = "fault-injection")]
+        super::faults::flush_memtables([&self.log, &keyspace])?;
         self.current_view
             .send_replace(load_view(&self.database, keyspace)?);
         Ok(())
