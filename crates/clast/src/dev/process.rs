@@ -5,13 +5,16 @@ use std::os::fd::OwnedFd;
 use std::os::unix::{ffi::OsStrExt, process::CommandExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use clast_rpc::Role;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+const EXEC_TIMEOUT: Duration = Duration::from_secs(5);
+const EXEC_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A server that this command started.
 pub struct ChildProcess {
@@ -63,12 +66,23 @@ pub struct ProcessHandle(OwnedFd);
 impl ProcessHandle {
     /// Opens the process `pid` if it is the server that was started with `config_path`.
     pub fn open(pid: i32, config_path: &Path) -> Option<Self> {
-        let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
-        let command_line = std::fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+        let handle = Self(pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?);
+        let deadline = Instant::now() + EXEC_TIMEOUT;
+        // The command line is empty for a moment while a gateway restarts itself with `exec`.
+        let command_line = loop {
+            let bytes = std::fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+            let now = Instant::now();
+            if !bytes.is_empty()
+                || now > deadline
+                || handle.wait_for_exit(now + EXEC_POLL_INTERVAL).ok()?
+            {
+                break bytes;
+            }
+        };
         let mut arguments = command_line.split(|&byte| byte == 0);
         arguments
             .any(|argument| argument == config_path.as_os_str().as_bytes())
-            .then_some(Self(descriptor))
+            .then_some(handle)
     }
 
     /// Sends `signal`, unless the process has exited.
