@@ -58,6 +58,7 @@ function renderSummary(status) {
   setChildren("headline", verdict.headline);
   setChildren("explanation", verdict.explanation);
   setChildren("actions", ...verdict.actions.map((action) => createElement("li", {}, action)));
+  setChildren("notices", ...status.notices.map(({ message }) => createElement("div", {}, message)));
   setEntries("totals", [
     ["Loss margin", `${durability.min_loss_margin} of ${profile.tolerance}`],
     ["Nodes up", `${formatCount(status.nodes_up)} of ${formatCount(nodes.length)}`],

@@ -3,6 +3,7 @@
 mod activity;
 mod durability;
 mod metrics;
+mod notices;
 mod report;
 mod verdict;
 mod volume;
@@ -20,6 +21,7 @@ use clast_raft::GroupDescription;
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
 pub use self::durability::{DurabilityReport, VolumeMargin};
+pub use self::notices::Notice;
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RaftGroupReport, RepairReport, SlotReport, SlotStatus,
     StatReport, StatusReport, VolumeReport,
@@ -127,6 +129,7 @@ fn describe_cluster(
     let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes);
     let mut report = StatusReport {
         verdict: Verdict::default(),
+        notices: notices::list_notices(context, &view),
         durability,
         writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
         cluster_id: context.config.bundle.parameters().cluster_id.to_string(),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
-use super::{DurabilityReport, Verdict};
+use super::{DurabilityReport, Notice, Verdict};
 use crate::integrity::{FindingReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
@@ -15,6 +15,9 @@ use crate::membership::{StuckVolumeReport, TransferReport};
 pub struct StatusReport {
     /// Whether the data is safe, and what to do.
     pub verdict: Verdict,
+    /// Advice that does not change the verdict.
+    #[serde(default)]
+    pub notices: Vec<Notice>,
     /// How many more losses the volumes survive.
     pub durability: DurabilityReport,
     /// The number of nodes that accept new data.

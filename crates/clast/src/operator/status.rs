@@ -17,6 +17,9 @@ pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
 impl Report for StatusReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         self.verdict.write_text(output)?;
+        for notice in &self.notices {
+            writeln!(output, "Notice: {}\n", escape_controls(&notice.message))?;
+        }
         writeln!(
             output,
             "Nodes\t{} up, {} down, {} quarantined",

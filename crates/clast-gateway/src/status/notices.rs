@@ -1,0 +1,29 @@
+//! Advice for the operator that does not change the verdict.
+
+use clast_metadata::ClusterView;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// Returns the message of a notice while it applies. Runs on a blocking thread.
+type DescribeNotice = fn(&Context, &ClusterView) -> Option<String>;
+
+/// The `kind` of each notice, and its source.
+const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[];
+
+/// Advice for the operator that does not change the verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    /// A stable identifier in snake case.
+    pub kind: String,
+    /// Whole sentences.
+    pub message: String,
+}
+
+pub(super) fn list_notices(context: &Context, view: &ClusterView) -> Vec<Notice> {
+    let notices = NOTICE_SOURCES.iter().filter_map(|&(kind, describe)| {
+        let kind = kind.to_owned();
+        describe(context, view).map(|message| Notice { kind, message })
+    });
+    notices.collect()
+}
