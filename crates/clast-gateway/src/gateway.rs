@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::access_keys::install_initial_key;
+use crate::activation::{activate_if_new, activate_when_supported};
 use crate::certifier::Certifier;
 use crate::config::GatewayConfig;
 use crate::context::{Context, DamageReport};
@@ -73,12 +74,14 @@ impl Gateway {
     pub async fn start(config: GatewayConfig) -> Result<Arc<Self>, StartError> {
         let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
         let context = Arc::new(join_cluster(config, JoinMode::Serve, damage_sender).await?);
+        retry_while_unavailable(|| activate_if_new(&context)).await?;
         retry_while_unavailable(|| install_initial_key(&context)).await?;
         retry_while_unavailable(|| security::report_secret_generation(&context)).await?;
         // With the keys in the local view, they keep working if the quorum is lost right away.
         retry_while_unavailable(|| context.confirm_view()).await?;
         security::check_secret_generation(&context)?;
         security::spawn(&context);
+        context.spawn(activate_when_supported(context.clone()));
 
         crate::repair::spawn(&context);
         crate::release::spawn(&context);

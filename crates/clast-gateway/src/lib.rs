@@ -4,6 +4,7 @@
 //! [`Gateway`] is the entry point. Every subsystem is built from one shared `Context`.
 
 mod access_keys;
+pub mod activation;
 mod admission;
 mod audit;
 mod buckets;

@@ -4,8 +4,8 @@
 //! in two enums, whose variant and field names are the format of the log and the wire.
 
 use clast_codec::Profile;
-use clast_raft::{MachineError, ReadView, Transaction};
-use clast_rpc::{Identity, Role, encoding};
+use clast_raft::{MachineError, ReadView, StoreError, Transaction};
+use clast_rpc::{FormatVersion, Identity, Role, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -19,6 +19,13 @@ pub(crate) trait Command {
 
     /// Whether a restored group accepts the command before it is reconciled.
     const IS_ALLOWED_IN_RECOVERY: bool = false;
+
+    /// Returns the format version that introduced the command, or the newest of its fields that is
+    /// set. An older voter would skip the one and ignore the other, so the client sends neither
+    /// before that version is active.
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V1
+    }
 
     /// Checked on the leader before the command is logged.
     fn is_permitted(&self, caller: &Identity) -> bool {
@@ -90,7 +97,7 @@ macro_rules! define_machine {
                 command: &[u8],
                 transaction: &mut clast_raft::Transaction,
             ) -> Result<Vec<u8>, clast_raft::MachineError> {
-                match $crate::request::decode_request(command)? {
+                match $crate::request::decode_committed_command(command, transaction)? {
                     $($commands::$command(command) => {
                         $crate::request::apply_command(*command, transaction, self.profile)
                     })+
@@ -119,6 +126,17 @@ pub(crate) use define_machine;
 pub(crate) fn decode_request<R: DeserializeOwned>(bytes: &[u8]) -> Result<R, MachineError> {
     encoding::decode(bytes)
         .map_err(|error| MachineError::Rejected(format!("malformed request: {error}")))
+}
+
+/// The leader decoded the command before it logged it, so a failure stops this replica.
+pub(crate) fn decode_committed_command<R: DeserializeOwned>(
+    bytes: &[u8],
+    view: &ReadView,
+) -> Result<R, StoreError> {
+    encoding::decode(bytes).map_err(|error| StoreError::UnknownCommand {
+        index: view.get_applied_index(),
+        reason: error.to_string(),
+    })
 }
 
 pub(crate) fn authorize_command(

@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::protocol::AddRevocations;
+use crate::protocol::{AddRevocations, ProbeFormats};
 use crate::released::deallocate_periodically;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
@@ -85,6 +85,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
 
     let mut router = Router::new();
     AddRevocations::register_handler(&mut router, bundle.clone());
+    ProbeFormats::register_handler(&mut router);
     node.register_methods(&mut router);
     let host_config = HostConfig {
         directory: node.find_subdirectory(RAFT_DIRECTORY_NAME),

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 
 use crate::machine::{MachineError, StateMachine, apply_command};
 use crate::storage::{ReadView, Store, StoreError, Transaction};
@@ -21,6 +21,13 @@ impl LocalMachine {
             machine,
             store: Store::open(directory)?,
         })
+    }
+
+    /// Raises the format version, which is 1 in a new store.
+    pub fn activate_format(&mut self, version: FormatVersion) -> Result<(), StoreError> {
+        let mut transaction = Transaction::new(self.get_view());
+        transaction.activate_format(version)?;
+        self.store.commit_transaction(transaction)
     }
 
     /// Authorizes and applies `command`.

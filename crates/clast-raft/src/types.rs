@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::GroupRecord;
@@ -86,6 +87,8 @@ pub(crate) enum Command {
     Machine(Bytes),
     /// An update of the group directory, in the cluster group only.
     RecordGroup(GroupRecord),
+    /// Raises the format version in which later commands are applied.
+    ActivateFormat(FormatVersion),
 }
 
 impl fmt::Display for Command {
@@ -93,6 +96,7 @@ impl fmt::Display for Command {
         match self {
             Self::Machine(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
             Self::RecordGroup(record) => write!(formatter, "record of group {}", record.group),
+            Self::ActivateFormat(version) => write!(formatter, "activation of format {version}"),
         }
     }
 }

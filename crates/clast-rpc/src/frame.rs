@@ -1,4 +1,4 @@
-//! Version 1 of the frame format, and its parser.
+//! The frame format and its parser.
 //!
 //! | Bytes | Field (big-endian) |
 //! |---|---|
@@ -42,6 +42,8 @@ pub enum FrameKind {
     Rejected = 5,
     /// The handler ran but produced nothing that could be sent. The message is the reason in UTF-8.
     Failed = 6,
+    /// The message is an [`Activation`](crate::Activation). Needs format version 2.
+    Activation = 7,
 }
 
 impl TryFrom<u8> for FrameKind {
@@ -49,10 +51,18 @@ impl TryFrom<u8> for FrameKind {
 
     fn try_from(code: u8) -> io::Result<Self> {
         use FrameKind::*;
-        [Request, Cancel, Response, HandlerError, Rejected, Failed]
-            .into_iter()
-            .find(|kind| *kind as u8 == code)
-            .ok_or_else(|| io::Error::other(format!("unknown frame kind {code}")))
+        [
+            Request,
+            Cancel,
+            Response,
+            HandlerError,
+            Rejected,
+            Failed,
+            Activation,
+        ]
+        .into_iter()
+        .find(|kind| *kind as u8 == code)
+        .ok_or_else(|| io::Error::other(format!("unknown frame kind {code}")))
     }
 }
 

@@ -1,7 +1,8 @@
 //! Mutual TLS 1.3, version negotiation and the loopback switch to plain TCP.
 //!
-//! ALPN carries the protocol version and the choice of encryption, so the TLS transcript
-//! authenticates both. Each end offers the plain variant only if it sees two loopback addresses.
+//! ALPN carries the format version and the choice of encryption, so the TLS transcript
+//! authenticates both. Each end offers the versions from the active one to its latest, and their
+//! plain variants only if it sees two loopback addresses.
 //!
 //! The server ends the handshake with one encrypted byte. It tells the client that its certificate
 //! was accepted, which TLS 1.3 does not, and that the server has read its last TLS record, so no
@@ -24,7 +25,8 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    Certificate, RevocationList,
+    ActiveFormat, Certificate, FormatVersion, RevocationList,
+    link::Link,
     socket::{EncryptedStream, Socket, configure_socket},
 };
 
@@ -33,8 +35,6 @@ pub(crate) const NODE_SERVER_NAME: &str = "node.clast.invalid";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;
-const ENCRYPTED_PROTOCOL: &[u8] = b"clast/1";
-const PLAIN_PROTOCOL: &[u8] = b"clast/1+plain";
 const ACCEPTED: u8 = 1;
 const REVOKED: u8 = 2;
 
@@ -54,18 +54,35 @@ pub struct TransportConfig {
 }
 
 impl TransportConfig {
-    /// Lists the ALPN protocols that are acceptable on `stream`, preferred first.
-    fn list_protocols(self, stream: &TcpStream) -> io::Result<Vec<Vec<u8>>> {
+    fn allows_plain(self, stream: &TcpStream) -> io::Result<bool> {
         let addresses = [stream.local_addr()?, stream.peer_addr()?];
         let is_loopback = addresses
             .iter()
             .all(|address| address.ip().to_canonical().is_loopback());
-        let plain = (is_loopback && !self.encrypt_loopback).then_some(PLAIN_PROTOCOL);
-        Ok(plain
-            .into_iter()
-            .chain([ENCRYPTED_PROTOCOL])
-            .map(Vec::from)
-            .collect())
+        Ok(is_loopback && !self.encrypt_loopback)
+    }
+}
+
+/// One ALPN protocol.
+#[derive(Clone, Copy)]
+struct Protocol {
+    version: FormatVersion,
+    is_plain: bool,
+}
+
+impl Protocol {
+    /// Lists the protocols of `min_version` and later, preferred first.
+    fn list_from(min_version: FormatVersion, allows_plain: bool) -> impl Iterator<Item = Self> {
+        (min_version.0..=FormatVersion::LATEST.0)
+            .rev()
+            .map(FormatVersion)
+            .flat_map(|version| [true, false].map(|is_plain| Self { version, is_plain }))
+            .filter(move |protocol| allows_plain || !protocol.is_plain)
+    }
+
+    fn format_name(self) -> Vec<u8> {
+        let suffix = if self.is_plain { "+plain" } else { "" };
+        format!("clast/{}{suffix}", self.version).into()
     }
 }
 
@@ -74,11 +91,13 @@ pub(crate) struct TlsEndpoint {
     client: ClientConfig,
     server: ServerConfig,
     pub revocations: RevocationList,
+    pub format: Arc<ActiveFormat>,
 }
 
 impl TlsEndpoint {
     pub fn new(
         revocations: RevocationList,
+        format: ActiveFormat,
         authority: CertificateDer<'static>,
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
@@ -107,7 +126,37 @@ impl TlsEndpoint {
             client,
             server,
             revocations,
+            format: Arc::new(format),
         })
+    }
+
+    fn list_protocol_names(&self, allows_plain: bool) -> Vec<Vec<u8>> {
+        let protocols = Protocol::list_from(self.format.get_version(), allows_plain);
+        protocols.map(Protocol::format_name).collect()
+    }
+
+    fn apply_negotiated_protocol(&self, stream: EncryptedStream) -> io::Result<Link> {
+        #[cfg(feature = "fault-injection")]
+        let peer = get_peer_certificate(&stream)?.identity;
+        let name = stream.get_ref().1.alpn_protocol();
+        let protocol = Protocol::list_from(FormatVersion::V1, true)
+            .find(|protocol| Some(&protocol.format_name()[..]) == name)
+            .ok_or_else(|| io::Error::other("peer offered no protocol version"))?;
+        let socket = if protocol.is_plain {
+            Socket::from_plain(match stream {
+                TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
+                TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
+            })
+        } else {
+            Socket::from_encrypted(stream)
+        };
+        #[cfg(feature = "fault-injection")]
+        let socket = {
+            let mut socket = socket;
+            socket.reader.set_peer(peer);
+            socket
+        };
+        Ok(Link::new(socket, protocol.version, self.format.clone()))
     }
 
     /// Runs the client side. The server must be a node, named `expected_name` if that is given.
@@ -116,11 +165,12 @@ impl TlsEndpoint {
         stream: TcpStream,
         config: TransportConfig,
         expected_name: Option<&str>,
-    ) -> io::Result<(Certificate, Socket)> {
+    ) -> io::Result<(Certificate, Link)> {
         configure_socket(&stream)?;
         let mut client = self.client.clone();
-        client.alpn_protocols = config.list_protocols(&stream)?;
-        let stream = buffer_input(stream, &client.alpn_protocols);
+        let allows_plain = config.allows_plain(&stream)?;
+        client.alpn_protocols = self.list_protocol_names(allows_plain);
+        let stream = buffer_input(stream, allows_plain);
         let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
         run_with_timeout(async {
             let connector = TlsConnector::from(Arc::new(client));
@@ -134,7 +184,7 @@ impl TlsEndpoint {
                 )));
             }
             match stream.read_u8().await? {
-                ACCEPTED => Ok((certificate, apply_negotiated_protocol(stream)?)),
+                ACCEPTED => Ok((certificate, self.apply_negotiated_protocol(stream)?)),
                 REVOKED => Err(io::Error::other("this process's certificate is revoked")),
                 _ => Err(io::Error::other("peer did not accept the connection")),
             }
@@ -147,11 +197,12 @@ impl TlsEndpoint {
         &self,
         stream: TcpStream,
         config: TransportConfig,
-    ) -> io::Result<(Certificate, Socket)> {
+    ) -> io::Result<(Certificate, Link)> {
         configure_socket(&stream)?;
         let mut server = self.server.clone();
-        server.alpn_protocols = config.list_protocols(&stream)?;
-        let stream = buffer_input(stream, &server.alpn_protocols);
+        let allows_plain = config.allows_plain(&stream)?;
+        server.alpn_protocols = self.list_protocol_names(allows_plain);
+        let stream = buffer_input(stream, allows_plain);
         run_with_timeout(async {
             let acceptor = TlsAcceptor::from(Arc::new(server));
             let mut stream = TlsStream::from(acceptor.accept(stream).await?);
@@ -162,17 +213,16 @@ impl TlsEndpoint {
                 .await?;
             stream.flush().await?;
             verdict?;
-            Ok((certificate, apply_negotiated_protocol(stream)?))
+            Ok((certificate, self.apply_negotiated_protocol(stream)?))
         })
         .await
     }
 }
 
 /// rustls reads 4 KiB per call. A connection that may switch to plain TCP gets the minimal buffer.
-fn buffer_input(stream: TcpStream, protocols: &[Vec<u8>]) -> BufReader<TcpStream> {
-    let may_be_plain = protocols.iter().any(|protocol| protocol == PLAIN_PROTOCOL);
+fn buffer_input(stream: TcpStream, allows_plain: bool) -> BufReader<TcpStream> {
     BufReader::with_capacity(
-        if may_be_plain {
+        if allows_plain {
             1
         } else {
             TLS_READ_BUFFER_LENGTH
@@ -197,23 +247,4 @@ fn get_peer_certificate(stream: &EncryptedStream) -> io::Result<Certificate> {
         .and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| io::Error::other("peer sent no certificate"))?;
     Certificate::parse(certificate).map_err(io::Error::other)
-}
-
-fn apply_negotiated_protocol(stream: EncryptedStream) -> io::Result<Socket> {
-    #[cfg(feature = "fault-injection")]
-    let peer = get_peer_certificate(&stream)?.identity;
-    let socket: io::Result<Socket> = match stream.get_ref().1.alpn_protocol() {
-        Some(ENCRYPTED_PROTOCOL) => Ok(Socket::from_encrypted(stream)),
-        Some(PLAIN_PROTOCOL) => Ok(Socket::from_plain(match stream {
-            TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
-            TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
-        })),
-        _ => Err(io::Error::other("peer offered no protocol version")),
-    };
-    #[cfg(feature = "fault-injection")]
-    let socket = socket.map(|mut socket| {
-        socket.reader.set_peer(peer);
-        socket
-    });
-    socket
 }

@@ -14,8 +14,10 @@ pub mod encoding;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod format;
 mod frame;
 mod handshake;
+mod link;
 mod method;
 mod payload;
 mod send_queue;
@@ -30,6 +32,7 @@ pub use credentials::{
     Ticket, TicketError, create_private_file, get_secret_generation, read_secret_file,
 };
 pub use error::{CallError, TransportError};
+pub use format::{Activation, ActivationError, ActiveFormat, FormatVersion};
 pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
 pub use handshake::{TransportConfig, create_crypto_provider};
 pub use method::{Lane, Method};

@@ -4,6 +4,7 @@
 
 mod access;
 pub(crate) mod basic_auth;
+mod format;
 mod fragments;
 mod integrity;
 mod membership;
@@ -64,6 +65,8 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,
+        ("GET", ["format"]) => format::describe_format(request).await,
+        ("POST", ["format", "activate"]) => format::force_activation(request).await,
         ("GET", ["findings"]) => integrity::list_findings(request).await,
         ("POST", ["quarantine"]) => integrity::set_quarantine(request).await,
         ("GET", ["scrub"]) => integrity::describe_scrub(request).await,

@@ -37,13 +37,8 @@ impl<T: Transport> MetadataClient<T> {
         shard: u32,
         command: C,
     ) -> Result<C::Response> {
-        let command = encode_request::<CatalogCommand>(command);
-        decode_response(
-            &self
-                .transport
-                .propose(GroupId::Catalog(shard), command)
-                .await?,
-        )
+        self.propose_command::<CatalogCommand, C>(GroupId::Catalog(shard), command)
+            .await
     }
 
     pub(super) async fn query_shard<Q: Query + Into<CatalogQuery>>(

@@ -44,8 +44,8 @@ impl<T: Transport> MetadataClient<T> {
         &self,
         command: C,
     ) -> Result<C::Response> {
-        let command = encode_request::<ClusterCommand>(command);
-        decode_response(&self.transport.propose(GroupId::Cluster, command).await?)
+        self.propose_command::<ClusterCommand, C>(GroupId::Cluster, command)
+            .await
     }
 
     pub(super) async fn query_cluster<Q: Query + Into<ClusterQuery>>(

@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clast_raft::{GroupId, RaftClient, RaftError, Reply};
-use clast_rpc::encoding;
+use clast_rpc::{FormatVersion, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::recovery::encode_recovery_start;
+use crate::request::Command;
 use crate::{MetadataError, Rejection};
 
 pub(crate) type Result<T, E = MetadataError> = std::result::Result<T, E>;
@@ -28,6 +29,9 @@ pub(crate) type Result<T, E = MetadataError> = std::result::Result<T, E>;
 pub trait Transport: Send + Sync + 'static {
     /// Returns the number of catalog shards.
     fn get_catalog_shard_count(&self) -> u32;
+
+    /// Returns the format version in which later commands are applied.
+    fn get_active_format(&self) -> FormatVersion;
 
     /// Commits and applies `command`.
     fn propose(
@@ -63,6 +67,10 @@ pub trait Transport: Send + Sync + 'static {
 impl Transport for RaftClient {
     fn get_catalog_shard_count(&self) -> u32 {
         self.get_catalog_shard_count()
+    }
+
+    fn get_active_format(&self) -> FormatVersion {
+        self.get_active_format()
     }
 
     async fn propose(&self, group: GroupId, command: Bytes) -> Result<Reply, RaftError> {
@@ -111,6 +119,22 @@ impl<T: Transport> MetadataClient<T> {
     /// Returns the underlying client.
     pub fn raft(&self) -> &T {
         &self.transport
+    }
+
+    async fn propose_command<Envelope: Serialize, C: Command + Into<Envelope>>(
+        &self,
+        group: GroupId,
+        command: C,
+    ) -> Result<C::Response> {
+        let version = command.get_required_format();
+        if version > self.transport.get_active_format() {
+            return Err(MetadataError::Unavailable(format!(
+                "the request needs format version {version}, which is activated when every node \
+                 and gateway is upgraded; `clast cluster format` lists those that are not"
+            )));
+        }
+        let command = encode_request::<Envelope>(command);
+        decode_response(&self.transport.propose(group, command).await?)
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::{Rejection, Transport, create_machines};
 use clast_raft::{GroupId, LocalMachine, MachineError, RaftError, Reply};
-use clast_rpc::{Identity, encoding};
+use clast_rpc::{FormatVersion, Identity, encoding};
 use parking_lot::Mutex;
 use serde::de::IgnoredAny;
 use tempfile::TempDir;
@@ -32,6 +32,18 @@ pub struct LocalGroups {
 
 impl LocalGroups {
     pub fn open(profile: Profile) -> Self {
+        let groups = Self::open_in_format_1(profile);
+        groups.activate_format(FormatVersion::LATEST);
+        groups
+    }
+
+    pub fn activate_format(&self, version: FormatVersion) {
+        for machine in &self.machines {
+            machine.lock().activate_format(version).unwrap();
+        }
+    }
+
+    pub fn open_in_format_1(profile: Profile) -> Self {
         let directory = TempDir::new().unwrap();
         let machines = create_machines(profile);
         let open_machine = |index: u32| {
@@ -93,6 +105,11 @@ pub struct LocalTransport {
 impl Transport for LocalTransport {
     fn get_catalog_shard_count(&self) -> u32 {
         SHARD_COUNT
+    }
+
+    fn get_active_format(&self) -> FormatVersion {
+        let machine = self.groups.get_machine(GroupId::Cluster).lock();
+        machine.get_view().get_format_version()
     }
 
     async fn propose(&self, group: GroupId, command: Bytes) -> Result<Reply, RaftError> {

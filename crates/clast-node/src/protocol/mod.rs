@@ -20,6 +20,7 @@ macro_rules! define_method {
 
 mod chain;
 mod chain_client;
+mod formats;
 mod metrics;
 mod revocations;
 mod slot;
@@ -28,6 +29,7 @@ mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
+pub use formats::*;
 pub use metrics::*;
 pub use revocations::*;
 pub use slot::*;

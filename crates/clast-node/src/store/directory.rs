@@ -8,66 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use clast_planner::SlotFileId;
 use clast_planner::placement::compute_reserve_bytes;
-use clast_rpc::Identity;
+use clast_rpc::{Activation, Bundle, FormatVersion};
 use parking_lot::Mutex;
-use serde::Deserialize;
 
+use super::DirectoryError;
 use super::disk::{self, FaultKind};
 use super::header::{format_file_name, parse_file_name};
+use super::stamp::StampFile;
 
-const FORMAT_VERSION: u16 = 1;
-const STAMP_FILE_NAME: &str = "identity.toml";
 const WRITE_CHECK_FILE_NAME: &str = "write-check";
 const VOLUME_DIRECTORY_NAME: &str = "volumes";
-
-/// Why a node cannot use its data directories.
-#[derive(Debug, thiserror::Error)]
-pub enum DirectoryError {
-    #[error("node has no usable data directory")]
-    NoneUsable,
-    #[error("data directory {path} is locked: another process is using it, or it is listed twice")]
-    Locked { path: PathBuf },
-    #[error("data directory {path} belongs to {owner}, but the bundle is for {expected}")]
-    Foreign {
-        path: PathBuf,
-        owner: String,
-        expected: String,
-    },
-    #[error("{path} is not a valid identity stamp: {message}")]
-    InvalidStamp { path: PathBuf, message: String },
-    #[error("{path} has format version {version}, which this version of Clast cannot read")]
-    Version { path: PathBuf, version: u16 },
-    #[error("cannot use {path}: {error}")]
-    Io { path: PathBuf, error: io::Error },
-}
-
-impl DirectoryError {
-    pub(super) fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
-        move |error| Self::Io {
-            path: path.to_owned(),
-            error,
-        }
-    }
-
-    /// Tells a broken device, which a node starts without, from a configuration mistake.
-    pub(super) fn is_device_failure(&self) -> bool {
-        use rustix::io::Errno;
-        let Self::Io { error, .. } = self else {
-            return false;
-        };
-        matches!(
-            Errno::from_io_error(error),
-            Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::UCLEAN | Errno::BADMSG)
-        )
-    }
-}
-
-#[derive(Deserialize)]
-struct Stamp {
-    format_version: u16,
-    cluster_id: String,
-    node_name: String,
-}
 
 pub struct DataDirectory {
     path: PathBuf,
@@ -75,6 +25,7 @@ pub struct DataDirectory {
     /// The directory itself, exclusively locked. Unlike a lock file, it cannot be deleted by
     /// mistake while it has data.
     handle: File,
+    stamp: StampFile,
     device: u64,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
@@ -84,7 +35,7 @@ pub struct DataDirectory {
 
 impl DataDirectory {
     /// Creates the directory if it is missing, locks it, and writes or checks its stamp. Blocks.
-    pub fn open(path: &Path, identity: &Identity) -> Result<Self, DirectoryError> {
+    pub fn open(path: &Path, bundle: &Bundle) -> Result<Self, DirectoryError> {
         let to_error = DirectoryError::from_io(path);
         let path = std::path::absolute(path).map_err(&to_error)?;
         let volume_path = path.join(VOLUME_DIRECTORY_NAME);
@@ -95,8 +46,8 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
             Err(TryLockError::Error(error)) => return Err(to_error(error)),
         }
-        ensure_stamp(&path, identity)?;
         let directory = Self {
+            stamp: StampFile::open(&path, bundle)?,
             path,
             volume_path,
             device: handle.metadata().map_err(&to_error)?.dev(),
@@ -169,8 +120,15 @@ impl DataDirectory {
 
     /// Updates the free space, and fails the directory if it was unmounted or emptied. Blocks.
     pub fn refresh_status(&self) {
-        let stamp = fs::metadata(self.path.join(STAMP_FILE_NAME));
+        let stamp = fs::metadata(self.stamp.path());
         self.record_check(stamp.and_then(|_| self.measure_space()));
+    }
+
+    /// Closes the directory to programs that do not support `version`. Blocks.
+    pub fn store_activation(&self, version: FormatVersion, activation: &Activation) {
+        // An unmounted disk must not leave a stamp in its mount point.
+        let stamp = fs::metadata(self.stamp.path());
+        self.record_check(stamp.and_then(|_| self.stamp.store_activation(version, activation)));
     }
 
     /// Fails the directory unless a synced write works, which tells one bad file from a bad
@@ -207,43 +165,6 @@ pub(super) fn compute_enforced_reserve(capacity_bytes: u64) -> u64 {
     compute_reserve_bytes(capacity_bytes) / 2
 }
 
-fn ensure_stamp(directory: &Path, identity: &Identity) -> Result<(), DirectoryError> {
-    let path = directory.join(STAMP_FILE_NAME);
-    let Identity {
-        cluster_id, name, ..
-    } = identity;
-    let text = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let (cluster_id, name) = (cluster_id.to_string(), name.as_str());
-            let version = i64::from(FORMAT_VERSION);
-            let stamp = toml::toml! {
-                format_version = version
-                cluster_id = cluster_id
-                node_name = name
-            };
-            return disk::create_file(&path, stamp.to_string().as_bytes())
-                .map_err(DirectoryError::from_io(&path));
-        }
-        result => result.map_err(DirectoryError::from_io(&path))?,
-    };
-    let stamp: Stamp = toml::from_str(&text).map_err(|error| DirectoryError::InvalidStamp {
-        path: path.clone(),
-        message: error.message().to_owned(),
-    })?;
-    if stamp.format_version != FORMAT_VERSION {
-        let version = stamp.format_version;
-        return Err(DirectoryError::Version { path, version });
-    }
-    if stamp.cluster_id != cluster_id.to_string() || stamp.node_name != *name {
-        return Err(DirectoryError::Foreign {
-            path: directory.to_owned(),
-            owner: format!("node {} of cluster {}", stamp.node_name, stamp.cluster_id),
-            expected: format!("node {name} of cluster {cluster_id}"),
-        });
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use clast_codec::Profile;
@@ -256,7 +177,7 @@ mod tests {
         let path = tempfile::tempdir().unwrap();
         let authority = Authority::generate(Profile::SMALL, 1).unwrap();
         let bundle = authority.issue(Role::Node, "node", "site").unwrap();
-        let directory = DataDirectory::open(path.path(), bundle.identity()).unwrap();
+        let directory = DataDirectory::open(path.path(), &bundle).unwrap();
         directory.check_space(1).unwrap();
         let error = directory
             .check_space(directory.capacity_bytes())

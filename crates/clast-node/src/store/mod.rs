@@ -7,15 +7,17 @@ mod append;
 mod deallocation;
 mod directory;
 mod disk;
+mod error;
 pub mod header;
 mod scanner;
 mod slot_file;
+mod stamp;
 mod transfer;
 mod uncached;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_rpc::Bundle;
@@ -25,8 +27,8 @@ use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use rustix::process::{Resource, getrlimit};
 
-pub use self::directory::DirectoryError;
 use self::directory::{DataDirectory, compute_enforced_reserve};
+pub use self::error::DirectoryError;
 pub use self::scanner::{RecordScanner, ScanEntry};
 use self::slot_file::SlotContext;
 pub use self::slot_file::SlotFile;
@@ -59,6 +61,7 @@ pub struct Store {
     directories: Vec<Arc<DataDirectory>>,
     context: Arc<SlotContext>,
     slots: RwLock<HashMap<SlotFileId, Arc<SlotFile>>>,
+    bundle: Bundle,
 }
 
 impl Store {
@@ -92,11 +95,31 @@ impl Store {
         // If a file was copied between directories, the most advanced copy comes last and wins.
         slots.sort_by_cached_key(|slot| (slot.get_write_epoch(), slot.length()));
         let slots = slots.into_iter().map(|slot| (slot.id(), Arc::new(slot)));
-        Ok(Self {
+        let store = Self {
             directories,
             context,
             slots: RwLock::new(slots.collect()),
+            bundle: bundle.clone(),
+        };
+        store.follow_activations();
+        // A new directory takes the format version of the others.
+        Ok(run_blocking(move || {
+            store.refresh_directories();
+            store
         })
+        .await)
+    }
+
+    /// Makes each later format activation durable in the directories before it takes effect.
+    fn follow_activations(&self) {
+        let directories: Vec<_> = self.directories.iter().map(Arc::downgrade).collect();
+        let format = self.bundle.active_format();
+        format.attach_store(move |version, activation| {
+            let directories = directories.iter().filter_map(Weak::upgrade);
+            for directory in directories.filter(|directory| !directory.is_failed()) {
+                directory.store_activation(version, activation);
+            }
+        });
     }
 
     /// The restart check (I7): marks each file that is missing, short or from an older write epoch
@@ -202,10 +225,16 @@ impl Store {
         }
     }
 
-    /// Updates each directory's free space and health. Blocks.
+    /// Updates each directory's free space and health, and stores the format activation in one that
+    /// is new or was full. Blocks.
     pub fn refresh_directories(&self) {
+        let format = self.bundle.active_format();
+        let (version, activation) = (format.get_version(), format.get_activation());
         for directory in self.iter_usable_directories() {
             directory.refresh_status();
+            if let Some(activation) = &activation {
+                directory.store_activation(version, activation);
+            }
         }
     }
 
@@ -237,7 +266,7 @@ fn load_directory(
     bundle: &Bundle,
     context: &Arc<SlotContext>,
 ) -> Result<(Arc<DataDirectory>, Vec<SlotFile>), DirectoryError> {
-    let directory = Arc::new(DataDirectory::open(path, bundle.identity())?);
+    let directory = Arc::new(DataDirectory::open(path, bundle)?);
     let ids = directory
         .scan_slot_files()
         .map_err(DirectoryError::from_io(path))?;

@@ -15,8 +15,9 @@ use clast_rpc::{ClusterParameters, Payload};
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
 
+use super::DirectoryError;
 use super::append::AppendQueue;
-use super::directory::{DataDirectory, DirectoryError};
+use super::directory::DataDirectory;
 use super::disk::{self, DiskFile, FaultKind, WeakDiskFile};
 use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
 use super::transfer::Transfer;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_rpc::{Bundle, CallError, Peer};
+use clast_rpc::{Bundle, CallError, FormatVersion, Peer};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -106,6 +106,12 @@ impl RaftClient {
     /// Returns the number of catalog shards.
     pub fn get_catalog_shard_count(&self) -> u32 {
         self.catalog_shard_count
+    }
+
+    /// Returns the format version that this process knows to be active. A group reaches it before
+    /// it executes a later command or linearizable query of this client.
+    pub fn get_active_format(&self) -> FormatVersion {
+        self.discovery.peers.rpc.get_active_format()
     }
 
     /// Commits and applies `command`. A retry after a failover may apply it twice.

@@ -47,6 +47,9 @@ pub(super) async fn execute_operation(
         .get_instance()
         .filter(|instance| instance.raft.is_leader());
     let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
+    if !matches!(operation, Operation::Watch { .. }) {
+        activate_format(&host, &instance).await?;
+    }
     let min_index = match operation {
         Operation::Propose => {
             check_command_length(&body).map_err(Refusal::Rejected)?;
@@ -92,6 +95,15 @@ pub(super) async fn execute_operation(
         machine.query(&caller, &body, view)
     })
     .await
+}
+
+/// Raises the format version of the group that `instance` leads to that of this process.
+pub(super) async fn activate_format(host: &Host, instance: &Instance) -> Result<(), Refusal> {
+    let version = host.client.get_active_format();
+    if instance.get_format_version() < version {
+        commit_command(instance, Command::ActivateFormat(version)).await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn commit_command(instance: &Instance, command: Command) -> Response {

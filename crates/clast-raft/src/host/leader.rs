@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_rpc::FormatVersion;
 use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt, Precondition, RaftMetrics};
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use super::Host;
 use super::bootstrap::announce_to_seeds;
 use super::catalogs::{create_catalogs, fetch_candidate_table};
 use super::enlistment::Enlister;
+use super::execute::activate_format;
 use crate::GroupId;
 use crate::directory::{CandidateTable, GroupRecord};
 use crate::plan::seats::{Health, Seat, SeatPlanner, Step};
@@ -64,6 +66,7 @@ pub(super) async fn lead_group(
     };
     tokio::join!(
         leader.refresh_candidate_table(),
+        leader.follow_active_format(),
         leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
         leader.publish_voters(bootstrap_id.recovery_epoch),
         manage_cluster
@@ -83,6 +86,16 @@ struct Leader<'a> {
 }
 
 impl Leader<'_> {
+    /// Activates a format in a group that receives no request.
+    async fn follow_active_format(&self) {
+        while self.instance.get_format_version() < FormatVersion::LATEST {
+            if let Err(error) = activate_format(self.host, self.instance).await {
+                tracing::debug!(group = %self.group, %error, "cannot activate the format");
+            }
+            sleep(RECONCILE_INTERVAL).await;
+        }
+    }
+
     async fn refresh_candidate_table(&self) {
         let delay = self.host.config.timing.voter_replacement_delay;
         let mut informed_names = HashSet::new();

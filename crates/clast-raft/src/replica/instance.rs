@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use clast_rpc::FormatVersion;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
@@ -103,6 +104,11 @@ impl Instance {
 
     pub(crate) fn get_metrics(&self) -> RaftMetrics<TypeConfig> {
         self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Returns the format version of the applied state.
+    pub(crate) fn get_format_version(&self) -> FormatVersion {
+        self.store.get_view().get_format_version()
     }
 
     pub(super) fn is_behind(&self) -> bool {

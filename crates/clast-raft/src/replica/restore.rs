@@ -1,6 +1,7 @@
 //! Turns a surviving replica into the first replica of a restored group.
 
 use bytes::Bytes;
+use clast_rpc::FormatVersion;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::RwLock;
@@ -44,10 +45,14 @@ impl Replica {
         let summary = self.summarize_log().await?;
         let epoch_term = u64::from(bootstrap_id.recovery_epoch) << EPOCH_TERM_SHIFT;
         let vote = Vote::new(epoch_term.max(summary.term + 1), ReplicaId::RESERVED);
-        let payloads = [
-            EntryPayload::Normal(Command::Machine(command)),
-            EntryPayload::Membership(membership),
-        ];
+        // The survivor's log may end before the activation of the format that `command` has.
+        let version = self.peers.rpc.get_active_format();
+        let payloads = (version > FormatVersion::V1)
+            .then_some(Command::ActivateFormat(version))
+            .into_iter()
+            .chain([Command::Machine(command)])
+            .map(EntryPayload::Normal)
+            .chain([EntryPayload::Membership(membership)]);
         let entries = (summary.last_log_id.next_index()..)
             .zip(payloads)
             .map(|(index, payload)| Entry {

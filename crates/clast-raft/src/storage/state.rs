@@ -78,6 +78,9 @@ impl StateStore {
             EntryPayload::Normal(Command::RecordGroup(record)) => {
                 record_group(transaction, &record)?
             }
+            EntryPayload::Normal(Command::ActivateFormat(version)) => {
+                transaction.activate_format(version)?
+            }
             EntryPayload::Membership(membership) => {
                 let membership = StoredMembership::new(Some(entry.log_id), membership);
                 transaction.put_system_value(MEMBERSHIP_KEY, encode(&membership));

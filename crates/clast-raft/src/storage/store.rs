@@ -8,6 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use clast_rpc::FormatVersion;
 use clast_rpc::encoding::{decode, encode};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::view::ACTIVE_FORMAT_KEY;
 use super::{ReadView, Transaction};
 
 const FORMAT_VERSION: u32 = 1;
@@ -44,6 +46,14 @@ pub enum StoreError {
     /// A stored value cannot be decoded.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
+    /// A committed command is unknown to this program. Skipping it would make the replicas diverge.
+    #[error("cannot apply the committed command at index {index}; upgrade this node: {reason}")]
+    UnknownCommand {
+        /// The log index of the command.
+        index: u64,
+        /// Why the command is not understood.
+        reason: String,
+    },
     /// An operation on a file or directory failed.
     #[error("cannot access {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
@@ -194,9 +204,13 @@ fn load_view(database: &Database, keyspace: Keyspace) -> Result<ReadView, StoreE
         snapshot: database.snapshot(),
         keyspace,
         applied_index: 0,
+        format_version: FormatVersion::V1,
         writes: BTreeMap::new(),
     };
     view.applied_index = view.get_system_value(APPLIED_INDEX_KEY)?.unwrap_or(0);
+    if let Some(version) = view.get_system_value(ACTIVE_FORMAT_KEY)? {
+        view.format_version = version;
+    }
     Ok(view)
 }
 

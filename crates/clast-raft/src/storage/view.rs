@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
 
+use clast_rpc::FormatVersion;
+use clast_rpc::encoding::encode;
 use fjall::{Keyspace, Readable, Slice, Snapshot};
 use itertools::{EitherOrBoth, Itertools};
 use serde::de::DeserializeOwned;
@@ -15,6 +17,7 @@ use super::store::decode_value;
 
 const SYSTEM_KEY_PREFIX: u8 = 0;
 const MACHINE_KEY_PREFIX: u8 = 1;
+pub(super) const ACTIVE_FORMAT_KEY: &str = "active-format";
 
 type Row = Result<(Slice, Slice), StoreError>;
 
@@ -32,6 +35,7 @@ pub struct ReadView {
     pub(super) snapshot: Snapshot,
     pub(super) keyspace: Keyspace,
     pub(super) applied_index: u64,
+    pub(super) format_version: FormatVersion,
     /// Uncommitted writes of a transaction; `None` is a deletion.
     pub(super) writes: BTreeMap<Slice, Option<Slice>>,
 }
@@ -62,6 +66,12 @@ impl ReadView {
     /// Returns the log index of the last applied entry, or of the command being applied.
     pub fn get_applied_index(&self) -> u64 {
         self.applied_index
+    }
+
+    /// Returns the format version of the group. A log entry raises it, so it is the same on every
+    /// replica for a given command.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
     }
 
     /// Returns the Raft layer's value for `key`.
@@ -156,6 +166,21 @@ impl Transaction {
         self.view
             .writes
             .insert(build_system_key(key), Some(value.into()));
+    }
+
+    /// Raises the format version of the group to `version`.
+    pub(crate) fn activate_format(&mut self, version: FormatVersion) -> Result<(), StoreError> {
+        if version > FormatVersion::LATEST {
+            return Err(StoreError::UnknownCommand {
+                index: self.applied_index,
+                reason: format!("it activates format version {version}"),
+            });
+        }
+        if version > self.format_version {
+            self.view.format_version = version;
+            self.put_system_value(ACTIVE_FORMAT_KEY, encode(&version));
+        }
+        Ok(())
     }
 
     fn record_write(&mut self, key: &[u8], value: Option<Slice>) {

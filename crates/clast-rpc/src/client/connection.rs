@@ -17,9 +17,9 @@ use super::{
 use crate::{
     CallError, Certificate, Identity, TransportError,
     frame::{FrameKind, OutgoingFrame},
+    link::{Link, LinkReader, LinkWriter},
     send_queue::{SendQueue, SendQueueReceiver},
     server::MAX_RUNNING_REQUESTS,
-    socket::{Socket, SocketReader, SocketWriter},
     tcp::connect_stream,
 };
 
@@ -84,7 +84,7 @@ impl Connection {
         peer: &Peer,
         queue: SendQueueReceiver,
     ) -> TransportError {
-        let (certificate, socket) = match open_socket(endpoint, peer).await {
+        let (certificate, link) = match open_link(endpoint, peer).await {
             Ok(opened) => opened,
             Err(error) => return error,
         };
@@ -97,17 +97,13 @@ impl Connection {
         }));
         let error = tokio::select! {
             Ok(error) = invalidation => error,
-            Err(error) = self.write_requests(endpoint, socket.writer, queue) => error,
-            Err(error) = self.read_responses(endpoint, socket.reader) => error,
+            Err(error) = self.write_requests(endpoint, link.writer, queue) => error,
+            Err(error) = self.read_responses(endpoint, link.reader) => error,
         };
         TransportError::ConnectionLost(format!("{peer}: {error}"))
     }
 
-    async fn read_responses(
-        &self,
-        endpoint: &Endpoint,
-        mut reader: SocketReader,
-    ) -> io::Result<()> {
+    async fn read_responses(&self, endpoint: &Endpoint, mut reader: LinkReader) -> io::Result<()> {
         loop {
             let frame = reader.read_frame().await?;
             endpoint
@@ -123,7 +119,7 @@ impl Connection {
     async fn write_requests(
         &self,
         endpoint: &Endpoint,
-        mut writer: SocketWriter,
+        mut writer: LinkWriter,
         mut queue: SendQueueReceiver,
     ) -> io::Result<()> {
         while let Some((mut frames, _permits)) = queue.receive_batch().await {
@@ -157,10 +153,10 @@ impl Connection {
     }
 }
 
-async fn open_socket(
+async fn open_link(
     endpoint: &Endpoint,
     peer: &Peer,
-) -> Result<(Certificate, Socket), TransportError> {
+) -> Result<(Certificate, Link), TransportError> {
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect_stream(peer.address))
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()))

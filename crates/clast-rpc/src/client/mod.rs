@@ -21,7 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 use crate::{
-    Bundle, CallError, Identity, Lane, Method, Payload, TransportConfig, TransportError,
+    Bundle, CallError, FormatVersion, Identity, Lane, Method, Payload, TransportConfig,
+    TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
 };
@@ -155,6 +156,12 @@ impl Client {
             }
             Err(error) => Err(call.into_error(error)),
         }
+    }
+
+    /// Returns the format version that this process knows to be active. Every peer supports it, and
+    /// activates it before it handles a later call.
+    pub fn get_active_format(&self) -> FormatVersion {
+        self.endpoint.bundle.active_format().get_version()
     }
 
     /// Returns the traffic of this client and its clones.

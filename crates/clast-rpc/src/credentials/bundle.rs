@@ -11,7 +11,7 @@ use super::{
     file::{load_file, save_file},
     keys::{MasterSecret, TicketVerificationKey},
 };
-use crate::handshake::TlsEndpoint;
+use crate::{ActiveFormat, handshake::TlsEndpoint};
 
 const FILE_FORMAT: &str = "clast-bundle/1";
 
@@ -67,6 +67,7 @@ impl Bundle {
             parse_pem("authority_certificate", &file.authority_certificate)?;
         let tls_endpoint = TlsEndpoint::new(
             RevocationList::new(&authority)?,
+            ActiveFormat::new(file.ticket_verification_key.clone()),
             authority,
             encoded_certificate,
             parse_pem("private_key", &file.private_key)?,
@@ -109,6 +110,11 @@ impl Bundle {
     /// Returns the revocations that every client and server with this bundle enforces.
     pub fn revocations(&self) -> &RevocationList {
         &self.0.tls_endpoint.revocations
+    }
+
+    /// Returns the format version that every client and server with this bundle enforces.
+    pub fn active_format(&self) -> &ActiveFormat {
+        &self.0.tls_endpoint.format
     }
 
     /// Returns the cluster's fixed settings.

@@ -128,8 +128,8 @@ impl fmt::Debug for GatewayKeys {
     }
 }
 
-#[derive(Serialize, Deserialize, PartialEq, Eq)]
-pub(super) struct TicketVerificationKey(#[serde(with = "hex")] [u8; 32]);
+#[derive(Clone, Serialize, Deserialize, PartialEq, Eq)]
+pub(crate) struct TicketVerificationKey(#[serde(with = "hex")] [u8; 32]);
 
 impl TicketVerificationKey {
     pub fn verify_ticket<T: DeserializeOwned>(&self, ticket: &Ticket<T>) -> Result<T, TicketError> {

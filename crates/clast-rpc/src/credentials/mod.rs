@@ -13,6 +13,7 @@ use std::{io, path::PathBuf};
 use clast_codec::Profile;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::keys::TicketVerificationKey;
 pub use self::{
     authority::{Authority, IssueOptions},
     bundle::Bundle,

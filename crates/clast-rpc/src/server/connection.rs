@@ -20,7 +20,7 @@ use crate::{
     Identity,
     byte_limit::ByteLimit,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
-    socket::{Socket, SocketWriter},
+    link::{Link, LinkWriter},
 };
 
 /// The number of handlers that one connection may have running.
@@ -30,15 +30,15 @@ const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
 const MIN_REQUEST_COST: usize = MAX_RUNNING_REQUEST_BYTES / MAX_RUNNING_REQUESTS;
 
 pub(super) async fn serve_connection(
-    socket: Socket,
+    link: Link,
     caller: Arc<Identity>,
     router: Arc<Router>,
 ) -> io::Result<()> {
-    let Socket { mut reader, writer } = socket;
+    let Link { mut reader, writer } = link;
     let dispatcher = Dispatcher {
         caller,
         router,
-        can_send_files: writer.can_send_files(),
+        can_send_files: writer.socket.can_send_files(),
         writer: Arc::new(AsyncMutex::new(writer)),
         request_limit: ByteLimit::new(MAX_RUNNING_REQUEST_BYTES),
         cancellable_calls: Arc::default(),
@@ -57,7 +57,7 @@ struct Dispatcher {
     caller: Arc<Identity>,
     router: Arc<Router>,
     can_send_files: bool,
-    writer: Arc<AsyncMutex<SocketWriter>>,
+    writer: Arc<AsyncMutex<LinkWriter>>,
     request_limit: ByteLimit,
     /// Removing an entry, or dropping the map with the connection, cancels the handler.
     cancellable_calls: Arc<Mutex<HashMap<u64, DropGuard>>>,
@@ -102,7 +102,7 @@ impl Dispatcher {
 /// Sends `response`, unless the connection closes or the call is cancelled before its turn.
 async fn send_response(
     response: BoxFuture<'static, OutgoingFrame>,
-    writer: Weak<AsyncMutex<SocketWriter>>,
+    writer: Weak<AsyncMutex<LinkWriter>>,
     cancellation: CancellationToken,
 ) {
     let turn = async { Some((response.await, writer.upgrade()?.lock_owned().await)) };
@@ -113,6 +113,6 @@ async fn send_response(
     if let Err(error) = writer.write_frames(&[response]).await {
         tracing::debug!(%error, "cannot write a response");
         // No frame may follow a partial one.
-        let _ = writer.shut_down().await;
+        let _ = writer.socket.shut_down().await;
     }
 }

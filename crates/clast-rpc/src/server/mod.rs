@@ -63,13 +63,13 @@ async fn serve_stream(
     config: TransportConfig,
     router: Arc<Router>,
 ) -> io::Result<()> {
-    let (certificate, socket) = bundle
+    let (certificate, link) = bundle
         .tls_endpoint()
         .accept_handshake(stream, config)
         .await?;
     let caller = Arc::new(certificate.identity.clone());
     // In its own task, so that a request does not poll the revocation list.
-    let connection = tokio::spawn(connection::serve_connection(socket, caller, router));
+    let connection = tokio::spawn(connection::serve_connection(link, caller, router));
     tokio::select! {
         error = bundle.revocations().wait_until_invalid(&certificate) => Err(error),
         result = AbortOnDropHandle::new(connection) => result?,

@@ -105,7 +105,7 @@ fn parse_field<T: PemObject>(bundle_text: &str, field: &str) -> T {
 
 /// Runs a TLS handshake that trusts the authority of the bundle `trusted` and presents the
 /// certificate of the bundle `presented`.
-async fn run_raw_handshake(
+pub async fn run_raw_handshake(
     peer: &Peer,
     trusted: &str,
     presented: Option<&str>,
@@ -155,7 +155,7 @@ async fn server_refuses_a_missing_or_foreign_certificate_and_an_unknown_version(
     for (presented, protocol, expected) in [
         (None, "clast/1", "CertificateRequired"),
         (Some(foreign.as_str()), "clast/1", "UnknownCA"),
-        (Some(valid.as_str()), "clast/2", "NoApplicationProtocol"),
+        (Some(valid.as_str()), "clast/999", "NoApplicationProtocol"),
     ] {
         let error = run_raw_handshake(&fixture.peer, &valid, presented, protocol)
             .await

@@ -1,5 +1,6 @@
 //! `clast cluster`: creation, credentials, membership and recovery of a cluster.
 
+mod format;
 mod init;
 mod issue;
 mod membership;
@@ -23,6 +24,8 @@ pub enum ClusterCommand {
     Activate(membership::NodeArguments),
     /// Change settings of the running cluster; without options, show them
     Set(settings::SetArguments),
+    /// Show the active format version, and the processes for which an upgrade waits
+    Format(format::FormatArguments),
     /// Revoke every certificate issued so far for nodes or gateways, and close their connections
     Revoke(revoke::RevokeArguments),
     /// Switch new data to a new homomorphic tag key
@@ -41,6 +44,7 @@ impl ClusterCommand {
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
             Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,
             Self::Set(arguments) => arguments.run().await,
+            Self::Format(arguments) => arguments.run().await,
             Self::Revoke(arguments) => arguments.run().await,
             Self::RotateTagKey(arguments) => revoke::rotate_tag_key(arguments).await,
         }

@@ -1,0 +1,193 @@
+//! Activates the latest format version once every registered process supports it.
+//!
+//! Only the decision is made here. `clast-rpc` carries it to the other processes, and the leader of
+//! each Raft group logs it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, MetadataError};
+use clast_node::protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
+use clast_planner::{GatewaySession, Membership, NodeId};
+use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload, TransportError};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+use crate::context::{Context, get_peer};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type ProbeResults = HashMap<NodeId, Result<SupportedFormats, CallError<String>>>;
+
+/// The state of an upgrade.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormatReport {
+    /// The version in which the cluster stores new data.
+    pub active_version: FormatVersion,
+    /// The highest version that the answering gateway supports.
+    pub latest_version: FormatVersion,
+    /// Processes that are up and have not advertised `latest_version`.
+    pub outdated_processes: Vec<String>,
+    /// Processes that are down and have not advertised it. A forced activation excludes them.
+    pub down_processes: Vec<String>,
+}
+
+/// Why an activation was not forced.
+#[derive(Debug, thiserror::Error)]
+pub enum ForceActivationError {
+    /// The activation would cut off running processes.
+    #[error(
+        "these processes are up and have not advertised format version {}; upgrade or stop them first: {}",
+        .0.latest_version,
+        .0.outdated_processes.join(", ")
+    )]
+    Outdated(FormatReport),
+    /// The registered processes cannot be listed.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+impl Gateway {
+    /// Reports the active format version, and the processes that the next one waits for.
+    pub async fn describe_format(&self) -> Result<FormatReport, MetadataError> {
+        survey_formats(&self.context).await
+    }
+
+    /// Activates the latest format version without waiting for the processes that are down.
+    pub async fn force_activation(&self) -> Result<FormatReport, ForceActivationError> {
+        let report = survey_formats(&self.context).await?;
+        if !report.outdated_processes.is_empty() {
+            return Err(ForceActivationError::Outdated(report));
+        }
+        activate_latest_format(&self.context).await?;
+        Ok(FormatReport {
+            active_version: self.context.rpc.get_active_format(),
+            ..report
+        })
+    }
+}
+
+/// Starts a cluster that has never had a volume in the latest format.
+pub(crate) async fn activate_if_new(context: &Context) -> Result<(), MetadataError> {
+    if context.cluster.get_view().volume_count() == 0 {
+        activate_latest_format(context).await?;
+    }
+    Ok(())
+}
+
+/// Advertises this gateway's format until the latest one is active.
+pub(crate) async fn activate_when_supported(context: Arc<Context>) {
+    let context = &*context;
+    while context.rpc.get_active_format() < FormatVersion::LATEST {
+        let attempt = async {
+            let report = survey_formats(context).await?;
+            if report.outdated_processes.is_empty() && report.down_processes.is_empty() {
+                activate_latest_format(context).await?;
+            }
+            Ok::<_, MetadataError>(())
+        };
+        if let Err(error) = attempt.await {
+            tracing::debug!(%error, "cannot check the format versions");
+        }
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
+}
+
+/// Returns once a quorum of the `cluster` group has stored the activation.
+async fn activate_latest_format(context: &Context) -> Result<(), MetadataError> {
+    let activation = Activation::sign(get_keys(context), FormatVersion::LATEST);
+    let format = context.config.bundle.active_format();
+    let result = format.apply_activation(activation);
+    result.expect("a gateway accepts its own activation");
+    context.cluster.refresh().await.map(drop)
+}
+
+fn get_keys(context: &Context) -> &GatewayKeys {
+    let keys = context.config.bundle.gateway_keys();
+    keys.expect("a gateway has a gateway's bundle")
+}
+
+async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError> {
+    let mut report = FormatReport {
+        active_version: context.rpc.get_active_format(),
+        latest_version: FormatVersion::LATEST,
+        outdated_processes: Vec::new(),
+        down_processes: Vec::new(),
+    };
+    if report.active_version == report.latest_version {
+        return Ok(report);
+    }
+    let results = probe_nodes(context).await;
+    let sessions = list_upgraded_sessions(context, &results);
+    // Read after the probes, so that a process which registered meanwhile is not overlooked.
+    let view = context.cluster.refresh().await?;
+    for (name, is_up) in list_pending_processes(&view, &results, &sessions) {
+        match is_up {
+            true => report.outdated_processes.push(name.to_owned()),
+            false => report.down_processes.push(name.to_owned()),
+        }
+    }
+    Ok(report)
+}
+
+async fn probe_nodes(context: &Context) -> ProbeResults {
+    let advertisement = get_keys(context).sign_ticket(&FormatAdvertisement {
+        session: context.session,
+        supported_format: FormatVersion::LATEST,
+    });
+    let (request, view) = (ProbeFormats { advertisement }, context.cluster.get_view());
+    let nodes = view.topology().nodes();
+    let probes = nodes
+        .filter(|node| node.membership != Membership::Removed)
+        .map(async |node| {
+            let peer = get_peer(node);
+            let call = (context.rpc).call(&peer, &request, Payload::empty(), PROBE_TIMEOUT);
+            (node.id, call.await.map(|(formats, _)| formats))
+        });
+    join_all(probes).await.into_iter().collect()
+}
+
+/// Lists the gateway sessions that have signed an advertisement of the latest format.
+fn list_upgraded_sessions(context: &Context, results: &ProbeResults) -> Vec<GatewaySession> {
+    let mut tickets = Vec::new();
+    let answers = results.values().flatten();
+    for ticket in answers.flat_map(|formats| &formats.advertisements) {
+        if !tickets.iter().any(|(verified, _)| *verified == ticket)
+            && let Ok(advertisement) = context.config.bundle.verify_ticket(ticket)
+        {
+            tickets.push((ticket, advertisement));
+        }
+    }
+    (tickets.into_iter())
+        .filter(|(_, advertisement)| advertisement.supported_format >= FormatVersion::LATEST)
+        .map(|(_, advertisement)| advertisement.session)
+        .collect()
+}
+
+/// Lists the name of each registered process that has not advertised the latest format, and whether
+/// the process is up.
+fn list_pending_processes<'a>(
+    view: &'a ClusterView,
+    results: &ProbeResults,
+    upgraded_sessions: &[GatewaySession],
+) -> impl Iterator<Item = (&'a str, bool)> {
+    let nodes = (view.topology().nodes())
+        .filter(|node| node.membership != Membership::Removed)
+        .filter_map(|node| {
+            let is_up = match results.get(&node.id) {
+                Some(Ok(formats)) if formats.supported_format >= FormatVersion::LATEST => {
+                    return None;
+                }
+                Some(Ok(_) | Err(CallError::NotSent(TransportError::Rejected(_)))) => true,
+                _ => node.is_up(),
+            };
+            Some((node.name.as_str(), is_up))
+        });
+    let gateways = (view.gateways())
+        .filter(|gateway| !gateway.is_removed() && !upgraded_sessions.contains(&gateway.session))
+        .map(|gateway| (gateway.name.as_str(), gateway.is_live));
+    nodes.chain(gateways)
+}

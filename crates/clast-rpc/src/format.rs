@@ -1,0 +1,131 @@
+//! Format versions and their activation.
+//!
+//! A gateway activates a version by signing it. Each connection carries that [`Activation`] ahead of
+//! its next frame, and the receiver stores it before it reads on. So a process has activated a
+//! version before it sees any message that depends on it, whichever way the message travelled.
+
+use std::{
+    fmt,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU16, Ordering},
+    },
+};
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GatewayKeys, Ticket, TicketError,
+    credentials::TicketVerificationKey,
+    encoding::{decode, encode},
+};
+
+/// One version of all stored and wire formats of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct FormatVersion(pub u16);
+
+impl FormatVersion {
+    /// The format of Clast 0.1 and 0.2, which needs no activation.
+    pub const V1: Self = Self(1);
+    /// The format of Clast 0.3.
+    pub const V2: Self = Self(2);
+    /// The highest version that this program supports.
+    pub const LATEST: Self = Self::V2;
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ActivationClaims {
+    activated_format: FormatVersion,
+}
+
+/// A gateway's signed statement that a version is active. Untrusted nodes can relay it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activation(#[serde(with = "hex")] pub(crate) Vec<u8>);
+
+impl Activation {
+    /// Signs the activation of `version`.
+    pub fn sign(keys: &GatewayKeys, version: FormatVersion) -> Self {
+        Self(encode(&keys.sign_ticket(&ActivationClaims {
+            activated_format: version,
+        })))
+    }
+}
+
+/// Why an [`Activation`] was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ActivationError {
+    /// No gateway of this cluster signed it.
+    #[error("invalid format activation: {0}")]
+    Invalid(#[from] TicketError),
+    /// This program is too old for its cluster.
+    #[error("format version {0} is active, but this program supports only {latest}", latest = FormatVersion::LATEST)]
+    Unsupported(FormatVersion),
+}
+
+type StoreActivation = Box<dyn Fn(FormatVersion, &Activation) + Send + Sync>;
+
+/// The format version that one process knows to be active. It never decreases.
+pub struct ActiveFormat {
+    key: TicketVerificationKey,
+    version: AtomicU16,
+    /// The proof of `version` or of a later one.
+    activation: RwLock<Option<Activation>>,
+    store_activation: OnceLock<StoreActivation>,
+    update_lock: Mutex<()>,
+}
+
+impl ActiveFormat {
+    pub(crate) fn new(key: TicketVerificationKey) -> Self {
+        Self {
+            key,
+            version: AtomicU16::new(FormatVersion::V1.0),
+            activation: RwLock::default(),
+            store_activation: OnceLock::new(),
+            update_lock: Mutex::default(),
+        }
+    }
+
+    /// Returns the active version.
+    pub fn get_version(&self) -> FormatVersion {
+        FormatVersion(self.version.load(Ordering::Acquire))
+    }
+
+    /// Returns the proof of the active version, unless that is version 1.
+    pub fn get_activation(&self) -> Option<Activation> {
+        self.activation.read().clone()
+    }
+
+    /// Sets the function that stores each later activation before it takes effect. It may block.
+    /// Only the first call has an effect.
+    pub fn attach_store(&self, store: impl Fn(FormatVersion, &Activation) + Send + Sync + 'static) {
+        self.store_activation.get_or_init(|| Box::new(store));
+    }
+
+    /// Verifies `activation` and, if its version is higher than the active one, stores it and stops
+    /// all exchanges with older programs. Blocks if a store is attached.
+    pub fn apply_activation(&self, activation: Activation) -> Result<(), ActivationError> {
+        let ticket: Ticket<ActivationClaims> = decode(&activation.0).map_err(TicketError::from)?;
+        let version = self.key.verify_ticket(&ticket)?.activated_format;
+        if version > FormatVersion::LATEST {
+            return Err(ActivationError::Unsupported(version));
+        }
+        let _guard = self.update_lock.lock();
+        if version > self.get_version() {
+            if let Some(store_activation) = self.store_activation.get() {
+                store_activation(version, &activation);
+            }
+            *self.activation.write() = Some(activation);
+            self.version.store(version.0, Ordering::Release);
+            tracing::info!(%version, "the format version is active");
+        }
+        Ok(())
+    }
+}
