@@ -6,10 +6,12 @@ use std::collections::HashSet;
 use clast_planner::Timestamp;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, Method};
+use s3s::header::X_AMZ_CONTENT_SHA256;
 use s3s::{HttpRequest, S3Result, s3_error};
 
 use super::addressing::Domains;
 use super::get_header;
+use super::header_parameters::{is_header_parameter, merge_header, parse_header_parameters};
 use crate::query::{find_parameter, parse_parameters};
 
 const MAX_HEADER_SECTION_LENGTH: usize = 16 << 10;
@@ -18,7 +20,12 @@ const MAX_PRESIGNED_EXPIRY_SECONDS: u64 = 604_800;
 pub(super) const SIGNATURE_V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
 const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
 
-pub(super) fn check_request(request: &HttpRequest, domains: &Domains) -> S3Result<()> {
+/// Adds the headers that the query string carries to `request`, and checks the result.
+pub(super) fn prepare_request(request: &mut HttpRequest, domains: &Domains) -> S3Result<()> {
+    let query_headers = parse_header_parameters(request.uri())?;
+    for (name, value) in &query_headers {
+        merge_header(request.headers_mut(), name, value)?;
+    }
     check_header_length(request.headers())?;
     reject_form_upload(request)?;
     reject_signature_v2_header(request)?;
@@ -27,7 +34,7 @@ pub(super) fn check_request(request: &HttpRequest, domains: &Domains) -> S3Resul
         check_signature_v2_coverage(request, domains)?;
     }
     check_presigned_expiry(request)?;
-    reject_unsigned_headers(request)
+    reject_unsigned_headers(request, &query_headers)
 }
 
 fn check_header_length(headers: &HeaderMap) -> S3Result<()> {
@@ -101,20 +108,23 @@ fn check_signature_v2_coverage(request: &HttpRequest, domains: &Domains) -> S3Re
             "the parameters of a request without an object key",
         ));
     }
+    // s3s verifies a payload hash and decodes aws-chunked bodies only for SigV4.
+    if get_header(headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash != "UNSIGNED-PAYLOAD") {
+        return Err(create_error("the body that x-amz-content-sha256 describes"));
+    }
     let mut names = HashSet::new();
     for (name, _) in parse_parameters(request.uri()) {
         let is_signed = SIGNATURE_V2_PARAMETERS.contains(&&*name)
             || matches!(&*name, "partNumber" | "uploadId" | "uploads" | "versionId")
-            || name.starts_with("response-");
-        // boto3 repeats signed headers in the query, where they have no effect.
-        let is_ignored = name.starts_with("content-") || name.starts_with("x-amz-");
+            || name.starts_with("response-")
+            || is_header_parameter(&name);
         // s3s leaves a repeated parameter or header out of the string to sign.
-        if !(is_signed || is_ignored) || !names.insert(name.clone()) {
+        if !is_signed || !names.insert(name.clone()) {
             return Err(create_error(&format!("the query parameter {name:?}")));
         }
     }
     for (name, value) in headers {
-        let must_be_signed = name == CONTENT_TYPE || name.as_str().starts_with("x-amz-");
+        let must_be_signed = is_header_parameter(name.as_str());
         if must_be_signed && (value.to_str().is_err() || headers.get_all(name).iter().count() > 1) {
             return Err(create_error(&format!(
                 "a repeated or non-ASCII {name} header"
@@ -139,13 +149,16 @@ fn check_presigned_expiry(request: &HttpRequest) -> S3Result<()> {
 }
 
 /// Whoever relays a request or holds a presigned URL could otherwise add `x-amz-*` headers.
-fn reject_unsigned_headers(request: &HttpRequest) -> S3Result<()> {
+/// `query_headers` are signed as part of the query string.
+fn reject_unsigned_headers(request: &HttpRequest, query_headers: &HeaderMap) -> S3Result<()> {
     let Some(signed_headers) = find_signed_headers(request) else {
         return Ok(());
     };
     for name in request.headers().keys().map(|name| name.as_str()) {
         // The payload hash is part of the canonical request even when it is not listed.
-        let must_be_signed = name.starts_with("x-amz-") && name != "x-amz-content-sha256";
+        let must_be_signed = name.starts_with("x-amz-")
+            && name != "x-amz-content-sha256"
+            && !query_headers.contains_key(name);
         if must_be_signed && !signed_headers.split(';').any(|signed| signed == name) {
             return Err(s3_error!(
                 AccessDenied,

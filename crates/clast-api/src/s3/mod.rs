@@ -15,6 +15,7 @@ mod copy;
 pub(crate) mod error;
 pub(crate) mod get;
 mod guard;
+mod header_parameters;
 mod keep_alive;
 mod list;
 mod multipart;
@@ -79,7 +80,10 @@ impl SignedService {
         }
     }
 
-    pub(crate) async fn handle_request(&self, request: HttpRequest) -> HttpResponse {
+    pub(crate) async fn handle_request(&self, mut request: HttpRequest) -> HttpResponse {
+        if let Err(error) = guard::prepare_request(&mut request, &self.domains) {
+            return build_error_response(error);
+        }
         // These operations may have to copy or compare a whole object.
         if completion::is_completion(request.method(), request.uri())
             || request.method() == Method::PUT && request.headers().contains_key(X_AMZ_COPY_SOURCE)
@@ -93,13 +97,10 @@ impl SignedService {
 
     async fn build_response(&self, request: HttpRequest) -> HttpResponse {
         let result = self.call_service(request).await;
-        result
-            .or_else(S3Error::to_http_response)
-            .expect("serializing an error to memory cannot fail")
+        result.unwrap_or_else(build_error_response)
     }
 
     async fn call_service(&self, request: HttpRequest) -> S3Result<HttpResponse> {
-        guard::check_request(&request, &self.domains)?;
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
         let result = self.service.call(request).await;
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {
@@ -113,6 +114,11 @@ impl SignedService {
         }
         Ok(response)
     }
+}
+
+fn build_error_response(error: S3Error) -> HttpResponse {
+    let response = error.to_http_response();
+    response.expect("serializing an error to memory cannot fail")
 }
 
 /// Returns the key whose share of the memory `request` uses. Anonymous requests have one share.

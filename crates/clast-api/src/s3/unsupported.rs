@@ -4,6 +4,7 @@ use http::{HeaderMap, Uri};
 use s3s::{S3Result, s3_error};
 
 use super::guard::SIGNATURE_V2_PARAMETERS;
+use super::header_parameters::is_header_parameter;
 use crate::query::parse_parameters;
 
 const UNSUPPORTED_HEADER_PREFIXES: [&str; 8] = [
@@ -48,6 +49,7 @@ pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<
     for (name, _) in parse_parameters(uri) {
         let is_extension = name.starts_with("x-")
             || name.starts_with("X-")
+            || is_header_parameter(&name)
             || SIGNATURE_V2_PARAMETERS.contains(&&*name);
         if !is_extension && !known_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
             return Err(s3_error!(

@@ -18,6 +18,7 @@ pub(super) use self::verifier::{BodyDigests, ChecksumVerifier};
 use super::attributes::insert_header;
 
 const HEADER_PREFIX: &str = "x-amz-checksum-";
+const EMPTY_CRC32: &str = "AAAAAA==";
 
 fn encode_checksum(algorithm: Algorithm, digest: &[u8]) -> Checksum {
     Checksum {
@@ -49,9 +50,16 @@ fn find_checksum(headers: &HeaderMap) -> S3Result<Option<(Algorithm, String)>> {
 
 fn create_mismatch_error(expected: &str, computed: &Checksum) -> S3Error {
     let Checksum { algorithm, value } = computed;
+    let advice = match expected {
+        EMPTY_CRC32 => {
+            ", which is that of an empty body; the AWS SDK for JavaScript presigns that value \
+             unless requestChecksumCalculation is WHEN_REQUIRED"
+        }
+        _ => "",
+    };
     s3_error!(
         BadDigest,
-        "the {algorithm} of the received data is {value:?}, not {expected:?}"
+        "the {algorithm} of the received data is {value:?}, not {expected:?}{advice}"
     )
 }
 
