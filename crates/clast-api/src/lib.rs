@@ -17,6 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_gateway::Gateway;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub use crate::fdsn::StationProxy;
@@ -45,7 +47,7 @@ pub struct ApiConfig {
     pub max_connection_count: usize,
 }
 
-/// The reason why [`serve`] ended before its shutdown.
+/// The reason why the endpoints did not open, or why [`serve`] ended before its shutdown.
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
     /// An address could not be bound.
@@ -64,22 +66,64 @@ pub enum ServeError {
     Superseded,
 }
 
+impl ApiConfig {
+    /// Fails if an address is in use or is not local. Connections to both are still refused, so a
+    /// gateway can call this before it waits for its cluster.
+    pub fn check_addresses(&self) -> Result<(), ServeError> {
+        for address in [self.listen, self.admin_listen] {
+            let socket = match address {
+                SocketAddr::V4(_) => TcpSocket::new_v4(),
+                SocketAddr::V6(_) => TcpSocket::new_v6(),
+            };
+            socket
+                .and_then(|socket| {
+                    socket
+                        .set_reuseaddr(true)
+                        .and_then(|()| socket.bind(address))
+                })
+                .map_err(|source| ServeError::Bind { address, source })?;
+        }
+        Ok(())
+    }
+
+    /// Listens on both addresses and loads the certificate. Connections wait until [`serve`] runs.
+    pub fn open_endpoints(self) -> Result<Endpoints, ServeError> {
+        let bind_address = |address| {
+            clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
+        };
+        Ok(Endpoints {
+            tls: self
+                .tls
+                .clone()
+                .map(TlsFiles::create_acceptor)
+                .transpose()?,
+            s3_listener: bind_address(self.listen)?,
+            admin_listener: bind_address(self.admin_listen)?,
+            config: self,
+        })
+    }
+}
+
+/// Everything that [`serve`] needs and that can fail to open.
+pub struct Endpoints {
+    config: ApiConfig,
+    tls: Option<TlsAcceptor>,
+    s3_listener: TcpListener,
+    admin_listener: TcpListener,
+}
+
 /// Serves both endpoints until `shutdown` is cancelled, then finishes the requests in flight.
 pub async fn serve(
     gateway: Arc<Gateway>,
-    config: ApiConfig,
+    endpoints: Endpoints,
     shutdown: CancellationToken,
 ) -> Result<(), ServeError> {
-    let bind_address = |address| {
-        clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
-    };
-    let s3_listener = bind_address(config.listen)?;
-    let admin_listener = bind_address(config.admin_listen)?;
-    let tls = config
-        .tls
-        .clone()
-        .map(TlsFiles::create_acceptor)
-        .transpose()?;
+    let Endpoints {
+        config,
+        tls,
+        s3_listener,
+        admin_listener,
+    } = endpoints;
     tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
 
     let server = Arc::new(HttpServer {

@@ -1,6 +1,6 @@
 //! HTTPS for both endpoints.
 //!
-//! The files are read again periodically, so a renewed certificate needs no restart.
+//! The files are read again periodically and on SIGHUP, so a renewed certificate needs no restart.
 
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_rustls::TlsAcceptor;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(10);
@@ -38,14 +39,22 @@ impl TlsFiles {
     pub(crate) fn create_acceptor(self) -> Result<TlsAcceptor, TlsError> {
         let resolver = Arc::new(CurrentCertificate(RwLock::new(self.load_key()?)));
         let weak_resolver = Arc::downgrade(&resolver);
+        let mut hangup = signal(SignalKind::hangup()).expect("SIGHUP can be handled");
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(RELOAD_INTERVAL).await;
+                let is_requested = tokio::time::timeout(RELOAD_INTERVAL, hangup.recv())
+                    .await
+                    .is_ok();
                 let Some(resolver) = weak_resolver.upgrade() else {
                     return;
                 };
                 match self.load_key() {
-                    Ok(key) => *resolver.0.write().expect("no holder panics") = key,
+                    Ok(key) => {
+                        *resolver.0.write().expect("no holder panics") = key;
+                        if is_requested {
+                            tracing::info!("reloaded the HTTPS certificate");
+                        }
+                    }
                     Err(error) => tracing::warn!(%error, "keeping the previous HTTPS certificate"),
                 }
             }

@@ -1,5 +1,6 @@
 //! Start-up and shutdown of a gateway.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -25,6 +26,7 @@ use crate::object::Objects;
 use crate::read::CircuitBreakers;
 use crate::read::Reader;
 use crate::security::{self, AccessClock};
+use crate::session_lock::SessionLock;
 use crate::status::ActivityLog;
 use crate::waveform::{QueryAdmission, SectionCache};
 use crate::write::Writer;
@@ -51,6 +53,26 @@ pub enum StartError {
         /// The generation of the current key's secret.
         secret_generation: u16,
     },
+    /// Another process renews the lease of this gateway's name.
+    #[error("gateway {name} is already running in another process; stop that one first")]
+    AlreadyRunning {
+        /// The name in the bundle's certificate.
+        name: String,
+    },
+    /// Another process has the same `peer_cache`.
+    #[error("{path} is locked: a gateway with this peer_cache is already running")]
+    Locked {
+        /// The lock file.
+        path: PathBuf,
+    },
+    /// The directory of `peer_cache` is unusable.
+    #[error("cannot write {path} in the directory of peer_cache")]
+    StateDirectory {
+        /// The lock file.
+        path: PathBuf,
+        /// The error of the operating system.
+        source: std::io::Error,
+    },
     /// The stored certificate revocations are unreadable.
     #[error(transparent)]
     Revocations(#[from] clast_rpc::CredentialError),
@@ -67,15 +89,60 @@ pub struct Gateway {
     objects: Objects,
     pub(crate) index_sections: SectionCache,
     pub(crate) query_admission: QueryAdmission,
+    _session_lock: Option<SessionLock>,
 }
 
-impl Gateway {
-    /// Waits until the `cluster` group answers, registers, and starts the background tasks.
-    pub async fn start(config: GatewayConfig) -> Result<Arc<Self>, StartError> {
+/// A gateway that has found its cluster and passed every check, but has not taken its name yet.
+pub struct UnregisteredGateway {
+    context: Context,
+    damage_receiver: mpsc::Receiver<DamageReport>,
+    session_lock: Option<SessionLock>,
+    previous_session: GatewaySession,
+}
+
+impl UnregisteredGateway {
+    /// Waits until the `cluster` group answers, and changes nothing in it.
+    pub async fn connect(config: GatewayConfig) -> Result<Self, StartError> {
+        let session_lock = config.peer_cache.as_deref().map(SessionLock::acquire);
+        let session_lock = session_lock.transpose()?;
+        let name = config.bundle.identity().name.clone();
         let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
-        let context = Arc::new(join_cluster(config, JoinMode::Serve, damage_sender).await?);
+        let context = join_cluster(config, JoinMode::Serve, damage_sender).await?;
+        security::check_secret_generation(&context)?;
+
+        let view = context.cluster.get_view();
+        let previous = view.gateways().find(|record| record.name == name);
+        let ended_session = session_lock.as_ref().and_then(|lock| lock.ended_session);
+        if let Some(previous) = previous.filter(|record| Some(record.session) != ended_session)
+            && health::is_lease_maintained(&context, previous).await
+        {
+            return Err(StartError::AlreadyRunning { name });
+        }
+        Ok(Self {
+            context,
+            damage_receiver,
+            session_lock,
+            previous_session: previous.map(|record| record.session).unwrap_or_default(),
+        })
+    }
+
+    /// Registers, which ends any other session of this name, and starts the background tasks.
+    pub async fn register(self) -> Result<Arc<Gateway>, StartError> {
+        let (mut context, damage_receiver) = (self.context, self.damage_receiver);
         retry_while_unavailable(|| activate_if_new(&context)).await?;
         retry_while_unavailable(|| install_initial_key(&context)).await?;
+        context.session = retry_while_unavailable(|| context.metadata.register_gateway()).await?;
+        if let Some(lock) = &self.session_lock {
+            lock.record_session(context.session);
+        }
+        // A recovery skips session numbers. It may have come after the view was loaded and the key
+        // was installed, and have invalidated both.
+        if context.session.number != self.previous_session.number + 1 {
+            let load_view = || ClusterWatcher::start(context.metadata.clone());
+            context.cluster = retry_while_unavailable(load_view).await?;
+            retry_while_unavailable(|| install_initial_key(&context)).await?;
+        }
+        let context = Arc::new(context);
         retry_while_unavailable(|| security::report_secret_generation(&context)).await?;
         // With the keys in the local view, they keep working if the quorum is lost right away.
         retry_while_unavailable(|| context.confirm_view()).await?;
@@ -90,16 +157,19 @@ impl Gateway {
         let reader = Reader::new(context.clone());
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
-        Ok(Arc::new(Self {
+        Ok(Arc::new(Gateway {
             activity: ActivityLog::spawn(&context, reader.clone()),
             context,
             reader,
             objects,
             index_sections: SectionCache::new(),
             query_admission: QueryAdmission::default(),
+            _session_lock: self.session_lock,
         }))
     }
+}
 
+impl Gateway {
     /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
     pub async fn shut_down(&self) {
         let queueing = crate::release::queue_abandoned_chunks(&self.context);
@@ -166,7 +236,7 @@ impl Drop for Gateway {
 /// Why a process joins the cluster with a gateway's bundle.
 pub(crate) enum JoinMode {
     Serve,
-    /// Registers no session, so the bundle's gateway may be running too.
+    /// Also reads a `cluster` group that is closed for a recovery.
     Recover,
 }
 
@@ -176,6 +246,7 @@ pub(crate) fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, StartErr
     })
 }
 
+/// Registers no session, so the bundle's gateway may be running too.
 pub(crate) async fn join_cluster(
     config: GatewayConfig,
     mode: JoinMode,
@@ -197,22 +268,15 @@ pub(crate) async fn join_cluster(
         config.seeds.clone(),
         config.peer_cache.clone(),
     );
-    let (metadata, session) = match mode {
-        JoinMode::Serve => {
-            let metadata = MetadataClient::new(raft);
-            let session = retry_while_unavailable(|| metadata.register_gateway()).await?;
-            (metadata, session)
-        }
-        JoinMode::Recover => (
-            MetadataClient::for_recovery(raft),
-            GatewaySession::default(),
-        ),
+    let metadata = match mode {
+        JoinMode::Serve => MetadataClient::new(raft),
+        JoinMode::Recover => MetadataClient::for_recovery(raft),
     };
     let cluster = retry_while_unavailable(|| ClusterWatcher::start(metadata.clone())).await?;
     Ok(Context {
         config,
         profile,
-        session,
+        session: GatewaySession::default(),
         rpc,
         metadata,
         cluster,

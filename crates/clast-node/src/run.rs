@@ -11,7 +11,7 @@ use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
     create_machines,
 };
-use clast_raft::{HostConfig, HostError, RaftHost, Timing};
+use clast_raft::{HostConfig, HostError, RaftClient, RaftHost, Timing};
 use clast_rpc::{Bundle, Client, CredentialError, Role, Router, TransportConfig};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -53,6 +53,8 @@ pub enum NodeError {
     Directory(#[from] DirectoryError),
     #[error(transparent)]
     Revocations(#[from] CredentialError),
+    #[error("node {name} is already running at {address}; stop that process first")]
+    AlreadyRunning { name: String, address: SocketAddr },
     #[error("cannot listen on {address}: {error}")]
     Listen {
         address: SocketAddr,
@@ -76,12 +78,18 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let client = Client::new(&bundle, config.transport);
     // The directory locks also protect the Raft store, so they come first.
     let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
-    let (listener, address) = bind_listener(&config)?;
-
     bundle.revocations().attach_file(
         node.find_subdirectory(RAFT_DIRECTORY_NAME)
             .with_file_name(REVOCATION_FILE_NAME),
     )?;
+
+    // The Raft host tells its peers this address, which would divert a running node's messages.
+    let raft = RaftClient::new(client.clone(), &bundle, config.seeds.clone(), None);
+    let name = bundle.identity().name.clone();
+    if let Some(address) = raft.find_running_node(&name).await {
+        return Err(NodeError::AlreadyRunning { name, address });
+    }
+    let (listener, address) = bind_listener(&config)?;
 
     let mut router = Router::new();
     AddRevocations::register_handler(&mut router, bundle.clone());

@@ -143,8 +143,11 @@ fn main() -> ExitCode {
     if !is_output_closed {
         eprintln!("error: {error:#}");
     }
-    match error.downcast_ref() {
-        Some(clast_api::ServeError::Superseded) => ExitCode::from(SUPERSEDED_EXIT_STATUS),
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(clast_api::ServeError::Superseded), _)
+        | (_, Some(clast_gateway::StartError::AlreadyRunning { .. })) => {
+            ExitCode::from(SUPERSEDED_EXIT_STATUS)
+        }
         _ => ExitCode::FAILURE,
     }
 }

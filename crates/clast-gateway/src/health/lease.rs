@@ -12,9 +12,11 @@ use std::time::Duration;
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
 use clast_planner::{GatewayId, GatewaySession};
 
-use crate::context::Context;
+use crate::context::{Context, wait_for_view};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The time in which a running gateway commits its next renewal and an observer learns of it.
+const RENEWAL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(2);
 /// The number of the observer's renewals after which an unchanged lease is expired.
 const EXPIRY_RENEWAL_COUNT: u64 = 5;
 
@@ -62,6 +64,35 @@ pub(crate) async fn release_lease(context: &Context) -> Result<bool, MetadataErr
         .metadata
         .expire_lease(context.session, renewal_count)
         .await
+}
+
+/// Returns the entry that follows a renewal of `record`, or `None` after `RENEWAL_TIMEOUT`.
+/// Gateways have no RPC listener, so this is how one probes another.
+pub(crate) async fn wait_for_renewal(
+    context: &Context,
+    record: &GatewayRecord,
+) -> Option<GatewayRecord> {
+    if !record.is_live {
+        return None;
+    }
+    let renewal = wait_for_view(context, |view| {
+        let current = view.get_gateway(record.session.gateway)?;
+        let is_renewed = current.is_live
+            && !current.is_removed()
+            && current.session == record.session
+            && current.renewal_count > record.renewal_count;
+        is_renewed.then(|| current.clone())
+    });
+    tokio::time::timeout(RENEWAL_TIMEOUT, renewal).await.ok()
+}
+
+/// Returns whether the lease of `record` is renewed twice. One renewal may have been in flight when
+/// its process ended.
+pub(crate) async fn is_lease_maintained(context: &Context, record: &GatewayRecord) -> bool {
+    match wait_for_renewal(context, record).await {
+        Some(renewed) => wait_for_renewal(context, &renewed).await.is_some(),
+        None => false,
+    }
 }
 
 async fn expire_overdue_leases(context: &Context, tracker: &mut LeaseTracker) {

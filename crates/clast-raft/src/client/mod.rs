@@ -2,6 +2,7 @@
 
 mod discovery;
 pub(crate) mod restore;
+mod running_node;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clast_gateway::context::get_peer;
-use clast_gateway::{Gateway, GatewayConfig};
+use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
 use clast_planner::repair::{RepairMode, apply_targets, choose_newcomers, draw_targets};
 use clast_planner::{RangeSet, VolumeId};
@@ -144,7 +144,13 @@ pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
         scrub_interval: Duration::from_hours(24 * 365 * 100_000),
         ..GatewayConfig::new(Bundle::load(&options.gateway_bundle)?, vec![options.seed])
     };
-    let gateway = measure_phase("Gateway start-up", Gateway::start(config.clone())).await??;
+    let start = async {
+        UnregisteredGateway::connect(config.clone())
+            .await?
+            .register()
+            .await
+    };
+    let gateway = measure_phase("Gateway start-up", start).await??;
     measure_phase("First scans of the volume table", sleep(IDLE_DURATION)).await?;
     measure_phase("Idle gateway", sleep(IDLE_DURATION)).await?;
     print_result("Gateway memory", read_anonymous_memory()?);

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use clast_api::{ApiConfig, TlsFiles};
-use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig};
+use clast_gateway::{AccessKeyPair, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
 use clast_rpc::{Bundle, read_secret_file};
 use humantime::Duration;
@@ -144,14 +144,19 @@ impl GatewayArguments {
         };
         self.server
             .run_server(config.bundle.clone(), async |shutdown| {
-                let Some(gateway) = shutdown
-                    .run_until_cancelled(Gateway::start(config))
-                    .await
-                    .transpose()?
+                api_config.check_addresses()?;
+                // Registration ends any other session of this name, so it is the last step.
+                let start = async {
+                    let gateway = UnregisteredGateway::connect(config).await?;
+                    let endpoints = api_config.open_endpoints()?;
+                    anyhow::Ok((gateway.register().await?, endpoints))
+                };
+                let Some((gateway, endpoints)) =
+                    shutdown.run_until_cancelled(start).await.transpose()?
                 else {
                     return Ok(());
                 };
-                let result = clast_api::serve(gateway.clone(), api_config, shutdown).await;
+                let result = clast_api::serve(gateway.clone(), endpoints, shutdown).await;
                 if gateway.needs_restart() {
                     return restart_process().context("cannot restart after a recovery");
                 }

@@ -3,6 +3,7 @@
 mod config_file;
 mod gateway;
 mod node;
+mod signals;
 mod supervisor;
 
 use std::io::IsTerminal;
@@ -85,6 +86,8 @@ impl ServerArguments {
         let filter = EnvFilter::new(format!("{LIBRARY_LOG_FILTER},{}", self.log));
         let logger = tracing_subscriber::fmt()
             .with_env_filter(filter)
+            // Reporting a failed write to a closed terminal or pipe would panic.
+            .log_internal_errors(false)
             .with_writer(std::io::stderr);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
@@ -105,6 +108,13 @@ impl ServerArguments {
             .build()?;
         let result = runtime.block_on(async {
             let shutdown = crate::runtime::create_shutdown_token()?;
+            signals::handle_reload_signals(|signal| {
+                tracing::info!(
+                    signal,
+                    "still running; a changed setting or bundle needs a restart"
+                );
+            })?;
+            tokio::spawn(log_shutdown(shutdown.clone()));
             tokio::spawn(warn_before_expiry(bundle));
             tokio::spawn(crate::memory::trim_periodically());
             serve(shutdown).await
@@ -112,6 +122,11 @@ impl ServerArguments {
         runtime.shutdown_background();
         result
     }
+}
+
+async fn log_shutdown(shutdown: CancellationToken) {
+    shutdown.cancelled().await;
+    tracing::info!("stopping: received SIGTERM or SIGINT");
 }
 
 async fn warn_before_expiry(bundle: Bundle) {

@@ -1,6 +1,7 @@
 //! `clast nodes`: one `clast node` process for each bundle on a machine.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
@@ -36,7 +37,7 @@ pub struct SupervisorArguments {
 }
 
 impl SupervisorArguments {
-    /// Runs until a termination signal, or until every node has exited successfully.
+    /// Runs until a termination signal.
     #[tokio::main(flavor = "current_thread")]
     pub async fn run(self) -> anyhow::Result<()> {
         ensure!(
@@ -47,6 +48,7 @@ impl SupervisorArguments {
         let nodes = (0..self.bundles.len()).map(|index| self.prepare_node(index));
         let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
         let shutdown = crate::runtime::create_shutdown_token()?;
+        super::signals::handle_reload_signals(|name| write_log(&format!("ignoring {name}")))?;
         join_all(nodes.iter().map(|node| node.supervise(&shutdown))).await;
         Ok(())
     }
@@ -89,13 +91,13 @@ struct NodeProcess {
 }
 
 impl NodeProcess {
-    /// Restarts the node after each failure, so that one failed disk does not stop the other nodes.
+    /// Restarts the node after each exit that `shutdown` did not request.
     async fn supervise(&self, shutdown: &CancellationToken) {
         while !shutdown.is_cancelled() {
             match self.run_process(shutdown).await {
-                Ok(status) if status.success() => return,
-                Ok(status) => eprintln!("{}: stopped ({status})", self.name),
-                Err(error) => eprintln!("{}: cannot run: {error}", self.name),
+                Ok(status) if status.success() && shutdown.is_cancelled() => return,
+                Ok(status) => write_log(&format!("{}: stopped ({status})", self.name)),
+                Err(error) => write_log(&format!("{}: cannot run: {error}", self.name)),
             }
             shutdown
                 .run_until_cancelled(tokio::time::sleep(RESTART_DELAY))
@@ -126,9 +128,14 @@ impl NodeProcess {
         let mut lines = BufReader::new(log).lines();
         while let Ok(Some(line)) = lines.next_line().await {
             match line.strip_prefix('{') {
-                Some(fields) => eprintln!("{{\"process\":\"{}\",{fields}", self.name),
-                None => eprintln!("{}: {line}", self.name),
+                Some(fields) => write_log(&format!("{{\"process\":\"{}\",{fields}", self.name)),
+                None => write_log(&format!("{}: {line}", self.name)),
             }
         }
     }
+}
+
+/// Unlike `eprintln!`, does not panic once the terminal or pipe of standard error is closed.
+fn write_log(line: &str) {
+    writeln!(std::io::stderr(), "{line}").ok();
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use bytes::Bytes;
 use clast_gateway::status::{SlotStatus, VolumeReport};
+use clast_harness::process::{Signal, send_signal};
 use clast_harness::{Content, TestCluster, wait_until};
 use serde_json::Value;
 
@@ -203,7 +204,19 @@ async fn a_superseded_gateway_exits_with_the_status_that_systemd_does_not_restar
         client.list_buckets().await.is_ok()
     })
     .await;
-    let _replacement = start_gateway(&["--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+    // Only a gateway that does not renew its lease can be replaced.
+    let pid = gateway.id().unwrap() as i32;
+    send_signal(pid, Signal::STOP).unwrap();
+    let _replacement = start_gateway(&[
+        "--listen=127.0.0.1:0",
+        "--admin-listen=127.0.0.1:0",
+        "--peer-cache=replacement",
+    ]);
+    wait_until("the replacement has recorded its session", async || {
+        fs::metadata(cluster.directory().join("replacement.lock")).is_ok_and(|file| file.len() > 0)
+    })
+    .await;
+    send_signal(pid, Signal::CONT).unwrap();
     wait_until("the first gateway exits", async || {
         gateway.try_wait().unwrap().is_some()
     })
