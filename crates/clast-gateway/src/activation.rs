@@ -70,6 +70,17 @@ impl Gateway {
     }
 }
 
+/// Returns the status notice of an unfinished upgrade.
+pub(crate) fn describe_pending_activation(context: &Context, _: &ClusterView) -> Option<String> {
+    let (active, latest) = (context.rpc.get_active_format(), FormatVersion::LATEST);
+    (active < latest).then(|| {
+        format!(
+            "The upgrade from format version {active} to {latest} is unfinished. \
+             `clast cluster format` lists the processes that it waits for."
+        )
+    })
+}
+
 /// Starts a cluster that has never had a volume in the latest format.
 pub(crate) async fn activate_if_new(context: &Context) -> Result<(), MetadataError> {
     if context.cluster.get_view().volume_count() == 0 {

@@ -3,13 +3,15 @@
 use clast_metadata::ClusterView;
 use serde::{Deserialize, Serialize};
 
+use crate::activation::describe_pending_activation;
 use crate::context::Context;
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&Context, &ClusterView) -> Option<String>;
 
 /// The `kind` of each notice, and its source.
-const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[];
+const NOTICE_SOURCES: &[(&str, DescribeNotice)] =
+    &[("pending_activation", describe_pending_activation)];
 
 /// Advice for the operator that does not change the verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]

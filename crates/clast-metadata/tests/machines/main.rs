@@ -3,6 +3,7 @@
 mod access;
 mod findings;
 mod fixture;
+mod formats;
 mod listing;
 mod manifests;
 mod membership;

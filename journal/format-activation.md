@@ -1,0 +1,39 @@
+# Format activation
+
+## Problem
+
+A 0.2.0 voter maps a committed command that it cannot decode to a rejection and advances its applied index
+(`decode_request` in `apply`), and its decoder ignores unknown fields. One new command or field in a mixed cluster therefore
+makes replicas diverge silently. The mechanism that prevents this cannot use the Raft log to collect its votes either, since
+that would be a new command. Gateways accept no calls, so nobody can probe them.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A `cluster` command, which gateways see in their view and push to nodes with probes | Three paths (view, probe, shard leader) race. A gateway could append a format 2 record to a node whose probe had not arrived, or send a new field to a shard that a 0.2.0 node still led. Each RPC would need a version field and a check |
+| An unsigned version in every frame header | Any node could cut the old processes off in the middle of an upgrade, and make a group that it does not belong to log an entry |
+| The version in the TLS handshake only | Open connections would have to be closed to learn it, which fails the requests in flight |
+| **A signed activation ahead of the next frame of every connection** | Chosen |
+
+With the chosen design, activation is causal: whoever handles a message from an activated process has stored the activation first.
+That one rule gives the other properties without code of their own. A follower has stamped its directories before it stores the
+leader's activation entry or a later snapshot. A node that was down learns it from the first answer that it gets. A recovery takes the
+highest version from its survey. The cost is an atomic load per frame and one frame per direction and connection.
+
+ALPN names the highest common version, and both directions compare it with the active one at every frame. A paused 0.2.0 process
+therefore loses its open connections as soon as it uses them.
+
+Gateways advertise by leaving a signed statement with their session at every node that they probe, and read the others' statements
+from the answers. The session makes a statement void when that gateway restarts, perhaps with the old program.
+
+## Details that were easy to get wrong
+
+- The check for a new command must be in the *client*. A 0.2.0 leader logs the bytes of a known command with an unknown field, and
+  upgraded followers would then apply that field.
+- A restored group gets the activation entry before the recovery's first command, because its survivor may be from before the upgrade.
+- A new cluster cannot wait for every registered process: a node that died during the first start would hold it in version 1. A
+  gateway activates at once if the cluster has never had a volume.
+- Gateways store nothing. An activation that reached no node is simply decided again.
+
+`tests/test_upgrade.py` checks these against the real 0.2.0 program, not against a switch that imitates it.
