@@ -17,7 +17,7 @@ pub struct SupersededFiles {
 }
 
 impl ClusterView {
-    /// Returns whether `file` has been issued, and is neither a slot nor a transfer.
+    /// Returns whether `file` has been issued, and is not a slot, a transfer or a retained file.
     ///
     /// A file of an unknown volume or an unissued generation is not superseded: the metadata was
     /// recovered from an old replica, and the file may be the evidence of what that replica missed.

@@ -9,6 +9,7 @@ mod range_set;
 pub mod read;
 pub mod rendezvous;
 pub mod repair;
+mod retained;
 pub mod simulation;
 mod timestamp;
 mod topology;
@@ -19,6 +20,7 @@ pub use ids::{
     VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
+pub use retained::RetainedFile;
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
 pub use volume::{Slot, SlotState, Transfer, Volume};

@@ -56,6 +56,18 @@ impl RangeSet {
         );
     }
 
+    /// Returns the offsets that are not in `other`.
+    pub fn difference(&self, other: &Self) -> Self {
+        self.iter()
+            .flat_map(|range| other.find_gaps(range))
+            .collect()
+    }
+
+    /// Returns the offsets that are also in `other`.
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.difference(&self.difference(other))
+    }
+
     /// Returns whether `offset` is in the set.
     pub fn contains(&self, offset: u64) -> bool {
         self.overlaps(&(offset..offset.saturating_add(1)))
@@ -119,13 +131,19 @@ impl RangeSet {
     }
 }
 
+impl Extend<Range<u64>> for RangeSet {
+    fn extend<Ranges: IntoIterator<Item = Range<u64>>>(&mut self, ranges: Ranges) {
+        ranges.into_iter().for_each(|range| self.insert(range));
+    }
+}
+
 impl FromIterator<Range<u64>> for RangeSet {
     fn from_iter<Ranges: IntoIterator<Item = Range<u64>>>(ranges: Ranges) -> Self {
         // Ascending insertion only touches the end of the vector.
         let mut ranges = Vec::from_iter(ranges);
         ranges.sort_by_key(|range| range.start);
         let mut set = Self::default();
-        ranges.into_iter().for_each(|range| set.insert(range));
+        set.extend(ranges);
         set
     }
 }
@@ -180,6 +198,10 @@ mod tests {
             prop_assert_eq!(set.contains(query.start), is_member(query.start));
             prop_assert_eq!(set.overlaps(&query), query.clone().any(is_member));
             prop_assert_eq!(set.covers(&query), query.clone().all(is_member));
+            let other = RangeSet::from_iter([query.clone()]);
+            let (shared, exclusive): (Vec<u64>, Vec<u64>) = model.iter().partition(|offset| query.contains(offset));
+            prop_assert!(set.intersection(&other).iter().flatten().eq(shared));
+            prop_assert!(set.difference(&other).iter().flatten().eq(exclusive));
             let gaps = set.find_gaps(query.clone()).into_iter().flatten();
             prop_assert!(gaps.eq(query.filter(|&offset| !is_member(offset))));
         }

@@ -7,8 +7,8 @@ use clast_codec::Matrix;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GatewaySession, Generation, NodeId, RangeSet, SlotFileId, SlotIndex, Topology, VolumeEpoch,
-    VolumeId, WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, RetainedFile, SlotFileId, SlotIndex, Topology,
+    VolumeEpoch, VolumeId, WriteEpoch,
 };
 
 /// Whether a slot's file exists. Independent of whether its node is reachable.
@@ -29,7 +29,7 @@ pub struct Slot {
     pub generation: Generation,
     /// Whether the file exists.
     pub state: SlotState,
-    /// Ranges of record space known to be corrupt. The rest of the file stays usable.
+    /// Ranges of record space that are corrupt or that a repair omitted. The rest of the file stays usable.
     #[serde(default, skip_serializing_if = "RangeSet::is_empty")]
     pub damaged: RangeSet,
 }
@@ -70,6 +70,9 @@ pub struct Transfer {
     pub row: Vec<u8>,
     /// The length of the staged prefix that has passed an audit; a transfer resumes from here.
     pub audited_length: u64,
+    /// The ranges of that prefix for which the helpers did not span `row`. They have no records.
+    #[serde(default, skip_serializing_if = "RangeSet::is_empty")]
+    pub omitted: RangeSet,
 }
 
 /// An append-only sequence of chunks that share holders and a coefficient matrix.
@@ -96,6 +99,9 @@ pub struct Volume<M = Arc<Matrix>> {
     pub released: RangeSet,
     /// The repair under way. Empty while the volume is open.
     pub transfers: Vec<Transfer>,
+    /// The superseded files that may hold records which their slots lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retained_files: Vec<RetainedFile>,
 }
 
 impl<M> Volume<M> {
@@ -111,6 +117,7 @@ impl<M> Volume<M> {
             slots,
             released: RangeSet::default(),
             transfers: Vec::new(),
+            retained_files: Vec::new(),
         }
     }
 
@@ -126,6 +133,7 @@ impl<M> Volume<M> {
             slots: self.slots,
             released: self.released,
             transfers: self.transfers,
+            retained_files: self.retained_files,
         }
     }
 
@@ -198,13 +206,16 @@ impl<M> Volume<M> {
         holders.chain(self.transfers.iter().map(|transfer| transfer.node))
     }
 
-    /// Iterates over the files of the slots and then of the transfers, with their nodes.
+    /// Iterates over the files of the slots and transfers and the retained files, with their nodes.
     pub fn iter_files(&self) -> impl Iterator<Item = (SlotFileId, NodeId)> {
         let slots = self
             .iter_slots()
             .map(|(index, slot)| (self.get_slot_file(index), slot.node));
         let transfers = self.transfers.iter();
-        slots.chain(transfers.map(|transfer| (self.get_transfer_file(transfer), transfer.node)))
+        let retained_files = self.retained_files.iter();
+        slots
+            .chain(transfers.map(|transfer| (self.get_transfer_file(transfer), transfer.node)))
+            .chain(retained_files.map(|file| (file.get_id(self.id), file.node)))
     }
 
     /// Counts the slots that are active on a readable node.
@@ -213,6 +224,11 @@ impl<M> Volume<M> {
             .iter()
             .filter(|slot| slot.is_available(topology))
             .count()
+    }
+
+    /// Returns whether every slot is available, though perhaps damaged.
+    pub fn has_all_slots(&self, topology: &Topology) -> bool {
+        self.count_available_slots(topology) == self.slots.len()
     }
 
     /// Returns whether every slot is available and undamaged.

@@ -3,6 +3,8 @@
 use std::io::{self, Write};
 
 use clap::Args;
+use futures::{Stream, TryStreamExt};
+use serde::ser::{SerializeSeq, Serializer};
 use serde::{Serialize, de::DeserializeOwned};
 use tabwriter::TabWriter;
 
@@ -32,6 +34,30 @@ impl OutputArguments {
             output.flush()?;
         }
         Ok(())
+    }
+
+    /// Prints one list page by page, so that memory does not depend on its length.
+    pub async fn print_pages<T: Report>(
+        &self,
+        pages: impl Stream<Item = anyhow::Result<Vec<T>>>,
+    ) -> anyhow::Result<()> {
+        let (mut output, mut pages) = (io::BufWriter::new(io::stdout()), Box::pin(pages));
+        if self.json {
+            let mut serializer = serde_json::Serializer::pretty(&mut output);
+            let mut list = serializer.serialize_seq(None)?;
+            while let Some(page) = pages.try_next().await? {
+                page.iter()
+                    .try_for_each(|entry| list.serialize_element(entry))?;
+            }
+            list.end()?;
+            writeln!(output)?;
+        } else {
+            while let Some(page) = pages.try_next().await? {
+                page.iter()
+                    .try_for_each(|entry| entry.write_text(&mut output))?;
+            }
+        }
+        Ok(output.flush()?)
     }
 }
 

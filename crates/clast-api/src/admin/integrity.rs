@@ -1,10 +1,12 @@
 //! Scrub, findings and quarantine.
 
-use clast_gateway::integrity::QuarantineRequest;
+use clast_gateway::integrity::{QuarantineRequest, UnreadableFile};
 use s3s::{HttpResponse, S3Result};
 
+use super::membership::parse_start_after;
 use super::request::AdminRequest;
 use super::response::encode_report;
+use super::volumes::parse_volume_id;
 use crate::s3::error::MapS3Error;
 
 pub(super) async fn describe_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
@@ -17,6 +19,17 @@ pub(super) async fn request_scrub(request: &AdminRequest<'_>) -> S3Result<HttpRe
 
 pub(super) async fn list_findings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     encode_report(&request.gateway.list_findings().await.map_s3_error()?)
+}
+
+pub(super) async fn list_unreadable_files(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let start_after = UnreadableFile {
+        name: parse_start_after(request),
+        volume: request
+            .find_parameter("after-volume")
+            .map_or(Ok(0), |text| parse_volume_id(&text))?,
+    };
+    let page = request.gateway.list_unreadable_files(start_after).await;
+    encode_report(&page.map_s3_error()?)
 }
 
 pub(super) async fn set_quarantine(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

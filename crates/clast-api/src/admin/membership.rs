@@ -13,9 +13,10 @@ impl ToErrorCode for MembershipError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
             Self::NoSuchNode(_) => S3ErrorCode::NoSuchResource,
-            Self::GatewayRunning(_) | Self::Evacuation(_) | Self::Placement(_) => {
-                S3ErrorCode::InvalidRequest
-            }
+            Self::GatewayRunning(_)
+            | Self::Evacuation(_)
+            | Self::FragmentsNeeded(..)
+            | Self::Placement(_) => S3ErrorCode::InvalidRequest,
             Self::Metadata(error) => error.to_error_code(),
         }
     }
@@ -49,16 +50,20 @@ pub(super) async fn list_volume_files(
     id: &str,
 ) -> S3Result<HttpResponse> {
     let volume = VolumeId(require_volume(request, id).await?.id);
-    let get_parameter = |name| {
+    let names = request
+        .gateway
+        .list_volume_files(volume, parse_start_after(request))
+        .await;
+    encode_report(&names.map_s3_error()?)
+}
+
+/// Returns the name after which a list of files continues.
+pub(super) fn parse_start_after(request: &AdminRequest<'_>) -> FileName {
+    let [bucket, key] = ["after-bucket", "after-key"].map(|name| {
         request
             .find_parameter(name)
             .unwrap_or_default()
             .into_owned()
-    };
-    let start_after = FileName {
-        bucket: get_parameter("after-bucket"),
-        key: get_parameter("after-key"),
-    };
-    let names = request.gateway.list_volume_files(volume, start_after).await;
-    encode_report(&names.map_s3_error()?)
+    });
+    FileName { bucket, key }
 }

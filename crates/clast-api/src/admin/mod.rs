@@ -71,6 +71,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["quarantine"]) => integrity::set_quarantine(request).await,
         ("GET", ["scrub"]) => integrity::describe_scrub(request).await,
         ("POST", ["scrub"]) => integrity::request_scrub(request).await,
+        ("GET", ["unreadable-files"]) => integrity::list_unreadable_files(request).await,
         ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
         ("GET", ["volumes"]) => volumes::list_volumes(request).await,
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,

@@ -18,10 +18,13 @@ pub(super) async fn describe_volume(
     encode_report(&require_volume(request, id).await?)
 }
 
+pub(super) fn parse_volume_id(text: &str) -> S3Result<u64> {
+    text.parse()
+        .map_err(|_| s3_error!(InvalidArgument, "the volume ID {text:?} is not a number"))
+}
+
 pub(super) async fn require_volume(request: &AdminRequest<'_>, id: &str) -> S3Result<VolumeReport> {
-    let id = id
-        .parse()
-        .map_err(|_| s3_error!(InvalidArgument, "the volume ID {id:?} is not a number"))?;
+    let id = parse_volume_id(id)?;
     let report = request
         .gateway
         .find_volume(VolumeId(id))

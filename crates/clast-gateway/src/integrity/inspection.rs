@@ -8,13 +8,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_metadata::{FindingKind, MetadataError};
-use clast_node::protocol::{AuditReport, SlotError};
+use clast_node::protocol::{AuditReport, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use clast_planner::RangeSet;
 use clast_rpc::CallError;
 use tokio::time::Instant;
 
 use super::ObservedSlot;
-use crate::audit::{AuditError, AuditSubject, audit_batch};
+use crate::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
+use crate::context::Context;
 
 /// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
 const MAX_INVALID_PROOF_COUNT: usize = 64;
@@ -60,6 +61,7 @@ impl Inspection {
             }
             Err(AuditError::Call(error))
                 if self.invalid_proof_count == 0
+                    && !self.ends_in_long_damage()
                     && error != CallError::Remote(SlotError::NotFound) =>
             {
                 return Err(error.into());
@@ -71,10 +73,17 @@ impl Inspection {
         Ok(u64::MAX)
     }
 
+    /// The search for the end of such a run can exceed any timeout. The rest of the range is then
+    /// marked too, and a repair that needs it audits it again.
+    fn ends_in_long_damage(&self) -> bool {
+        let start = self.end.checked_sub(MAX_DAMAGE_SEARCH_LENGTH);
+        start.is_some_and(|start| self.damaged.covers(&(start..self.end)))
+    }
+
     /// Ends the prefix before the first damaged range that overlaps `released`.
     ///
-    /// A holder reports deallocated records as damage, and after a long run of them also the rest of
-    /// the requested range, unread. No part of such a range is evidence of damage.
+    /// A holder reports deallocated records as damage, and one of version 0.2.0 after a long run of
+    /// them also the rest of the requested range. No part of such a range is evidence of damage.
     fn truncate_at_release(&mut self, released: &RangeSet) {
         let overlapping = self.damaged.iter().find(|range| released.overlaps(range));
         if let Some(range) = overlapping {
@@ -114,6 +123,23 @@ async fn inspect_records<F: Future<Output = Result<AuditReport, AuditError>>>(
     Ok(inspection)
 }
 
+/// Audits at least the first `min_length` bytes of `range` within `timeout`, and commits nothing.
+pub(crate) async fn inspect_file(
+    context: &Context,
+    subject: &AuditSubject<'_>,
+    range: Range<u64>,
+    min_length: u64,
+    timeout: Duration,
+) -> Result<Inspection, AuditError> {
+    let deadline = Instant::now() + timeout;
+    let audit = |range, length_limit| async move {
+        let timeout = AUDIT_TIMEOUT.min(deadline - Instant::now());
+        let result = audit_batch(context, subject, range, length_limit, timeout).await;
+        result.map(|(report, _)| report)
+    };
+    inspect_records(range, min_length, audit).await
+}
+
 impl ObservedSlot<'_> {
     /// Audits at least the first `min_length` bytes of `range`, both ends of which must be record
     /// boundaries, and commits any damage and finding. Returns `None` if the node gave no proof.
@@ -130,16 +156,7 @@ impl ObservedSlot<'_> {
             return Ok(None);
         };
         let subject = &AuditSubject::for_slot(self.volume, self.slot, node);
-        let deadline = Instant::now() + timeout;
-        let audit = |range, length_limit| async move {
-            let timeout = deadline - Instant::now();
-            Ok(
-                audit_batch(self.context, subject, range, length_limit, timeout)
-                    .await?
-                    .0,
-            )
-        };
-        let mut inspection = inspect_records(range, min_length, audit)
+        let mut inspection = inspect_file(self.context, subject, range, min_length, timeout)
             .await
             .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))
             .ok();
@@ -147,6 +164,29 @@ impl ObservedSlot<'_> {
             self.commit_inspection(inspection).await?;
         }
         Ok(inspection)
+    }
+
+    /// Like [`Self::inspect_range`], but does not read what the volume table lists as damaged. The
+    /// prefix ends at the first edge of such a range.
+    pub async fn inspect_unmarked_range(
+        self,
+        range: Range<u64>,
+        min_length: u64,
+        timeout: Duration,
+    ) -> Result<Option<Inspection>, MetadataError> {
+        let gaps = self.volume.slots[self.slot.as_usize()]
+            .damaged
+            .find_gaps(range.clone());
+        let unmarked = gaps.into_iter().next().unwrap_or(range.end..range.end);
+        if unmarked.start == range.start {
+            return self.inspect_range(unmarked, min_length, timeout).await;
+        }
+        let mut inspection = Inspection {
+            end: unmarked.start,
+            ..Inspection::default()
+        };
+        inspection.damaged.insert(range.start..unmarked.start);
+        Ok(Some(inspection))
     }
 
     async fn commit_inspection(&self, inspection: &mut Inspection) -> Result<(), MetadataError> {

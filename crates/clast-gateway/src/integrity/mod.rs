@@ -5,6 +5,7 @@
 //! | `inspection` | Audit a range of an active slot, and commit what is wrong with it |
 //! | `findings` | Log, count and commit findings; impose and lift quarantine |
 //! | `scrub`, `scrub_schedule` | Inspect every slot once per interval, or on request |
+//! | `unreadable` | Name the files that have a chunk in an undecodable range |
 //! | `report` | The documents of the admin API |
 
 mod findings;
@@ -12,16 +13,20 @@ mod inspection;
 mod report;
 mod scrub;
 mod scrub_schedule;
+mod unreadable;
 
 use std::sync::Arc;
 
 pub use clast_metadata::FindingKind;
 
 pub(crate) use self::findings::{FindingCounters, ObservedSlot};
+pub(crate) use self::inspection::inspect_file;
+pub(crate) use self::report::describe_retained_files;
 pub use self::report::{
-    FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, ScrubReport,
-    describe_findings, describe_scrub,
+    FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,
+    ScrubReport, describe_findings, describe_scrub,
 };
+pub use self::unreadable::{UnreadableFile, UnreadableFilePage};
 use crate::context::Context;
 
 /// Starts the scrub, which stops at shutdown.

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use clast_metadata::{ClusterView, Finding, FindingKind};
-use clast_planner::repair::list_active_transfers;
-use clast_planner::{Membership, NodeId, Timestamp};
+use clast_planner::repair::{find_undecodable_ranges, list_active_transfers};
+use clast_planner::{Membership, NodeId, Timestamp, Volume};
 use serde::{Deserialize, Serialize};
 
 use super::scrub_schedule::ScrubSchedule;
@@ -29,8 +29,11 @@ pub struct ScrubReport {
     pub damaged_slot_count: usize,
     /// The number of slots that were unavailable or gave no proof.
     pub skipped_slot_count: usize,
-    /// The number of slots that have a damaged range now.
+    /// The number of slots that have a damaged range now, outside the undecodable ones.
     pub unrepaired_slot_count: usize,
+    /// The number of volumes with a range that the usable slots cannot decode now.
+    #[serde(default)]
+    pub undecodable_volume_count: usize,
     /// The number of slots that are being repaired or moved now.
     pub active_transfer_count: usize,
     /// The sum of the checkpoints of all transfers.
@@ -77,6 +80,19 @@ pub struct FindingReport {
     pub range: Range<u64>,
 }
 
+/// A superseded slot file that is kept for the ranges which its replacement lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetainedFileReport {
+    /// The slot index.
+    pub slot: usize,
+    /// The name of the node that has the file.
+    pub node: String,
+    /// The generation in the name of the file.
+    pub generation: u64,
+    /// The ranges of record space for which it is kept.
+    pub ranges: Vec<Range<u64>>,
+}
+
 /// The command that imposes or lifts a quarantine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuarantineRequest {
@@ -101,10 +117,12 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
     for volume in view.volumes() {
         let progress = view.get_scrub_progress(volume.id);
         report.pending_volume_count += usize::from(schedule.is_pending(volume.id, progress));
+        let undecodable = find_undecodable_ranges(context.profile, view.topology(), volume);
+        report.undecodable_volume_count += usize::from(!undecodable.is_empty());
         report.unrepaired_slot_count += volume
             .slots
             .iter()
-            .filter(|slot| !slot.damaged.is_empty())
+            .filter(|slot| !slot.damaged.difference(&undecodable).is_empty())
             .count();
         report.active_transfer_count +=
             list_active_transfers(context.profile, view.topology(), volume).len();
@@ -164,6 +182,19 @@ pub fn describe_findings(view: &ClusterView) -> FindingsReport {
         .findings
         .sort_by(|left, right| left.time.cmp(&right.time));
     report
+}
+
+pub(crate) fn describe_retained_files(
+    view: &ClusterView,
+    volume: &Volume,
+) -> Vec<RetainedFileReport> {
+    let reports = volume.retained_files.iter().map(|file| RetainedFileReport {
+        slot: file.slot.as_usize(),
+        node: get_node_name(view, file.node),
+        generation: file.generation.0,
+        ranges: file.ranges.iter().collect(),
+    });
+    reports.collect()
 }
 
 fn describe_finding(view: &ClusterView, finding: &Finding) -> FindingReport {

@@ -161,7 +161,7 @@ async fn scrub_batch(
                 AUDIT_TIMEOUT
             };
             observe_slot(slot)
-                .inspect_range(range.clone(), get_batch_length(context.profile), timeout)
+                .inspect_unmarked_range(range.clone(), get_batch_length(context.profile), timeout)
                 .await
         }))
         .await?;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::placement::{PlacementError, place_volume};
-use clast_planner::repair::{EvacuationError, plan_evacuation};
-use clast_planner::{Membership, Node, Topology};
+use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
+use clast_planner::{Membership, Node, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
@@ -66,6 +66,11 @@ pub enum MembershipError {
     /// The remaining nodes cannot hold the stored volumes.
     #[error("refused, because a volume would lose its tolerance; add or restart nodes first: {0}")]
     Evacuation(#[from] EvacuationError),
+    /// A removed node can never return its fragments.
+    #[error(
+        "refused, because {0} may hold fragments that volume {1} needs to decode a range; restart it and let the repair finish, or upload the files that `clast integrity unreadable` lists again"
+    )]
+    FragmentsNeeded(String, VolumeId),
     /// The remaining nodes cannot hold a new volume.
     #[error("refused, because writes would fail; add or restart nodes first: {0}")]
     Placement(#[from] PlacementError),
@@ -154,6 +159,17 @@ fn check_change(
         plan_evacuation(profile, &topology, volumes, view.count_planned_slots(), rng)?;
     if is_leaving && nodes.iter().any(Node::is_writable) {
         place_volume(profile, &topology, |_| true, |_| 0, rng)?;
+    }
+    for node in nodes.iter().filter(|_| membership == Membership::Removing) {
+        let mut volumes = view.volumes();
+        if let Some(volume) =
+            volumes.find(|volume| holds_needed_fragments(profile, view.topology(), volume, node))
+        {
+            return Err(MembershipError::FragmentsNeeded(
+                node.name.clone(),
+                volume.id,
+            ));
+        }
     }
     let describe_node = |node: Node| {
         let evacuation = evacuations.get(&node.id).copied().unwrap_or_default();

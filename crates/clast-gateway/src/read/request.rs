@@ -9,7 +9,7 @@ use clast_node::{
     protocol::{Read, SlotError},
     record::get_record_length,
 };
-use clast_planner::{Node, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
+use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_rpc::{CallError, Payload, TransportError};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
@@ -62,12 +62,17 @@ impl RecordSource<'_> {
         get_record_range(self.fetcher.context.profile, self.chunk)
     }
 
+    fn locate_record(&self, slot: usize) -> (SlotFileId, NodeId) {
+        self.volume
+            .locate_record(SlotIndex::from_usize(slot), self.chunk.address.offset)
+    }
+
     fn get_slot_file(&self, slot: usize) -> SlotFileId {
-        self.volume.get_slot_file(SlotIndex::from_usize(slot))
+        self.locate_record(slot).0
     }
 
     fn get_holder(&self, slot: usize) -> Option<&Node> {
-        self.topology.get_node(self.volume.slots[slot].node)
+        self.topology.get_node(self.locate_record(slot).1)
     }
 
     fn build_request(&self, slot: usize, range: &Range<u64>) -> Read {

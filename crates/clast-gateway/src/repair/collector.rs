@@ -1,8 +1,8 @@
 //! Deletes superseded slot files and those of abandoned transfers.
 //!
 //! Generations are issued only by committed commands and are never reused. If a linearizable read
-//! shows that a generation has been issued and is neither a slot nor a transfer, it can never
-//! become current, and deleting its file is safe however late the request arrives.
+//! shows that a generation has been issued and is not a slot, a transfer or a retained file, it
+//! can never be used again, and deleting its file is safe however late the request arrives.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -4,22 +4,22 @@
 //! its transfers in the volume table, so the next one, on any gateway, resumes from their audited
 //! prefixes.
 //!
-//! A volume with no due slot may have slots to move. A move is the same operation, and yields to
-//! the first repair of its volume that becomes due.
+//! A volume with nothing to repair may have slots to move. A move is the same operation, and yields
+//! to the first repair of its volume that becomes due.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError, Rejection, RepairCounters, TransferTarget};
 use clast_planner::repair::{Newcomer, Target};
-use clast_planner::{Timestamp, Volume, VolumeId};
+use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
 use parking_lot::Mutex;
 
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
+use super::omission::{Omissions, has_restored_nothing};
 use super::pacer::Pacer;
-use super::planning::{TargetPlanner, is_plan_obsolete};
-use super::reverification::ReverifiedRanges;
+use super::planning::{TargetPlanner, has_new_damage, is_plan_obsolete};
 use super::throttle::Throttle;
 use super::transfer::run_transfers;
 use super::{RepairError, build_schedule, is_assigned, wait_for_view};
@@ -75,6 +75,7 @@ impl Coordinator {
                     history.failed_newcomers.insert(node);
                     self.planner.record_newcomer_failure(node);
                 }
+                Err(RepairError::ExactRowsRequired) => history.requires_exact_rows = true,
                 Err(
                     RepairError::PlanObsolete
                     | RepairError::Metadata(MetadataError::Rejected(Rejection::Conflict)),
@@ -99,50 +100,51 @@ impl Coordinator {
         else {
             return Ok(());
         };
-        let due_assessment = build_schedule(context, &view)
-            .assess_volume(volume)
-            .map(|assessment| (assessment.get_due_slots(Timestamp::now()), assessment))
-            .filter(|(slots, _)| !slots.is_empty());
-        let is_move = due_assessment.is_none();
-        let (planned, reverified) = match due_assessment {
-            Some((slots, assessment)) => {
-                let (slots, reverified) = self
-                    .planner
-                    .select_repairable_slots(view.topology(), volume, slots)
-                    .await?;
-                let newcomers = history.select_newcomers(slots, |slots, failed_newcomers| {
-                    self.planner
-                        .select_newcomers(&view, volume, slots, failed_newcomers)
-                })?;
-                let certification_timeout = if !reverified.is_empty() {
-                    // A reverified slot spans its own row, but perhaps not a fresh one.
-                    Duration::ZERO
-                } else if assessment.is_critical {
-                    CRITICAL_CERTIFICATION_TIMEOUT
-                } else {
-                    Duration::MAX
-                };
-                let planned =
-                    self.begin_transfers(&view, volume, &newcomers, certification_timeout);
-                (planned.await?, reverified)
+        let assessment = build_schedule(context, &view).assess_volume(volume);
+        let certification_timeout = match &assessment {
+            _ if history.requires_exact_rows => Duration::ZERO,
+            Some(assessment) if assessment.is_critical => CRITICAL_CERTIFICATION_TIMEOUT,
+            _ => Duration::MAX,
+        };
+        let due_slots = assessment.map_or_else(Vec::new, |assessment| {
+            assessment.get_due_slots(Timestamp::now())
+        });
+        let has_due_slots = !due_slots.is_empty();
+        let (slots, reverified) = self
+            .planner
+            .select_repairable_slots(view.topology(), volume, due_slots)
+            .await?;
+        let is_move = slots.is_empty();
+        let planned = if !is_move {
+            let newcomers = history.select_newcomers(slots, |slots, failed_newcomers| {
+                self.planner
+                    .select_newcomers(&view, volume, slots, failed_newcomers)
+            })?;
+            self.begin_transfers(&view, volume, &newcomers, certification_timeout)
+                .await?
+        } else if let Some(planned) = self.begin_moves(volume, certification_timeout).await? {
+            planned
+        } else if has_due_slots {
+            // Otherwise the transfers can resume when their helpers return.
+            if volume.has_all_slots(view.topology()) {
+                self.abort_transfers(volume).await?;
             }
-            None => match self.begin_moves(volume).await? {
-                Some(planned) => (planned, ReverifiedRanges::default()),
-                None => return self.abort_transfers(volume).await,
-            },
+            return Err(RepairError::OnlyUndecodableRanges);
+        } else {
+            return self.abort_transfers(volume).await;
         };
         let topology = Arc::clone(view.topology());
         drop(view);
 
         let detect_obsolescence =
             |view: &ClusterView| is_plan_obsolete(view, &planned, &topology).then_some(());
-        tokio::select! {
+        let omitted = tokio::select! {
             biased;
             () = wait_for_view(context, detect_obsolescence) => return Err(RepairError::PlanObsolete),
-            () = self.wait_until_repair_is_due(id), if is_move => return Err(RepairError::PlanObsolete),
+            () = self.wait_until_repair_is_due(&planned), if is_move => return Err(RepairError::PlanObsolete),
             result = run_transfers(self, &planned, &reverified) => result?,
-        }
-        self.commit_transfers(&planned).await?;
+        };
+        self.commit_transfers(&planned, &omitted).await?;
         let slot_count = planned.transfers.len();
         self.metrics.commits.inc();
         if is_move {
@@ -152,15 +154,24 @@ impl Coordinator {
             volume = %id,
             slot_count,
             slot_length = planned.committed_length,
+            omitted_bytes = omitted.values().map(RangeSet::total_length).sum::<u64>(),
             is_move,
             elapsed = ?start_time.elapsed(),
             "repair committed"
         );
+        self.planner.reverifier.discard_results(id);
+        if has_restored_nothing(&planned, &omitted) {
+            return Err(RepairError::NothingRestored);
+        }
         Ok(())
     }
 
     /// Begins or resumes the moves of `volume`. Returns `None` if it has none.
-    async fn begin_moves(&self, volume: &Volume) -> Result<Option<Arc<Volume>>, RepairError> {
+    async fn begin_moves(
+        &self,
+        volume: &Volume,
+        certification_timeout: Duration,
+    ) -> Result<Option<Arc<Volume>>, RepairError> {
         let _guard = self.move_planning.lock().await;
         let view = self.context.cluster.get_view();
         let newcomers = self.planner.select_moves(&view, volume)?;
@@ -168,22 +179,28 @@ impl Coordinator {
             return Ok(None);
         }
         let planned = self
-            .begin_transfers(&view, volume, &newcomers, Duration::MAX)
+            .begin_transfers(&view, volume, &newcomers, certification_timeout)
             .await?;
         self.context.cluster.refresh().await?;
         Ok(Some(planned))
     }
 
-    async fn wait_until_repair_is_due(&self, id: VolumeId) {
+    /// Ignores the damage that `planned` already has, because it cannot be repaired.
+    async fn wait_until_repair_is_due(&self, planned: &Volume) {
         loop {
             tokio::time::sleep(PREEMPTION_CHECK_INTERVAL).await;
-            let view = self.context.cluster.get_view();
-            let schedule = build_schedule(&self.context, &view);
-            let assessment = view
-                .get_volume(id)
-                .and_then(|volume| schedule.assess_volume(volume));
-            if assessment.is_some_and(|assessment| assessment.start_time <= Timestamp::now()) {
-                return;
+            let (view, now) = (self.context.cluster.get_view(), Timestamp::now());
+            if let Some(volume) = view.get_volume(planned.id)
+                && let Some(assessment) = build_schedule(&self.context, &view).assess_volume(volume)
+                && assessment.start_time <= now
+            {
+                let is_unavailable =
+                    |slot: &SlotIndex| !volume.slots[slot.as_usize()].is_available(view.topology());
+                if has_new_damage(volume, planned)
+                    || assessment.get_due_slots(now).iter().any(is_unavailable)
+                {
+                    return;
+                }
             }
         }
     }
@@ -210,10 +227,18 @@ impl Coordinator {
             .map(Arc::new)
     }
 
-    async fn commit_transfers(&self, volume: &Volume) -> Result<(), RepairError> {
+    async fn commit_transfers(
+        &self,
+        volume: &Volume,
+        omitted: &Omissions,
+    ) -> Result<(), RepairError> {
         self.finish_transfers(|mut counters| {
             for transfer in &volume.transfers {
-                counters.restored_bytes += volume.get_stored_length();
+                let omitted_length = omitted
+                    .get(&transfer.generation)
+                    .map_or(0, RangeSet::total_length);
+                counters.restored_bytes +=
+                    volume.get_stored_length().saturating_sub(omitted_length);
                 if transfer.row == volume.matrix.row(transfer.slot.as_usize()) {
                     counters.exact_slot_count += 1;
                 } else {

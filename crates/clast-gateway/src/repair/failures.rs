@@ -52,6 +52,8 @@ pub(super) fn count_failed_peers(edges: &BTreeSet<(NodeId, NodeId)>, node: NodeI
 #[derive(Default)]
 pub(super) struct NewcomerHistory {
     pub failed_newcomers: BTreeSet<NodeId>,
+    /// Whether an attempt with fresh rows has reached a range beyond the tolerance.
+    pub requires_exact_rows: bool,
     interruption_count: usize,
     /// The newcomer of the current attempt, if it has only one.
     sole_newcomer: Option<NodeId>,

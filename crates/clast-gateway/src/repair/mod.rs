@@ -12,8 +12,9 @@
 //! | `throttle`, `pacer` | Bound the traffic per node and per pair of sites, and yield to reads |
 //! | `coordinator` | One volume: begin, transfer, commit, and retry |
 //! | `planning` | Choose its newcomers and certified rows |
-//! | `reverification` | Audit its lost and damaged slots, if the others do not suffice |
+//! | `reverification` | Audit its lost, damaged and retained files, if the others do not suffice |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
+//! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
 //! | `collector` | Delete slot files that can never be current again |
 
@@ -22,6 +23,7 @@ mod coordinator;
 mod diagnosis;
 mod failures;
 mod metrics;
+mod omission;
 mod pacer;
 mod planning;
 mod queue;
@@ -38,6 +40,7 @@ use std::sync::Arc;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
+use clast_rpc::FormatVersion;
 
 use crate::context::{Context, is_assigned, wait_for_view};
 
@@ -52,6 +55,16 @@ enum RepairError {
     NoProgress { offset: u64, failure_count: usize },
     #[error("the volume or its nodes changed during the transfer")]
     PlanObsolete,
+    #[error("a range turned out to be beyond the tolerance, so the rows must not change")]
+    ExactRowsRequired,
+    #[error("the remaining damage is in ranges that cannot be decoded")]
+    OnlyUndecodableRanges,
+    #[error("the helpers that the damaged ranges need did not deliver them")]
+    NothingRestored,
+    #[error(
+        "a range is undecodable, and repairing the rest needs format 2; upgrade every node and gateway"
+    )]
+    FormatInactive,
     #[error(transparent)]
     Unrepairable(#[from] UnrepairableRange),
     #[error(transparent)]
@@ -64,7 +77,12 @@ pub(crate) fn spawn(context: &Arc<Context>) {
     context.spawn(collector::run_collector(Arc::clone(context)));
 }
 
-fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
+/// Returns whether the volume table can record that a transfer omits a range.
+fn may_omit_ranges(context: &Context) -> bool {
+    context.rpc.get_active_format() >= FormatVersion::V2
+}
+
+pub(crate) fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
     let delays = RepairDelays {
         repair_delay: context.config.repair_delay,
         site_outage_delay: context.config.site_outage_delay,

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target, UnrepairableRange,
-    apply_targets, check_repairable, choose_newcomers, draw_targets, list_draining_slots,
+    MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target, apply_targets, check_repairable,
+    choose_newcomers, draw_targets, find_ranges_beyond_tolerance, find_unrepairable_ranges,
+    list_draining_slots,
 };
-use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume};
+use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use parking_lot::Mutex;
 
-use super::RepairError;
 use super::reverification::{ReverifiedRanges, Reverifier};
+use super::{RepairError, may_omit_ranges};
 use crate::context::Context;
 
 /// The number of rejected draws after which the rows are restored exactly.
@@ -31,7 +32,7 @@ pub(super) struct TargetPlanner {
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
     /// The highest number of volumes, and when it was first seen.
     volume_count_peak: Mutex<(usize, Instant)>,
-    reverifier: Reverifier,
+    pub reverifier: Reverifier,
 }
 
 impl TargetPlanner {
@@ -83,7 +84,7 @@ impl TargetPlanner {
         volume: &Volume,
     ) -> Result<Vec<Newcomer>, RepairError> {
         let (planner, topology) = (self.build_move_planner(view), view.topology());
-        if !volume.transfers.is_empty() || !volume.is_healthy(topology) {
+        if !volume.transfers.is_empty() || !volume.has_all_slots(topology) {
             // The transfers are known to satisfy I1 and I3 only together.
             let resumed = volume.transfers.iter().map(|transfer| {
                 let newcomer = Newcomer {
@@ -103,32 +104,40 @@ impl TargetPlanner {
         }
     }
 
-    /// Returns those of `slots` that can be repaired, and the marked ranges that this relies on.
-    /// Fails only if there are none.
+    /// Returns those of `slots` that a transfer can improve, and the audits that this relies on.
+    /// Fails if there are none although one of `slots` is blocked as a whole.
     pub async fn select_repairable_slots(
         &self,
         topology: &Topology,
         volume: &Volume,
         mut slots: Vec<SlotIndex>,
-    ) -> Result<(Vec<SlotIndex>, ReverifiedRanges), UnrepairableRange> {
-        let check_slot =
-            |volume: &Volume, slot| check_repairable(self.context.profile, topology, volume, slot);
-        // Beyond the tolerance, a single helper that stalls could make the remaining ones insufficient.
-        let unavailable_count = volume.slots.len() - volume.count_available_slots(topology);
-        if unavailable_count <= self.context.profile.tolerance()
-            && slots.iter().all(|&slot| check_slot(volume, slot).is_ok())
-        {
+    ) -> Result<(Vec<SlotIndex>, ReverifiedRanges), RepairError> {
+        if slots.is_empty() {
             return Ok((slots, ReverifiedRanges::default()));
         }
+        let (context, profile) = (&self.context, self.context.profile);
         let reverified = self
             .reverifier
-            .audit_volume(&self.context, topology, volume)
+            .audit_volume(context, topology, volume)
             .await;
-        let (cleared, mut last_error) = (reverified.clear_marks(volume), None);
+        let cleared = reverified.clear_marks(volume);
+        let can_improve = |index: SlotIndex| {
+            check_repairable(profile, topology, &cleared, index)?;
+            let unrepairable = find_unrepairable_ranges(profile, topology, &cleared, index);
+            if !unrepairable.is_empty() && !may_omit_ranges(context) {
+                return Err(RepairError::FormatInactive);
+            }
+            let slot = &volume.slots[index.as_usize()];
+            Ok(!slot.is_available(topology)
+                || unrepairable != slot.damaged
+                || reverified
+                    .retained_files
+                    .iter()
+                    .any(|file| file.slot == index))
+        };
+        let mut last_error = None;
         slots.retain(|&slot| {
-            check_slot(&cleared, slot)
-                .map_err(|error| last_error = Some(error))
-                .is_ok()
+            can_improve(slot).map_err(|error| last_error = Some(error)) == Ok(true)
         });
         match last_error {
             Some(error) if slots.is_empty() => Err(error),
@@ -165,7 +174,8 @@ impl TargetPlanner {
         Ok(newcomers)
     }
 
-    /// Restores the rows exactly if no draw is certified within `timeout`.
+    /// Restores the rows exactly if no draw is certified within `timeout`, or if a range is beyond the
+    /// tolerance. A fresh row could lower the rank there, or fail to be spanned where the old one is.
     pub async fn draw_certified_targets(
         &self,
         view: &ClusterView,
@@ -203,6 +213,7 @@ impl TargetPlanner {
             None
         };
         if !timeout.is_zero()
+            && find_ranges_beyond_tolerance(*profile, view.topology(), volume).is_empty()
             && let Ok(Some(targets)) = tokio::time::timeout(timeout, search).await
         {
             return targets;
@@ -245,5 +256,17 @@ pub(super) fn is_plan_obsolete(
             !is_writable(topology, transfer.node)
                 || (can_stay(topology, current, transfer.slot)
                     && !can_stay(planned_topology, planned, transfer.slot))
+        })
+}
+
+/// Returns whether a slot of `volume` has been lost or has gained a damaged range since `previous`.
+pub(super) fn has_new_damage(volume: &Volume, previous: &Volume) -> bool {
+    volume
+        .slots
+        .iter()
+        .zip(&previous.slots)
+        .any(|(slot, previous)| {
+            (previous.state, slot.state) == (SlotState::Active, SlotState::Lost)
+                || !slot.damaged.difference(&previous.damaged).is_empty()
         })
 }

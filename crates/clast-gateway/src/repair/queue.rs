@@ -5,14 +5,19 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use clast_planner::repair::RepairPriority;
+use clast_planner::repair::{Assessment, RepairPriority};
 use clast_planner::{Timestamp, VolumeId};
 
 const MIN_BACKOFF_MS: u64 = 1000;
 const MAX_BACKOFF_MS: u64 = 60_000;
+/// A deferred volume waits this many times as long as its attempt took, up to the maximum.
+const DEFERRAL_FACTOR: u64 = 10;
+const MAX_DEFERRAL_MS: u64 = 6 * 3_600_000;
 
 struct Backoff {
     delay_ms: u64,
+    /// When the failed attempt started.
+    attempt_time: Timestamp,
     retry_time: Timestamp,
 }
 
@@ -70,7 +75,7 @@ impl RepairQueue {
     }
 
     /// Doubles the backoff that applies when `volume` is next inserted.
-    pub fn record_failure(&mut self, volume: VolumeId, now: Timestamp) {
+    pub fn record_failure(&mut self, volume: VolumeId, attempt_time: Timestamp, now: Timestamp) {
         let previous_delay_ms = self
             .backoffs
             .get(&volume)
@@ -80,9 +85,32 @@ impl RepairQueue {
             volume,
             Backoff {
                 delay_ms,
+                attempt_time,
                 retry_time: Timestamp(now.0 + delay_ms),
             },
         );
+    }
+
+    /// Extends the backoff after an attempt that a retry would repeat in full, so that audits and
+    /// copies which restore nothing take a small share of the disks' time.
+    pub fn defer_volume(&mut self, volume: VolumeId, now: Timestamp) {
+        if let Some(backoff) = self.backoffs.get_mut(&volume) {
+            let delay_ms = now.0.saturating_sub(backoff.attempt_time.0) * DEFERRAL_FACTOR;
+            backoff.retry_time = backoff
+                .retry_time
+                .max(Timestamp(now.0 + delay_ms.min(MAX_DEFERRAL_MS)));
+        }
+    }
+
+    /// Inserts the volume of `assessment`. Its backoff does not delay a slot that was not yet due
+    /// in the failed attempt.
+    pub fn insert_assessment(&mut self, assessment: &Assessment) {
+        if let Some(backoff) = self.backoffs.get_mut(&assessment.priority.volume)
+            && let Some(start_time) = assessment.get_start_time_after(backoff.attempt_time)
+        {
+            backoff.retry_time = backoff.retry_time.min(start_time);
+        }
+        self.insert_volume(assessment.priority, assessment.start_time);
     }
 
     pub fn clear_backoff(&mut self, volume: VolumeId) {
@@ -96,6 +124,12 @@ impl RepairQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use clast_codec::{Matrix, Profile};
+    use clast_planner::repair::{RepairDelays, RepairSchedule};
+    use clast_planner::{Generation, Liveness, Node, NodeId, SiteId, Slot, Volume};
+
     use super::*;
 
     fn insert_volume(queue: &mut RepairQueue, id: u64, available_slot_count: usize, start_ms: u64) {
@@ -134,10 +168,35 @@ mod tests {
     }
 
     #[test]
+    fn a_deferral_for_undecodable_damage_does_not_delay_a_later_loss() {
+        let mut nodes = Vec::from_iter((0..9).map(|id| Node::new(NodeId(id), "", SiteId(0))));
+        let slots = nodes.iter().map(|node| Slot::new(node.id, Generation(1)));
+        let mut volume = Volume::new(VolumeId(1), Matrix::zero(9, 4).into(), slots.collect());
+        volume.slots[0].damaged.insert(0..512);
+        let delay = Duration::from_secs(5);
+        let delays = RepairDelays {
+            repair_delay: delay,
+            site_outage_delay: delay,
+        };
+        let mut queue = RepairQueue::default();
+        queue.record_failure(volume.id, Timestamp(10_000), Timestamp(30_000));
+        queue.defer_volume(volume.id, Timestamp(30_000));
+        let since = Timestamp(28_000);
+        for (liveness, expected_ms) in [(Liveness::Up, 230_000), (Liveness::Down { since }, 33_000)]
+        {
+            nodes[1].liveness = liveness;
+            let topology = nodes.iter().cloned().collect();
+            let schedule = RepairSchedule::new(Profile::SMALL, delays, &topology);
+            queue.insert_assessment(&schedule.assess_volume(&volume).unwrap());
+            assert_eq!(queue.get_next_start_time(), Some(Timestamp(expected_ms)));
+        }
+    }
+
+    #[test]
     fn a_failing_volume_does_not_block_others() {
         let mut queue = RepairQueue::default();
         for expected_delay_ms in [1000, 2000, 4000, 8000, 16_000, 32_000, 60_000, 60_000] {
-            queue.record_failure(VolumeId(1), Timestamp(0));
+            queue.record_failure(VolumeId(1), Timestamp(0), Timestamp(0));
             insert_volume(&mut queue, 1, 38, 0);
             insert_volume(&mut queue, 2, 47, 0);
             assert_eq!(drain_due_volumes(&mut queue, expected_delay_ms - 1), [2]);

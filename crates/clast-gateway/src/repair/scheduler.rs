@@ -16,6 +16,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
 use super::coordinator::Coordinator;
+use super::planning::has_new_damage;
 use super::queue::RepairQueue;
 use super::stuck::{StuckReasons, run_publisher};
 use super::sweep::Sweep;
@@ -42,7 +43,8 @@ struct Scheduler {
     sweep: Sweep,
     stuck_reasons: StuckReasons,
     tasks: JoinSet<Result<(), RepairError>>,
-    running_volumes: HashMap<task::Id, VolumeId>,
+    /// The volume and start time of each task.
+    running_volumes: HashMap<task::Id, (VolumeId, Timestamp)>,
 }
 
 pub(super) async fn run_scheduler(context: Arc<Context>) {
@@ -99,6 +101,13 @@ impl Scheduler {
     async fn update_view(&mut self) {
         let previous = std::mem::replace(&mut self.view, self.context.cluster.get_view());
         let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
+        for &id in &volumes {
+            if let Some((volume, previous)) = self.view.get_volume(id).zip(previous.get_volume(id))
+                && has_new_damage(volume, previous)
+            {
+                self.queue.clear_backoff(id);
+            }
+        }
         let mut changed_nodes = diff_node_states(&self.view, &previous);
         if !changed_nodes.is_empty() {
             // The node may be the newcomer or the helper that a failed repair lacked.
@@ -151,13 +160,13 @@ impl Scheduler {
             if self.is_running(id) {
                 continue;
             }
+            if let Some(assessment) = schedule.assess_volume(volume) {
+                self.queue.insert_assessment(&assessment);
+            }
             if !volume.transfers.is_empty() {
                 // An interrupted repair is resumed or aborted without delay.
                 self.queue
                     .insert_volume(RepairPriority::new(volume, view.topology()), Timestamp(0));
-            } else if let Some(assessment) = schedule.assess_volume(volume) {
-                self.queue
-                    .insert_volume(assessment.priority, assessment.start_time);
             }
         }
     }
@@ -180,31 +189,39 @@ impl Scheduler {
     }
 
     fn spawn_worker(&mut self, volume: VolumeId) {
-        let coordinator = Arc::clone(&self.coordinator);
+        self.queue.remove_volume(volume);
+        let (coordinator, start_time) = (Arc::clone(&self.coordinator), Timestamp::now());
         let task = self
             .tasks
             .spawn(async move { coordinator.repair_volume(volume).await });
-        self.running_volumes.insert(task.id(), volume);
+        self.running_volumes.insert(task.id(), (volume, start_time));
     }
 
     fn is_running(&self, volume: VolumeId) -> bool {
-        self.running_volumes.values().any(|&id| id == volume)
+        self.running_volumes.values().any(|&(id, _)| id == volume)
     }
 
     async fn finish_repair(
         &mut self,
         result: Result<(task::Id, Result<(), RepairError>), JoinError>,
     ) {
-        // A lost quorum is no fault of one volume, and status reports it separately.
+        let repair_error = result
+            .as_ref()
+            .ok()
+            .and_then(|(_, result)| result.as_ref().err());
+        // Status reports a lost quorum and undecodable ranges separately.
         let lacks_quorum = matches!(
-            result,
-            Ok((_, Err(RepairError::Metadata(MetadataError::Unavailable(_)))))
+            repair_error,
+            Some(RepairError::Metadata(MetadataError::Unavailable(_)))
         );
+        let is_undecodable = matches!(repair_error, Some(RepairError::OnlyUndecodableRanges));
+        let is_deferred =
+            is_undecodable || matches!(repair_error, Some(RepairError::NothingRestored));
         let (task, error) = match result {
             Ok((task, result)) => (task, result.err().map(|error| error.to_string())),
             Err(error) => (error.id(), Some(error.to_string())),
         };
-        let volume = self
+        let (volume, start_time) = self
             .running_volumes
             .remove(&task)
             .expect("every task has a volume");
@@ -215,10 +232,16 @@ impl Scheduler {
             }
             Some(error) => {
                 tracing::debug!(%volume, error, "repair failed and will be retried");
-                if !lacks_quorum {
+                if is_undecodable {
+                    self.stuck_reasons.lock().remove(&volume);
+                } else if !lacks_quorum {
                     self.stuck_reasons.lock().insert(volume, error);
                 }
-                self.queue.record_failure(volume, Timestamp::now());
+                self.queue
+                    .record_failure(volume, start_time, Timestamp::now());
+                if is_deferred {
+                    self.queue.defer_volume(volume, Timestamp::now());
+                }
             }
         }
         self.update_view().await;

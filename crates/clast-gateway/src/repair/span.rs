@@ -9,7 +9,7 @@ use clast_node::protocol::{
     run_chain,
 };
 use clast_planner::repair::{Chain, RangePlan, Target};
-use clast_planner::{Node, NodeId, SlotFileId, Volume};
+use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::try_join_all;
 
@@ -44,8 +44,11 @@ impl SpanFailure {
 pub(super) struct Span<'a> {
     pub coordinator: &'a Coordinator,
     pub view: Arc<ClusterView>,
+    /// A slot that is copied from a retained file names that file here.
     pub volume: Arc<Volume>,
     pub plan: RangePlan,
+    /// The targets that no chain of `plan` produces.
+    pub omitted_slots: Vec<SlotIndex>,
     /// One for each chain if the span is traced, otherwise empty.
     pub traces: Vec<TraceId>,
 }
@@ -60,6 +63,9 @@ impl Span<'_> {
         let Coordinator {
             context, throttle, ..
         } = self.coordinator;
+        if self.plan.chains.is_empty() {
+            return Ok(Vec::new());
+        }
         let permit = self.yield_to_reads().await;
         let length_limit = throttle
             .acquire_tokens(

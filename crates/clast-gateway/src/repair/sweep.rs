@@ -1,4 +1,4 @@
-//! Finds healthy volumes that have a slot to move.
+//! Finds volumes that have all their slots, and one to move.
 //!
 //! Whether a slot should move depends on every other volume of its site, so no change of one volume
 //! points to it. The volume table is swept periodically instead, in random order, so that a joining
@@ -56,7 +56,7 @@ impl Sweep {
             .take(BATCH_LENGTH * view.live_gateways().count().max(1))
             .filter(|id| is_assigned(&coordinator.context, view, id.0))
             .filter_map(|id| view.get_volume(id))
-            .filter(|volume| volume.transfers.is_empty() && volume.is_healthy(view.topology()))
+            .filter(|volume| volume.transfers.is_empty() && volume.has_all_slots(view.topology()))
             .find(|volume| {
                 // A drain without a destination is attempted too, so that it is reported as stuck.
                 !list_draining_slots(view.topology(), volume).is_empty()

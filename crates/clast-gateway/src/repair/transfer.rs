@@ -14,18 +14,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_metadata::ClusterView;
+use clast_metadata::{ClusterView, MetadataError};
 use clast_node::protocol::TraceId;
-use clast_planner::repair::{Chain, ChainPlanner, Exclusions, RangePlan, Target};
+use clast_planner::repair::{
+    Chain, ChainPlanner, Exclusions, PartialPlan, RangePlan, Target, find_ranges_beyond_tolerance,
+};
 use clast_planner::{NodeId, Transfer, Volume};
 use futures::future::OptionFuture;
 
-use super::RepairError;
 use super::coordinator::Coordinator;
 use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
+use super::omission::{Omissions, deallocate_omitted_ranges};
 use super::reverification::ReverifiedRanges;
 use super::span::{Span, SpanFailure};
+use super::{RepairError, may_omit_ranges};
 use crate::audit::get_batch_length;
 
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
@@ -36,12 +39,13 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the audited prefix is committed, which bounds the work that a takeover repeats.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns once all transfers of `volume` are durable and audited over its committed length.
+/// Returns once all transfers of `volume` are durable and audited over its committed length, except
+/// for the returned ranges, which the volume table then lists.
 pub(super) async fn run_transfers(
     coordinator: &Coordinator,
     volume: &Arc<Volume>,
     reverified: &ReverifiedRanges,
-) -> Result<(), RepairError> {
+) -> Result<Omissions, RepairError> {
     // An audited prefix is never written again, so only transfers with equal ones share a chain.
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
     for transfer in &volume.transfers {
@@ -56,7 +60,13 @@ pub(super) async fn run_transfers(
     }
     let mut runs = Vec::new();
     for ((_, audited_length), transfers) in groups {
+        let incomplete = transfers
+            .iter()
+            .filter(|transfer| !transfer.omitted.is_empty());
         let transfer = GroupTransfer {
+            omitted: incomplete
+                .map(|transfer| (transfer.generation, transfer.omitted.clone()))
+                .collect(),
             coordinator,
             volume,
             reverified,
@@ -70,7 +80,8 @@ pub(super) async fn run_transfers(
         };
         runs.push(transfer.transfer_spans());
     }
-    futures::future::try_join_all(runs).await.map(drop)
+    let omissions = futures::future::try_join_all(runs).await?;
+    Ok(omissions.into_iter().flatten().collect())
 }
 
 struct GroupTransfer<'a> {
@@ -79,6 +90,8 @@ struct GroupTransfer<'a> {
     reverified: &'a ReverifiedRanges,
     transfers: Vec<&'a Transfer>,
     audited_length: u64,
+    /// The ranges below `audited_length` that have no records.
+    omitted: Omissions,
     checkpoint_time: Instant,
     /// What this transfer has learned. Bad edges that the cluster knows are added to each plan.
     exclusions: Exclusions,
@@ -90,7 +103,7 @@ struct GroupTransfer<'a> {
 }
 
 impl<'a> GroupTransfer<'a> {
-    async fn transfer_spans(mut self) -> Result<(), RepairError> {
+    async fn transfer_spans(mut self) -> Result<Omissions, RepairError> {
         let length = self.volume.committed_length;
         let mut unaudited: Option<(Span, Vec<u64>)> = None;
         loop {
@@ -116,8 +129,11 @@ impl<'a> GroupTransfer<'a> {
                     self.handle_failure(&span, failure).await?;
                     continue;
                 }
-                Some((_, Ok(end))) if end == length => return Ok(()),
-                Some((_, Ok(end))) => self.record_progress(end).await,
+                // A file whose tail is omitted needs one more span, which extends it.
+                Some(((span, _), Ok(end))) if end == length && span.omitted_slots.is_empty() => {
+                    return self.commit_omissions().await;
+                }
+                Some(((span, _), Ok(end))) => self.record_progress(&span, end).await,
                 None => {}
             }
             match next_span.zip(stream_result) {
@@ -146,7 +162,7 @@ impl<'a> GroupTransfer<'a> {
         let targets: Vec<_> = self.transfers.iter().copied().map(Target::from).collect();
         let length = volume.committed_length;
         let is_traced = offset < self.trace_end;
-        let plan = match volume.released.find_gaps(offset..length).into_iter().next() {
+        let partial = match volume.released.find_gaps(offset..length).into_iter().next() {
             Some(range) => self.plan_chains(&view, volume, &targets, range, is_traced)?,
             None => RangePlan {
                 range: length..length,
@@ -154,16 +170,42 @@ impl<'a> GroupTransfer<'a> {
                     hops: Vec::new(),
                     targets,
                 }],
-            },
+            }
+            .into(),
         };
+        self.check_fresh_rows(&view, volume, &partial)?;
+        let (plan, mut volume) = (partial.plan, Arc::clone(volume));
+        for (index, source) in partial.substitutions {
+            Arc::make_mut(&mut volume).slots[index.as_usize()] = source;
+        }
         let traced_chains = plan.chains.iter().filter(|_| is_traced);
         Ok(Span {
             coordinator: self.coordinator,
             traces: traced_chains.map(|_| TraceId(rand::random())).collect(),
-            volume: Arc::clone(volume),
+            omitted_slots: partial.omitted_slots,
+            volume,
             view,
             plan,
         })
+    }
+
+    /// Fails if a transfer has a fresh row although the fragments of the old one may be needed.
+    fn check_fresh_rows(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        partial: &PartialPlan,
+    ) -> Result<(), RepairError> {
+        let profile = self.coordinator.context.profile;
+        let is_fresh =
+            |transfer: &Transfer| transfer.row != volume.matrix.row(transfer.slot.as_usize());
+        if volume.transfers.iter().any(is_fresh)
+            && !(partial.omitted_slots.is_empty()
+                && find_ranges_beyond_tolerance(profile, view.topology(), volume).is_empty())
+        {
+            return Err(RepairError::ExactRowsRequired);
+        }
+        Ok(())
     }
 
     fn plan_chains(
@@ -173,16 +215,14 @@ impl<'a> GroupTransfer<'a> {
         targets: &[Target],
         range: Range<u64>,
         is_traced: bool,
-    ) -> Result<RangePlan, RepairError> {
+    ) -> Result<PartialPlan, RepairError> {
         let volume = &*self.reverified.clear_marks(volume);
-        let plan_range = |exclusions| {
-            let planner = ChainPlanner {
-                profile: self.coordinator.context.profile,
-                topology: view.topology(),
-                volume,
-                exclusions,
-            };
-            planner.plan_range(targets, range.clone())
+        let context = &self.coordinator.context;
+        let build_planner = |exclusions| ChainPlanner {
+            profile: context.profile,
+            topology: view.topology(),
+            volume,
+            exclusions,
         };
         let mut exclusions = self.exclusions.clone();
         exclusions.excludes_sources |= is_traced;
@@ -194,8 +234,18 @@ impl<'a> GroupTransfer<'a> {
             exclusions.edges.extend(peers.map(|&peer| (node, peer)));
         }
         // An edge that failed in another transfer is better than no repair.
-        plan_range(&exclusions)
-            .or_else(|_| plan_range(&self.exclusions))
+        let planner = build_planner(&self.exclusions);
+        build_planner(&exclusions)
+            .plan_range(targets, range.clone())
+            .or_else(|_| planner.plan_range(targets, range.clone()))
+            .map(PartialPlan::from)
+            .or_else(|error| {
+                if may_omit_ranges(context) {
+                    planner.plan_partial_range(targets, range, &self.reverified.retained_files)
+                } else {
+                    Err(error)
+                }
+            })
             .map_err(|error| {
                 self.find_newcomer(|node| count_failed_peers(&self.exclusions.edges, node) > 0)
                     .map_or(error.into(), |node| RepairError::NewcomerFailed { node })
@@ -209,7 +259,13 @@ impl<'a> GroupTransfer<'a> {
             .find(|&node| predicate(node))
     }
 
-    async fn record_progress(&mut self, audited_length: u64) {
+    async fn record_progress(&mut self, span: &Span<'_>, audited_length: u64) {
+        for transfer in &self.transfers {
+            if span.omitted_slots.contains(&transfer.slot) {
+                let ranges = self.omitted.entry(transfer.generation).or_default();
+                ranges.insert(span.plan.range.start..audited_length);
+            }
+        }
         self.audited_length = audited_length;
         self.failure_count = 0;
         if self.failure_time.elapsed() > EXCLUSION_DURATION {
@@ -218,24 +274,38 @@ impl<'a> GroupTransfer<'a> {
         if self.checkpoint_time.elapsed() < CHECKPOINT_INTERVAL {
             return;
         }
-        let generations = self
-            .transfers
-            .iter()
-            .map(|transfer| transfer.generation)
-            .collect();
-        let metadata = &self.coordinator.context.metadata;
-        if let Err(error) = metadata
-            .record_repair_progress(
-                self.volume.id,
-                self.volume.epoch,
-                generations,
-                audited_length,
-            )
-            .await
-        {
+        if let Err(error) = self.commit_checkpoint().await {
             tracing::debug!(volume = %self.volume.id, %error, "repair checkpoint failed");
         }
         self.checkpoint_time = Instant::now();
+    }
+
+    async fn commit_checkpoint(&self) -> Result<(), MetadataError> {
+        let generations = self.transfers.iter().map(|transfer| transfer.generation);
+        let metadata = &self.coordinator.context.metadata;
+        metadata
+            .record_repair_progress(
+                self.volume.id,
+                self.volume.epoch,
+                generations.collect(),
+                self.audited_length,
+                self.omitted.clone(),
+            )
+            .await
+    }
+
+    /// Records the omitted ranges, without which the commit would count the slots as complete (I2).
+    async fn commit_omissions(self) -> Result<Omissions, RepairError> {
+        for transfer in &self.transfers {
+            if let Some(ranges) = self.omitted.get(&transfer.generation).cloned() {
+                deallocate_omitted_ranges(&self.coordinator.context, self.volume, transfer, ranges)
+                    .await;
+            }
+        }
+        if !self.omitted.is_empty() {
+            self.commit_checkpoint().await?;
+        }
+        Ok(self.omitted)
     }
 
     /// Updates the exclusions for the next plan, or fails if these targets should be given up.

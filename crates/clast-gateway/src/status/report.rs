@@ -7,7 +7,7 @@ use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{DurabilityReport, Notice, Verdict};
-use crate::integrity::{FindingReport, ScrubReport};
+use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
 /// The state of the whole cluster.
@@ -166,6 +166,12 @@ pub struct VolumeReport {
     pub slots: Vec<SlotReport>,
     /// The repairs and moves under way.
     pub transfers: Vec<TransferReport>,
+    /// The ranges that the usable slots cannot decode.
+    #[serde(default)]
+    pub undecodable: Vec<Range<u64>>,
+    /// The superseded slot files that may hold fragments which the slots lack.
+    #[serde(default)]
+    pub retained_files: Vec<RetainedFileReport>,
 }
 
 /// One slot of a volume.

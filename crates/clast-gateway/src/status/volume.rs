@@ -2,10 +2,11 @@
 
 use clast_codec::Profile;
 use clast_metadata::ClusterView;
-use clast_planner::repair::list_active_transfers;
+use clast_planner::repair::{find_undecodable_ranges, list_active_transfers};
 use clast_planner::{Slot, SlotIndex, SlotState, Volume};
 
 use super::{SlotReport, SlotStatus, VolumeReport, get_site_name};
+use crate::integrity::describe_retained_files;
 use crate::membership::describe_transfers;
 
 pub(super) fn describe_volume(
@@ -44,6 +45,10 @@ pub(super) fn describe_volume(
         released: volume.released.iter().collect(),
         owner: owner.map(|record| record.name.clone()),
         transfers: describe_transfers(topology, volume),
+        undecodable: find_undecodable_ranges(profile, topology, volume)
+            .iter()
+            .collect(),
+        retained_files: describe_retained_files(view, volume),
         slots: volume.iter_slots().map(describe_slot).collect(),
     }
 }

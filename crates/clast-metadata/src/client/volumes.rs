@@ -1,5 +1,6 @@
 //! Calls about volumes: the write path, damage reports and repair.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -139,25 +140,28 @@ impl<T: Transport> MetadataClient<T> {
         .await
     }
 
-    /// Records that the first `audited_length` bytes of the staged `generations` passed an audit.
-    /// Has no effect unless the volume is at `epoch`.
+    /// Records that the first `audited_length` bytes of the staged `generations` passed an audit,
+    /// except for their `omitted` ranges. Has no effect unless the volume is at `epoch`.
     pub async fn record_repair_progress(
         &self,
         volume: VolumeId,
         epoch: VolumeEpoch,
         generations: Vec<Generation>,
         audited_length: u64,
+        omitted: BTreeMap<Generation, RangeSet>,
     ) -> Result<()> {
         self.propose_to_cluster(RecordRepairProgress {
             volume,
             epoch,
             generations,
             audited_length,
+            omitted,
         })
         .await
     }
 
-    /// Makes all transfers active slots. The caller has audited all of their records (I5).
+    /// Makes all transfers active slots. The caller has audited all of their records (I5), and has
+    /// recorded their omitted ranges at `epoch`.
     ///
     /// An error does not show that the transfers were not committed: read the entry before
     /// deleting any file.

@@ -3,13 +3,14 @@
 //! A generation that leaves a volume's transfers without being committed never returns, which is
 //! what lets a node delete a file that the table does not list.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
 use clast_codec::Profile;
-use clast_planner::{Generation, Membership, Slot, Transfer, Volume, VolumeEpoch, VolumeId};
+use clast_planner::{Generation, Membership, RangeSet, Transfer, Volume, VolumeEpoch, VolumeId};
 use clast_raft::{ReadView, Transaction};
+use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -89,6 +90,7 @@ fn start_transfer(
             generation: issue_generation(transaction)?,
             row,
             audited_length: 0,
+            omitted: RangeSet::default(),
         },
     })
 }
@@ -99,10 +101,21 @@ pub(crate) struct RecordRepairProgress {
     pub epoch: VolumeEpoch,
     pub generations: Vec<Generation>,
     pub audited_length: u64,
+    /// The ranges that each generation omits. One that omits nothing has no entry.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub omitted: BTreeMap<Generation, RangeSet>,
 }
 
 impl Command for RecordRepairProgress {
     type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        if self.omitted.is_empty() {
+            FormatVersion::V1
+        } else {
+            FormatVersion::V2
+        }
+    }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         modify_volume(transaction, self.volume, |volume| {
@@ -110,6 +123,9 @@ impl Command for RecordRepairProgress {
             for transfer in &mut volume.transfers {
                 if volume.epoch == self.epoch && self.generations.contains(&transfer.generation) {
                     transfer.audited_length = transfer.audited_length.max(audited_length);
+                    if let Some(omitted) = self.omitted.get(&transfer.generation) {
+                        transfer.omitted.extend(omitted.iter());
+                    }
                 }
             }
             Ok(())
@@ -132,8 +148,12 @@ impl Command for CommitRepair {
             let mut matrix = MATRICES.get_referenced(transaction, volume.matrix)?;
             for transfer in finish_transfers(transaction, volume, self.counters)? {
                 let index = transfer.slot.as_usize();
+                ensure_argument!(
+                    transfer.omitted.is_empty() || transfer.row == matrix.row(index),
+                    "the transfer of slot {index} omits a range and changes the row"
+                );
                 Arc::make_mut(&mut matrix).set_row(index, &transfer.row);
-                volume.slots[index] = Slot::new(transfer.node, transfer.generation);
+                volume.replace_slot(&transfer);
             }
             let previous_matrix =
                 mem::replace(&mut volume.matrix, retain_matrix(transaction, &matrix)?);

@@ -65,6 +65,7 @@ pub(super) fn modify_volume(
     let previous = load_volume(transaction, id)?;
     let mut volume = previous.clone();
     modify(&mut volume)?;
+    volume.prune_retained_files();
     if volume != previous {
         store_volume(transaction, &volume, &previous.iter_nodes().collect())?;
     }

@@ -8,6 +8,7 @@ mod listing;
 mod manifests;
 mod membership;
 mod repair;
+mod retained_files;
 mod secondary;
 mod transport;
 mod uploads;

@@ -108,9 +108,13 @@ async fn new_coordinator_resumes_equal_transfers_and_fences_the_previous_one() {
         .unwrap();
     let generations = Vec::from_iter(first.transfers.iter().map(|transfer| transfer.generation));
     let record_progress = |length| {
-        fixture
-            .client
-            .record_repair_progress(first.id, first.epoch, generations.clone(), length)
+        fixture.client.record_repair_progress(
+            first.id,
+            first.epoch,
+            generations.clone(),
+            length,
+            [].into(),
+        )
     };
     record_progress(512).await.unwrap();
 

@@ -14,6 +14,9 @@ pub const MAX_READ_LENGTH: u64 = 16 << 20;
 /// An [`Audit`] ends early once it has this many records and damaged ranges.
 pub const MAX_AUDIT_ENTRY_COUNT: usize = 8192;
 
+/// An [`Audit`] reads at most this many damaged bytes in a row. Holes are skipped and do not count.
+pub const MAX_DAMAGE_SEARCH_LENGTH: u64 = 256 << 20;
+
 /// Why a node refused or failed an operation on a slot file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum SlotError {
@@ -195,6 +198,7 @@ pub struct AuditReport {
     pub end: u64,
     /// The folded records, in order.
     pub records: Vec<ChunkIdentity>,
-    /// Ranges between valid records that hold none.
+    /// Ranges in which no valid record starts. One that reaches [`MAX_DAMAGE_SEARCH_LENGTH`] may end
+    /// inside a damaged record, and the next audit continues from there.
     pub damaged: Vec<Range<u64>>,
 }

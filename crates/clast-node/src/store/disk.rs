@@ -65,14 +65,18 @@ impl DiskFile {
         Ok(fallocate(self.as_reader(), flags, offset, length)?)
     }
 
+    /// Returns the first offset at or after `offset` that is not in a hole, if there is one.
+    pub fn find_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        match rustix::fs::seek(&self.0, rustix::fs::SeekFrom::Data(offset)) {
+            Err(rustix::io::Errno::NXIO) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
     pub fn count_hole_bytes(&self) -> io::Result<u64> {
         use rustix::fs::{SeekFrom, seek};
         let (mut offset, mut data_bytes) = (0, 0);
-        loop {
-            let start = match seek(&self.0, SeekFrom::Data(offset)) {
-                Err(rustix::io::Errno::NXIO) => break,
-                result => result?,
-            };
+        while let Some(start) = self.find_data(offset)? {
             offset = seek(&self.0, SeekFrom::Hole(start))?;
             data_bytes += offset - start;
         }

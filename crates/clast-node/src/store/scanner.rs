@@ -1,7 +1,8 @@
 //! Reads a range of a slot file as verified records and the damaged ranges between them.
 //!
 //! A damaged record's length cannot be trusted, so the scanner tries each aligned offset after it
-//! until a record verifies. Both edges of a damaged range are therefore record boundaries.
+//! until a record verifies. A long run of damage is returned as consecutive ranges. Both edges of
+//! the whole run are record boundaries.
 
 use std::io;
 use std::ops::Range;
@@ -15,12 +16,9 @@ use rustix::io::Errno;
 use super::disk::DiskFile;
 use super::header::HEADER_LENGTH;
 use super::slot_file::SlotFile;
-use crate::protocol::SlotError;
+use crate::protocol::{MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordError};
 use crate::validator::RecordValidator;
-
-/// After this many damaged bytes in a row, the rest of the range counts as damaged unread.
-const MAX_DAMAGE_SEARCH_LENGTH: u64 = 256 << 20;
 
 /// An unreadable page is damage. More than this many in one read is a failed slot.
 const MAX_UNREADABLE_PAGE_COUNT: usize = 16;
@@ -75,13 +73,30 @@ impl RecordScanner {
             self.skip_bytes(record.length());
             return Ok(Some(ScanEntry::Record(record)));
         }
-        while !self.remaining.is_empty() && self.peek_record()?.is_none() {
+        let mut searched_length = 0;
+        while searched_length < MAX_DAMAGE_SEARCH_LENGTH
+            && !self.remaining.is_empty()
+            && self.peek_record()?.is_none()
+        {
             self.skip_bytes(RECORD_ALIGNMENT);
-            if self.position() - start > MAX_DAMAGE_SEARCH_LENGTH {
-                self.remaining.start = self.remaining.end;
+            searched_length += RECORD_ALIGNMENT as u64;
+            if self.buffered.is_empty() {
+                self.skip_hole();
             }
         }
         Ok(Some(ScanEntry::Damaged(start..self.position())))
+    }
+
+    /// After an error, the hole is read like any other bytes.
+    fn skip_hole(&mut self) {
+        let offset = HEADER_LENGTH.saturating_add(self.position());
+        match self.file.find_data(offset) {
+            Ok(Some(start)) => {
+                self.skip_bytes((start - offset) as usize / RECORD_ALIGNMENT * RECORD_ALIGNMENT)
+            }
+            Ok(None) => self.remaining.start = self.remaining.end,
+            Err(_) => {}
+        }
     }
 
     fn peek_record(&mut self) -> Result<Option<Record>, SlotError> {

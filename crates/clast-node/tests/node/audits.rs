@@ -1,6 +1,6 @@
-use clast_node::protocol::RecordSpan;
+use clast_node::protocol::{MAX_DAMAGE_SEARCH_LENGTH, RecordSpan};
 use clast_node::record::get_header_length;
-use clast_planner::WriteEpoch;
+use clast_planner::{RangeSet, WriteEpoch};
 
 use crate::support::{
     FILE_HEADER_LENGTH, PROFILE, TestNetwork, TestVolume, alter_record, create_slot_id,
@@ -84,4 +84,31 @@ async fn damage_is_reported_by_record_and_the_rest_is_proven() {
         (report.records.len(), report.end, is_valid),
         (10, offsets[20], true)
     );
+}
+
+#[tokio::test]
+async fn a_record_after_a_long_hole_or_a_long_run_of_damage_is_found() {
+    let network = TestNetwork::new();
+    let node = network.start_node("node", &[]).await;
+    let mut volume = TestVolume::new(&[1000]);
+    let slot = create_slot_id(2, 1);
+    node.fill_slot(slot, &volume).await;
+    let gap = volume.get_length()..MAX_DAMAGE_SEARCH_LENGTH + (4 << 20) + 512;
+    volume.offsets[1] = gap.end;
+    volume.add_chunk(WriteEpoch(1), 1000);
+    let row = volume.matrix.row(2);
+    node.overwrite_bytes(slot, gap.end, &volume.encode_record(row, 1));
+    node.shut_down().await;
+    let node = network.start_node("node", &[]).await;
+
+    for is_hole in [true, false] {
+        if !is_hole {
+            node.overwrite_bytes(slot, gap.start, &vec![0; (gap.end - gap.start) as usize]);
+        }
+        let audit = node.audit_span(slot, &volume, row, volume.get_span());
+        let (report, is_valid) = audit.await.unwrap();
+        assert_eq!((report.records.len(), is_valid), (2, true));
+        assert_eq!(report.damaged.len(), if is_hole { 1 } else { 2 });
+        assert!(RangeSet::from_iter(report.damaged).iter().eq([gap.clone()]));
+    }
 }

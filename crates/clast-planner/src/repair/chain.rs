@@ -12,8 +12,8 @@ use clast_codec::{Profile, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
 use super::hops::{Hop, build_hops, rotate_sites};
-use super::{Exclusions, Target, get_site};
-use crate::{Membership, NodeId, RangeSet, SlotIndex, SlotState, Topology, Volume, VolumeId};
+use super::{Exclusions, Target, get_site, is_usable};
+use crate::{NodeId, RangeSet, SlotIndex, Topology, Volume, VolumeId};
 
 /// Bounds the search for a set of helpers that can be ordered without an excluded edge.
 const MAX_HELPER_SET_COUNT: usize = 256;
@@ -127,20 +127,16 @@ impl ChainPlanner<'_> {
     }
 
     pub(super) fn check_slot(&self, slot: SlotIndex) -> Result<(), UnrepairableRange> {
-        for gap in self
-            .volume
-            .released
-            .find_gaps(0..self.volume.committed_length)
-        {
-            let mut start = gap.start;
-            while start < gap.end {
-                let range = start..self.find_damage_boundary(&(start..gap.end));
-                let row = self.volume.matrix.row(slot.as_usize());
-                self.solve_row(slot, row, &self.list_helpers(&range), &range)?;
-                start = range.end;
-            }
+        if self.volume.get_stored_length() == 0 {
+            return Ok(());
         }
-        Ok(())
+        // No slot is damaged in an empty range.
+        let (row, helpers) = (
+            self.volume.matrix.row(slot.as_usize()),
+            self.list_helpers(&(0..0)),
+        );
+        self.solve_row(slot, row, &helpers, &(0..self.volume.committed_length))
+            .map(drop)
     }
 
     fn iter_damage(&self, slot: SlotIndex) -> impl Iterator<Item = &RangeSet> {
@@ -159,13 +155,11 @@ impl ChainPlanner<'_> {
             .fold(range.end, u64::min)
     }
 
-    /// Includes quarantined nodes, because quarantine must not make a volume unrepairable. The
-    /// audit of the target checks what they contribute.
     fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
         self.volume
             .iter_slots()
             .filter(|&(index, slot)| {
-                slot.state == SlotState::Active
+                is_usable(self.topology, slot)
                     && !self.exclusions.helpers.contains(&slot.node)
                     && !self
                         .iter_damage(index)
@@ -173,7 +167,7 @@ impl ChainPlanner<'_> {
             })
             .filter_map(|(index, slot)| {
                 let node = self.topology.get_node(slot.node)?;
-                (node.is_up() && node.membership != Membership::Removed).then_some(Helper {
+                Some(Helper {
                     slot: index,
                     group: self.profile.group_of(index.as_usize()),
                     node: node.id,

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use clast_codec::Profile;
 use rand::Rng;
 
-use super::{UnrepairableRange, check_repairable, choose_newcomers, get_site};
+use super::{
+    UnrepairableRange, check_repairable, choose_newcomers, find_undecodable_ranges, get_site,
+};
 use crate::placement::can_store;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
 
@@ -42,6 +44,35 @@ pub enum EvacuationError {
     /// A slot cannot be recoded from the slots that are available.
     #[error(transparent)]
     Unrepairable(#[from] UnrepairableRange),
+}
+
+/// Returns whether `node` may have fragments of an undecodable range of `volume` that a drain would
+/// leave behind: it is down, or its retained file is still being copied.
+pub fn holds_needed_fragments(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    node: &Node,
+) -> bool {
+    let mut retained_files = volume
+        .retained_files
+        .iter()
+        .filter(|file| file.node == node.id);
+    if node.is_up() {
+        return retained_files.any(|file| {
+            volume
+                .transfers
+                .iter()
+                .any(|transfer| transfer.slot == file.slot)
+        });
+    }
+    let slot = volume.slots.iter().find(|slot| slot.node == node.id);
+    retained_files.next().is_some()
+        || slot.is_some_and(|slot| {
+            !find_undecodable_ranges(profile, topology, volume)
+                .difference(&slot.damaged)
+                .is_empty()
+        })
 }
 
 /// Assigns a new holder to every slot of `volumes` that is not on a writable node, and returns the

@@ -1,11 +1,115 @@
-//! Whether the usable slots of a volume suffice for a repair.
+//! Where the usable slots of a volume suffice for a read or a repair.
 
-use clast_codec::Profile;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use clast_codec::{Profile, RankTracker};
 
 use super::{ChainPlanner, Exclusions, UnrepairableRange};
-use crate::{SlotIndex, Topology, Volume};
+use crate::{Membership, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume};
 
-/// Checks that the usable helpers span the row of `slot` in every unreleased range.
+/// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
+/// quarantine must not make a volume unrepairable, and whatever it contributes is verified.
+pub fn is_usable(topology: &Topology, slot: &Slot) -> bool {
+    let holder = topology.get_node(slot.node);
+    slot.state == SlotState::Active
+        && holder.is_some_and(|node| node.is_up() && node.membership != Membership::Removed)
+}
+
+/// Returns the unreleased ranges that more than `tolerance` slots lack and that satisfy `predicate`,
+/// which takes the indices of the slots that have the range. A slot that fails `is_counted` has none.
+fn find_ranges(
+    profile: Profile,
+    volume: &Volume,
+    is_counted: impl Fn(SlotIndex, &Slot) -> bool,
+    predicate: impl Fn(&[usize]) -> bool,
+) -> RangeSet {
+    let slots = Vec::from_iter(
+        volume
+            .iter_slots()
+            .filter(|&(index, slot)| is_counted(index, slot)),
+    );
+    let certified_count = profile.slot_count() - profile.tolerance();
+    if slots
+        .iter()
+        .filter(|(_, slot)| slot.damaged.is_empty())
+        .count()
+        >= certified_count
+    {
+        return RangeSet::default();
+    }
+    let damaged = slots.iter().flat_map(|(_, slot)| slot.damaged.iter());
+    let edges = damaged.flat_map(|range| [range.start, range.end]);
+    let edges = BTreeSet::from_iter(edges.chain([0, volume.committed_length]));
+    let is_selected = |range: &Range<u64>| {
+        let holders = slots
+            .iter()
+            .filter(|(_, slot)| !slot.damaged.overlaps(range));
+        let indices = Vec::from_iter(holders.map(|(index, _)| index.as_usize()));
+        indices.len() < certified_count && predicate(&indices)
+    };
+    let ranges = edges
+        .iter()
+        .zip(edges.iter().skip(1))
+        .map(|(&start, &end)| start..end);
+    RangeSet::from_iter(ranges.filter(is_selected)).difference(&volume.released)
+}
+
+fn build_row_space(profile: Profile, volume: &Volume, indices: &[usize]) -> RankTracker {
+    let mut tracker = RankTracker::new(profile.symbol_count());
+    for &index in indices {
+        tracker.insert(volume.matrix.row(index));
+    }
+    tracker
+}
+
+/// Returns the ranges in which more slots are unavailable or damaged than I1 covers.
+pub fn find_ranges_beyond_tolerance(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+) -> RangeSet {
+    find_ranges(
+        profile,
+        volume,
+        |_, slot| slot.is_available(topology),
+        |_| true,
+    )
+}
+
+/// Returns the ranges that the slots which satisfy `is_counted` cannot decode.
+pub fn find_rank_deficient_ranges(
+    profile: Profile,
+    volume: &Volume,
+    is_counted: impl Fn(SlotIndex, &Slot) -> bool,
+) -> RangeSet {
+    find_ranges(profile, volume, is_counted, |indices| {
+        build_row_space(profile, volume, indices).rank() < profile.symbol_count()
+    })
+}
+
+/// Returns the ranges that the usable slots cannot decode.
+pub fn find_undecodable_ranges(profile: Profile, topology: &Topology, volume: &Volume) -> RangeSet {
+    find_rank_deficient_ranges(profile, volume, |_, slot| is_usable(topology, slot))
+}
+
+/// Returns the ranges in which the usable slots do not span the row of `slot`.
+pub fn find_unrepairable_ranges(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    slot: SlotIndex,
+) -> RangeSet {
+    let row = volume.matrix.row(slot.as_usize());
+    find_ranges(
+        profile,
+        volume,
+        |_, slot| is_usable(topology, slot),
+        |indices| !build_row_space(profile, volume, indices).contains(row),
+    )
+}
+
+/// Checks that the usable slots span the row of `slot` wherever they are undamaged.
 pub fn check_repairable(
     profile: Profile,
     topology: &Topology,
@@ -21,19 +125,22 @@ pub fn check_repairable(
     planner.check_slot(slot)
 }
 
-/// Returns the slots whose transfer has its newcomer and enough unmarked helpers. Any other
-/// transfer stays in the volume table, so that it resumes when they return.
+/// Returns the slots whose transfer has its newcomer and enough helpers. Any other transfer stays
+/// in the volume table, so that it resumes when they return.
 pub fn list_active_transfers(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
 ) -> Vec<SlotIndex> {
-    let slots = volume
-        .transfers
-        .iter()
-        .filter(|transfer| topology.is_readable(transfer.node))
-        .map(|transfer| transfer.slot);
-    slots
-        .filter(|&slot| check_repairable(profile, topology, volume, slot).is_ok())
-        .collect()
+    let transfers = volume.transfers.iter().filter(|transfer| {
+        let slot = &volume.slots[transfer.slot.as_usize()];
+        let is_blocked_range_repair = slot.node == transfer.node
+            && slot.is_available(topology)
+            && !volume.has_all_slots(topology)
+            && find_unrepairable_ranges(profile, topology, volume, transfer.slot) == slot.damaged;
+        topology.is_readable(transfer.node)
+            && !is_blocked_range_repair
+            && check_repairable(profile, topology, volume, transfer.slot).is_ok()
+    });
+    transfers.map(|transfer| transfer.slot).collect()
 }

@@ -8,7 +8,7 @@
 //!    returns (I1), and draws again if it is rejected.
 //! 4. [`ChainPlanner`] solves for the weights over the cheapest helpers, range by range.
 //!
-//! For a healthy volume, [`MovePlanner`] replaces steps 1 and 2.
+//! For a volume that has all its slots, [`MovePlanner`] replaces steps 1 and 2.
 
 mod chain;
 mod evacuation;
@@ -20,18 +20,23 @@ mod hops;
 mod move_tests;
 mod moves;
 mod newcomers;
+mod partial;
 mod schedule;
 mod targets;
 #[cfg(test)]
 mod tests;
 
 pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
-pub use evacuation::{Evacuation, EvacuationError, plan_evacuation};
+pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
 pub use exclusions::Exclusions;
-pub use feasibility::{check_repairable, list_active_transfers};
+pub use feasibility::{
+    check_repairable, find_ranges_beyond_tolerance, find_rank_deficient_ranges,
+    find_undecodable_ranges, find_unrepairable_ranges, is_usable, list_active_transfers,
+};
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};
+pub use partial::PartialPlan;
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
 pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};
 

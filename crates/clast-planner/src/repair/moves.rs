@@ -1,4 +1,4 @@
-//! Decides which slots of a healthy volume should change their holder.
+//! Decides which slots should change their holder although they are available.
 //!
 //! There are three reasons, in this order: the holder is draining, the slot is outside its group's
 //! home site, or the site is out of balance. Every move reduces one of those measures without
@@ -99,7 +99,7 @@ impl<'a> MovePlanner<'a> {
         }
     }
 
-    /// Returns the next moves of `volume`, which must be healthy. Together they satisfy I3.
+    /// Returns the next moves of `volume`, which must have all its slots. Together they satisfy I3.
     pub fn plan_moves(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
         let may_rebalance = match self.rebalancing {
             Rebalancing::Disabled => false,

@@ -67,9 +67,19 @@ pub struct Assessment {
     /// When repair should start.
     pub start_time: Timestamp,
     due_times: Vec<(SlotIndex, Timestamp)>,
+    coalescing_window: Duration,
 }
 
 impl Assessment {
+    /// Returns when repair should start for the slots that are not yet due at `time`.
+    pub fn get_start_time_after(&self, time: Timestamp) -> Option<Timestamp> {
+        let due_times = self.due_times.iter().map(|&(_, due_time)| due_time);
+        coalesce_due_times(
+            due_times.filter(|&due_time| due_time > time),
+            self.coalescing_window,
+        )
+    }
+
     /// Returns the slots whose delay has passed at `now`, in ascending order.
     pub fn get_due_slots(&self, now: Timestamp) -> Vec<SlotIndex> {
         let due_times = self.due_times.iter();
@@ -112,17 +122,15 @@ impl<'a> RepairSchedule<'a> {
             .filter_map(|(slot, _)| Some((slot, self.get_due_time(volume, slot, is_critical)?)))
             .collect();
 
-        // Nodes that fail together are detected a little apart. Starting when the last of them is
-        // due lets one chain, one certification and one commit cover them all.
         let times = due_times.iter().map(|&(_, due_time)| due_time);
-        let window = (self.delays.repair_delay / 2).min(MAX_COALESCING_WINDOW);
-        let latest_start_time = add_duration(times.clone().min()?, window);
-        let start_time = times.filter(|&time| time <= latest_start_time).max()?;
+        let coalescing_window = (self.delays.repair_delay / 2).min(MAX_COALESCING_WINDOW);
+        let start_time = coalesce_due_times(times, coalescing_window)?;
         Some(Assessment {
             priority,
             is_critical,
             start_time,
             due_times,
+            coalescing_window,
         })
     }
 
@@ -179,6 +187,16 @@ impl<'a> RepairSchedule<'a> {
         neighbour_count + 1 == self.profile.group_size()
             && writable_node_count > writable_holder_count
     }
+}
+
+/// Nodes that fail together are detected a little apart. Starting when the last of them is due lets
+/// one chain, one certification and one commit cover them all.
+fn coalesce_due_times(
+    times: impl Iterator<Item = Timestamp> + Clone,
+    window: Duration,
+) -> Option<Timestamp> {
+    let latest_start_time = add_duration(times.clone().min()?, window);
+    times.filter(|&time| time <= latest_start_time).max()
 }
 
 fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {

@@ -1,5 +1,7 @@
 //! Plans are checked by executing them on coefficient rows.
 
+mod partial;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -12,7 +14,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::{
-    Generation, Liveness, Node, Slot, SlotIndex, SlotState, Timestamp, Transfer, Volume, VolumeId,
+    Generation, Liveness, Node, RangeSet, Slot, SlotIndex, SlotState, Timestamp, Transfer, Volume,
+    VolumeId,
 };
 
 const FAILURE_TIME_MS: u64 = 1_000_000;
@@ -123,6 +126,10 @@ impl Cluster {
             mode,
             draw_index,
         )
+    }
+
+    fn find_unrepairable_ranges(&self, slot: u16) -> RangeSet {
+        find_unrepairable_ranges(self.profile, &self.topology, &self.volume, SlotIndex(slot))
     }
 
     fn get_planner(&self) -> ChainPlanner<'_> {
@@ -328,6 +335,7 @@ fn a_transfer_under_way_and_a_live_holder_are_preferred() {
         generation: Generation(2),
         row,
         audited_length: 0,
+        omitted: RangeSet::default(),
     });
     cluster.volume.slots[9].state = SlotState::Lost;
     let targets = cluster.draw_due_targets(None, 0);
@@ -418,7 +426,7 @@ fn damage_in_twenty_slots_is_repaired_range_by_range() {
     let targets = cluster.draw_due_targets(Some(RepairMode::Fresh), 0);
     assert_eq!(targets.len(), 20);
     assert_eq!(apply_targets(&DEFAULT_MATRIX, &targets), *DEFAULT_MATRIX);
-    assert_eq!(cluster.get_planner().check_slot(SlotIndex(0)), Ok(()));
+    assert!(cluster.find_unrepairable_ranges(0).is_empty());
     let mut start = 0;
     while start < VOLUME_LENGTH {
         start = cluster
@@ -435,9 +443,8 @@ fn a_range_without_enough_rank_is_reported() {
         slot.damaged.insert(100..200);
     }
     cluster.fail_holders([47]);
-    let error = cluster.get_planner().check_slot(SlotIndex(0)).unwrap_err();
-    assert_eq!((error.range, error.helper_count), (100..200, 27));
-    assert_eq!(cluster.get_planner().check_slot(SlotIndex(47)), Ok(()));
+    assert_eq!(cluster.find_unrepairable_ranges(0), vec![(100, 200)].into());
+    assert!(cluster.find_unrepairable_ranges(47).is_empty());
 }
 
 #[test]
@@ -450,6 +457,7 @@ fn a_transfer_without_enough_helpers_is_not_active() {
         generation: crate::Generation(99),
         row: DEFAULT_MATRIX.row(0).to_vec(),
         audited_length: 0,
+        omitted: RangeSet::default(),
     });
     let list_slots = |cluster: &Cluster| {
         list_active_transfers(Profile::DEFAULT, &cluster.topology, &cluster.volume)
@@ -577,6 +585,7 @@ fn required_space_counts_only_the_unfinished_part_of_transfers() {
         generation: Generation(2),
         row: Vec::new(),
         audited_length: 600,
+        omitted: RangeSet::default(),
     });
     for (volume, expected) in [(&staged, [300, 900]), (&idle, [1300, 1000])] {
         let requirements = SpaceRequirements::new(volume, [&staged].into_iter());

@@ -8,7 +8,9 @@ use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
 use clast_gateway::integrity::ScrubReport;
+use futures::TryStreamExt;
 
+use super::integrity::list_unreadable_files;
 use crate::output::{Report, ReportArguments};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -40,6 +42,11 @@ impl ScrubArguments {
         }
         self.report.output.print_report(&report)?;
         ensure!(
+            !self.wait || report.undecodable_volume_count == 0,
+            "{} volumes have a range that cannot be decoded; `clast integrity unreadable` lists the files",
+            report.undecodable_volume_count
+        );
+        ensure!(
             !self.wait || report.unrepaired_slot_count == 0,
             "{} slots are damaged and no repair is running; `clast status` shows the cause",
             report.unrepaired_slot_count
@@ -51,8 +58,7 @@ impl ScrubArguments {
 /// Returns the first report without pending work, or the last one if repair does not run.
 async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Result<ScrubReport> {
     let mut activity_time = Instant::now();
-    while report.pending_volume_count + report.unrepaired_slot_count > 0
-        && activity_time.elapsed() < REPAIR_IDLE_TIMEOUT
+    while activity_time.elapsed() < REPAIR_IDLE_TIMEOUT && has_pending_work(client, &report).await?
     {
         tokio::time::sleep(POLL_INTERVAL).await;
         let previous_bytes = report.checkpointed_bytes;
@@ -65,6 +71,17 @@ async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Res
         }
     }
     Ok(report)
+}
+
+/// An undecodable range to which no file refers is about to be released. Any other stays.
+async fn has_pending_work(client: &Client, report: &ScrubReport) -> anyhow::Result<bool> {
+    if report.pending_volume_count + report.unrepaired_slot_count > 0 {
+        return Ok(true);
+    }
+    let has_unreadable_file =
+        list_unreadable_files(client).try_any(async |files| !files.is_empty());
+    Ok(report.undecodable_volume_count > 0
+        && (report.active_transfer_count > 0 || !has_unreadable_file.await?))
 }
 
 impl Report for ScrubReport {

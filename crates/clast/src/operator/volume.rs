@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use clap::Subcommand;
 use clast_gateway::membership::FileName;
 use clast_gateway::status::{SlotStatus, VolumeReport};
+use futures::stream;
 
 use crate::output::{Report, ReportArguments, escape_controls};
 
@@ -44,30 +45,24 @@ impl VolumeCommand {
 }
 
 async fn list_files(id: u64, report: &ReportArguments) -> anyhow::Result<()> {
-    let client = report.connection.create_client()?;
-    let path = format!("volumes/{id}/files");
-    let mut names: Vec<FileName> = Vec::new();
-    loop {
-        let FileName { bucket, key } = names.last().cloned().unwrap_or_default();
+    let client = &report.connection.create_client()?;
+    let path = &format!("volumes/{id}/files");
+    let pages = stream::try_unfold(FileName::default(), |FileName { bucket, key }| async move {
         let query = [("after-bucket", &*bucket), ("after-key", &*key)];
-        let page: Vec<FileName> = client.get_report(&path, &query).await?;
-        if page.is_empty() {
-            return report.output.print_report(&names);
-        }
-        names.extend(page);
-    }
+        let page: Vec<FileName> = client.get_report(path, &query).await?;
+        Ok(page.last().cloned().map(|last| (page, last)))
+    });
+    report.output.print_pages(pages).await
 }
 
-impl Report for Vec<FileName> {
+impl Report for FileName {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        self.iter().try_for_each(|name| {
-            writeln!(
-                output,
-                "s3://{}/{}",
-                name.bucket,
-                escape_controls(&name.key)
-            )
-        })
+        writeln!(
+            output,
+            "s3://{}/{}",
+            self.bucket,
+            escape_controls(&self.key)
+        )
     }
 }
 
@@ -107,6 +102,20 @@ impl Report for VolumeReport {
                 output,
                 "{index}\t{}\t{}\t{}\t{}\t{}",
                 slot.group, slot.site, slot.node, slot.state, slot.coefficients
+            )?;
+        }
+        if !self.undecodable.is_empty() {
+            writeln!(
+                output,
+                "\nUndecodable ranges: {:?}. `clast integrity unreadable` lists their files.",
+                self.undecodable
+            )?;
+        }
+        for file in &self.retained_files {
+            writeln!(
+                output,
+                "A former file of slot {} is retained on {} for ranges {:?}.",
+                file.slot, file.node, file.ranges
             )?;
         }
         Ok(())

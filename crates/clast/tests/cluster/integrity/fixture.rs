@@ -16,12 +16,12 @@ use clast_node::record::{Record, parse_records};
 use super::oracle::compute_records;
 use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path, overwrite_records, read_records};
 
-const BUCKET: &str = "integrity";
+pub const BUCKET: &str = "integrity";
 
 pub struct Fixture {
     pub cluster: TestCluster,
     pub profile: Profile,
-    objects: Vec<Bytes>,
+    pub objects: Vec<Bytes>,
     /// The records of each source symbol, by volume.
     symbols: BTreeMap<u64, Vec<Vec<Record>>>,
     /// By volume and hexadecimal row.
@@ -57,7 +57,7 @@ impl Fixture {
         Self::start(&options, object_count).await
     }
 
-    async fn start(options: &[&str], object_count: u64) -> Self {
+    pub async fn start(options: &[&str], object_count: u64) -> Self {
         let common_options = [
             "--cache-size",
             "0",

@@ -4,3 +4,4 @@ mod colluders;
 mod fixture;
 mod oracle;
 mod scrub;
+mod undecodable;

@@ -1,0 +1,86 @@
+//! Repair around a range that cannot be decoded.
+
+use super::*;
+
+const UNDECODABLE: Range<u64> = 100..200;
+
+/// Slots 0 to 7 and 47 are down, and slots 8 to 15 are damaged in [`UNDECODABLE`].
+fn create_cluster() -> Cluster {
+    let mut cluster = Cluster::new(8);
+    for slot in &mut cluster.volume.slots[8..16] {
+        slot.damaged.insert(UNDECODABLE);
+    }
+    cluster.fail_holders((0..8).chain([47]));
+    cluster
+}
+
+#[test]
+fn only_the_targets_that_the_survivors_do_not_span_are_omitted() {
+    let mut cluster = create_cluster();
+    let undecodable = find_undecodable_ranges(cluster.profile, &cluster.topology, &cluster.volume);
+    assert!(undecodable.iter().eq([UNDECODABLE]));
+    let targets = cluster.draw_due_targets(None, 0);
+    for (range, omitted_count) in [(0..100, 0), (UNDECODABLE, 16), (200..VOLUME_LENGTH, 0)] {
+        let planner = cluster.get_planner();
+        let partial = planner
+            .plan_partial_range(&targets, range.start..VOLUME_LENGTH, &[])
+            .unwrap();
+        assert!(
+            partial
+                .omitted_slots
+                .into_iter()
+                .eq((0..omitted_count).map(SlotIndex))
+        );
+        assert_eq!(
+            partial.plan,
+            cluster.plan_and_verify(&targets[omitted_count.into()..], range)
+        );
+    }
+}
+
+#[test]
+fn a_transfer_waits_instead_of_omitting_the_rest_of_the_slot() {
+    let mut cluster = create_cluster();
+    let targets = cluster.draw_due_targets(None, 0);
+    cluster.fail_holders(16..24);
+    for range in [0..100, UNDECODABLE] {
+        assert!(
+            cluster
+                .get_planner()
+                .plan_partial_range(&targets, range, &[])
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn a_retained_file_is_copied_over_its_audited_range_while_its_node_is_up() {
+    let mut cluster = create_cluster();
+    let targets = &cluster.draw_due_targets(None, 0)[8..9];
+    // The node has since received slot 9.
+    let retained_files = [crate::RetainedFile {
+        slot: SlotIndex(8),
+        node: NodeId(9),
+        generation: Generation(0),
+        ranges: vec![(100, 150)].into(),
+    }];
+    let plan_range = |cluster: &Cluster| {
+        cluster
+            .get_planner()
+            .plan_partial_range(targets, UNDECODABLE, &retained_files)
+            .unwrap()
+    };
+    let partial = plan_range(&cluster);
+    assert_eq!(partial.plan.range, 100..150);
+    assert!(
+        partial.plan.chains[0]
+            .iter_edges()
+            .eq([(NodeId(9), NodeId(8), 1)])
+    );
+    assert_eq!(
+        partial.substitutions,
+        [(SlotIndex(8), Slot::new(NodeId(9), Generation(0)))]
+    );
+    cluster.fail_holders([9]);
+    assert_eq!(plan_range(&cluster).omitted_slots, [SlotIndex(8)]);
+}

@@ -1,0 +1,80 @@
+//! Superseded slot files that are kept for the ranges which their replacements omit.
+//!
+//! A transfer that omits a range keeps the row of its slot. A retained file therefore always has
+//! its slot's current row, and can be read or copied in place of that slot.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Generation, NodeId, RangeSet, Slot, SlotFileId, SlotIndex, Transfer, Volume, VolumeId,
+};
+
+/// The last file of a slot to which some ranges were written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedFile {
+    /// The slot.
+    pub slot: SlotIndex,
+    /// The former holder, which may be down or retired.
+    pub node: NodeId,
+    /// The version of the file.
+    pub generation: Generation,
+    /// A nonempty part of the slot's damaged ranges, disjoint from those of its other retained files.
+    pub ranges: RangeSet,
+}
+
+impl RetainedFile {
+    /// Names this file of `volume`.
+    pub fn get_id(&self, volume: VolumeId) -> SlotFileId {
+        SlotFileId {
+            volume,
+            slot: self.slot,
+            generation: self.generation,
+        }
+    }
+}
+
+impl<M> Volume<M> {
+    /// Makes the file of `transfer` current, and retains the previous one for the omitted ranges.
+    /// The caller updates the matrix.
+    pub fn replace_slot(&mut self, transfer: &Transfer) {
+        let damaged = transfer.omitted.difference(&self.released);
+        let ranges = damaged.difference(&self.get_omitted_ranges(transfer.slot));
+        let slot = &mut self.slots[transfer.slot.as_usize()];
+        self.retained_files.push(RetainedFile {
+            slot: transfer.slot,
+            node: slot.node,
+            generation: slot.generation,
+            ranges,
+        });
+        *slot = Slot {
+            damaged,
+            ..Slot::new(transfer.node, transfer.generation)
+        };
+        self.prune_retained_files();
+    }
+
+    /// Stops retaining the ranges that have been repaired or released.
+    pub fn prune_retained_files(&mut self) {
+        self.retained_files.retain_mut(|file| {
+            file.ranges = file
+                .ranges
+                .intersection(&self.slots[file.slot.as_usize()].damaged);
+            !file.ranges.is_empty()
+        });
+    }
+
+    /// Returns the ranges that were never written to the current file of `slot`.
+    pub fn get_omitted_ranges(&self, slot: SlotIndex) -> RangeSet {
+        let files = self.retained_files.iter().filter(|file| file.slot == slot);
+        files.flat_map(|file| file.ranges.iter()).collect()
+    }
+
+    /// Returns the last file of `slot` to which the record at `offset` was written, and its node.
+    pub fn locate_record(&self, slot: SlotIndex, offset: u64) -> (SlotFileId, NodeId) {
+        let mut files = self.retained_files.iter();
+        match files.find(|file| file.slot == slot && file.ranges.contains(offset)) {
+            Some(file) => (file.get_id(self.id), file.node),
+            None => (self.get_slot_file(slot), self.slots[slot.as_usize()].node),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Ranges that too few slots hold. Object 0 has the first record of its volume, and object 1 shares
+//! that volume.
+
+use std::fs;
+
+use clast_gateway::integrity::UnreadableFile;
+use clast_gateway::status::{Safety, StatusReport, VolumeReport};
+use clast_harness::wait_until;
+
+use super::fixture::{BUCKET, Fixture};
+use crate::slot_files::{overwrite_records, read_records};
+
+async fn start_cluster(repair_mode: &str) -> (Fixture, VolumeReport) {
+    let options = [
+        "--profile=small",
+        "--nodes=21",
+        "--sites=3",
+        "--site-outage-delay=3s",
+        "--repair-mode",
+        repair_mode,
+    ];
+    let fixture = Fixture::start(&options, 2).await;
+    let [volume] = fixture.list_volumes().await.try_into().unwrap();
+    (fixture, volume)
+}
+
+impl Fixture {
+    async fn reload_volume(&self, volume: &VolumeReport) -> VolumeReport {
+        self.cluster
+            .get_report(&format!("volumes/{}", volume.id), &[])
+            .await
+    }
+
+    /// Inverts one byte of the record `record_index` in each of `slots`.
+    fn invert_record_byte(&self, volume: &VolumeReport, slots: &[usize], record_index: usize) {
+        let offset = self.get_records(volume)[record_index]
+            .identity()
+            .address
+            .offset as usize
+            + 300;
+        for &slot in slots {
+            let path = self.get_slot_path(volume, slot);
+            overwrite_records(&path, offset, &[!read_records(&path)[offset]]);
+        }
+    }
+
+    /// Leaves the first record at rank 3 of 4: `dev_command` stops the holders of the first group,
+    /// and two other slots have damage that only the repair discovers. Returns those holders.
+    async fn make_record_undecodable<'a>(
+        &self,
+        volume: &'a VolumeReport,
+        dev_command: &str,
+    ) -> Vec<&'a str> {
+        self.invert_record_byte(volume, &[3, 4], 0);
+        let holders = Vec::from_iter(volume.slots[..3].iter().map(|slot| slot.node.as_str()));
+        self.cluster.run_dev(dev_command, &holders);
+        self.cluster.wait_until_repaired().await;
+        assert_eq!(self.list_unreadable_keys(), ["0"]);
+        holders
+    }
+
+    fn list_unreadable_keys(&self) -> Vec<String> {
+        let output = self
+            .cluster
+            .run_command(&["integrity", "unreadable", "--json"]);
+        let files: Vec<UnreadableFile> = serde_json::from_str(&output).unwrap();
+        files.into_iter().map(|file| file.name.key).collect()
+    }
+
+    fn assert_command_fails(&self, arguments: &[&str], expected_cause: &str) {
+        let output = self.cluster.try_command(arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected_cause),
+            "{message}"
+        );
+    }
+
+    async fn wait_until_safe(&self) {
+        wait_until("no volume is damaged and the verdict is safe", async || {
+            let status: StatusReport = self.cluster.get_report("status", &[]).await;
+            status.verdict.safety == Safety::Safe
+                && status.damaged_volume_count + status.stuck_volume_count == 0
+        })
+        .await;
+        assert_eq!(self.list_unreadable_keys(), [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the_record() {
+    let (fixture, original) = start_cluster("fresh").await;
+    let cluster = &fixture.cluster;
+    let holders = fixture.make_record_undecodable(&original, "kill").await;
+    fixture.assert_command_fails(&["cluster", "remove", holders[0]], "may hold fragments");
+
+    // Slot 3 lacks the record, and slot 5 has one of its last fragments.
+    let drained = [3, 5].map(|index| original.slots[index].node.as_str());
+    cluster.run_command(&["cluster", "drain", "--wait", drained[0], drained[1]]);
+    let lost_path = fixture.get_slot_path(&fixture.reload_volume(&original).await, 0);
+    fs::remove_file(&lost_path).unwrap();
+    fixture.invert_record_byte(&original, &[4], 5);
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    wait_until("slot 0 is replaced a second time", async || {
+        fixture.get_slot_path(&fixture.reload_volume(&original).await, 0) != lost_path
+    })
+    .await;
+
+    let volume = fixture.reload_volume(&original).await;
+    let length = fixture.get_records(&volume)[0].length() as u64;
+    let damaged_lengths = Vec::from_iter(volume.slots.iter().map(|slot| slot.damaged_bytes));
+    assert_eq!(
+        damaged_lengths,
+        [length, length, length, length, length, 0, 0, 0, 0]
+    );
+    assert_eq!(volume.retained_files.len(), 5);
+    for file in &volume.retained_files {
+        assert_eq!(file.generation, original.slots[file.slot].generation);
+    }
+    let client = cluster.create_client(0);
+    assert!(client.get_object(BUCKET, "0").await.is_err());
+    assert!(client.get_object(BUCKET, "1").await.unwrap() == fixture.objects[1]);
+    // A restart makes the gateways scan for files to collect, and retry the repair.
+    cluster.run_dev("kill", &["gateway-0", "gateway-1"]);
+    cluster.run_dev("start", &["gateway-0", "gateway-1"]);
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    assert_eq!(fixture.reload_volume(&original).await.epoch, volume.epoch);
+
+    cluster.run_dev("start", &holders[..1]);
+    fixture.wait_until_safe().await;
+    wait_until("the retained files are collected", async || {
+        [0, 3, 4]
+            .iter()
+            .all(|&index| !fixture.get_slot_path(&original, index).exists())
+    })
+    .await;
+    assert_eq!(fixture.find_polluted_holders().await, [""; 0]);
+    fixture.verify_objects().await;
+}
