@@ -14,7 +14,12 @@ import pytest
 from obspy import UTCDateTime
 from obspy.clients.fdsn import Client
 
-from support.cluster import COMMAND_TIMEOUT_SECONDS, iterate_free_addresses, start_cluster
+from support.cluster import (
+    COMMAND_TIMEOUT_SECONDS,
+    iterate_free_addresses,
+    start_cluster,
+    wait_until,
+)
 from support.s3 import MIB, expect_error, generate_bytes, read_object
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
@@ -80,6 +85,22 @@ def test_time_query_returns_the_stored_samples(cluster, network):
     [trace] = client.get_waveforms(network, "S1", "", "LHZ", start, start + 999)
     assert trace.stats.starttime == start
     assert trace.data.tolist() == list(range(1001, 2001))
+
+
+def test_existing_buckets_stay_marked_and_status_asks_for_a_review(cluster, client):
+    def list_review_requests() -> list[str]:
+        notices = cluster.get_report("status")["notices"]
+        return [notice["message"] for notice in notices if notice["kind"] == "waveform_review"]
+
+    assert [row["waveforms"] for row in cluster.get_report("bucket", "list")] == [True, True]
+    assert "for archive, private." in list_review_requests()[0]
+    wait_until(lambda: cluster.get_report("cluster", "format")["active_version"] > 1, "activation")
+    cluster.get_report("bucket", "waveforms", "archive", "on")
+    assert "for private." in list_review_requests()[0]
+    cluster.get_report("bucket", "waveforms", "private", "on")
+    assert list_review_requests() == []
+    client.create_bucket(Bucket="later")
+    assert not cluster.get_report("bucket", "waveforms", "later")["waveforms"]
 
 
 def test_scrub_accepts_every_original_slot_file(cluster, fixture_directory):

@@ -69,9 +69,3 @@ def test_new_bucket_is_visible_through_the_other_gateway(other_client, bucket):
 def test_missing_bucket_is_not_listed_as_empty(client):
     with expect_error(404, "NoSuchBucket"):
         client.list_objects_v2(Bucket="missing")
-
-
-@pytest.mark.parametrize("name", ["clast-admin", "fdsnws", "Upper", "ab"])
-def test_invalid_or_reserved_bucket_name_is_refused(client, name):
-    with expect_error(400, "InvalidBucketName"):
-        client.create_bucket(Bucket=name)

@@ -42,16 +42,21 @@ def pack_records(codes: str, start: UTCDateTime, samples: np.ndarray, **fields) 
 class Archive:
     """A bucket, and a network code that no other test uses."""
 
-    def __init__(self, cluster: Cluster, network: str):
+    def __init__(self, cluster: Cluster, network: str, bucket: str | None = None):
+        """A named `bucket` is queried at its own base URL. The default one is marked instead."""
         description = cluster.description
         self.cluster = cluster
         self.network = network
-        self.bucket = f"network-{network}"
+        self.bucket = bucket or f"network-{network}"
         self.s3_client = cluster.create_client(0)
         self.s3_client.create_bucket(Bucket=self.bucket)
         # Queries go to the gateway that did not receive the upload.
         self.endpoint = description["gateways"][1]["endpoint"]
         self.credentials = (description["access_key"], description["secret_key"])
+        if bucket:
+            self.endpoint += f"/fdsnws/buckets/{bucket}"
+        else:
+            cluster.get_report("bucket", "waveforms", self.bucket, "on")
 
     def store_file(self, key: str, records: list[bytes]) -> None:
         self.s3_client.put_object(Bucket=self.bucket, Key=key, Body=b"".join(records))

@@ -3,17 +3,15 @@
 use clast_metadata::{Bucket, MetadataError};
 use serde::{Deserialize, Serialize};
 
+use crate::bucket_name::{BucketNameError, check_bucket_name};
 use crate::gateway::Gateway;
-
-/// First path segments that the admin API and the FDSN services use on the S3 endpoint.
-const RESERVED_BUCKET_NAMES: [&str; 2] = ["clast-admin", "fdsnws"];
 
 /// The reason why a bucket was not created.
 #[derive(Debug, thiserror::Error)]
 pub enum CreateBucketError {
-    /// The name is the path of another service.
-    #[error("the bucket name {0:?} is reserved")]
-    ReservedName(String),
+    /// The name breaks a rule.
+    #[error(transparent)]
+    InvalidName(#[from] BucketNameError),
     /// The `cluster` group did not accept the command.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
@@ -32,8 +30,9 @@ pub struct SetAnonymousRead {
 impl Gateway {
     /// Creates the bucket `name` unless it exists.
     pub async fn create_bucket(&self, name: &str) -> Result<Bucket, CreateBucketError> {
-        if RESERVED_BUCKET_NAMES.contains(&name) {
-            return Err(CreateBucketError::ReservedName(name.to_owned()));
+        if let Err(error) = check_bucket_name(name) {
+            // A bucket may be older than the rule, and rclone creates its bucket before each upload.
+            return Ok(self.find_bucket(name).await?.ok_or(error)?);
         }
         Ok(self.context.metadata.create_bucket(name).await?)
     }

@@ -7,6 +7,7 @@ mod access_keys;
 pub mod activation;
 mod admission;
 mod audit;
+mod bucket_name;
 mod buckets;
 pub mod certifier;
 mod compute;
@@ -31,6 +32,7 @@ pub mod waveform;
 pub mod write;
 
 pub use access_keys::{AccessKeyError, AccessKeyPair};
+pub use bucket_name::check_bucket_name;
 pub use buckets::{CreateBucketError, SetAnonymousRead};
 pub use config::GatewayConfig;
 pub use export::ExportError;

@@ -34,6 +34,7 @@ pub use cluster::security::{SecurityState, UpdateSecurity};
 pub use cluster::settings::ClusterSettings;
 pub use cluster::stuck_volumes::StuckVolumes;
 pub use cluster::types::*;
+pub use cluster::waveform_marks::WaveformMark;
 pub use error::{MetadataError, Rejection};
 pub use superseded::SupersededFiles;
 pub use unique_id::UniqueId;

@@ -19,6 +19,7 @@ mod server;
 mod simulate;
 mod units;
 mod waveform;
+mod waveform_service;
 
 use std::io::{ErrorKind, Write};
 use std::process::ExitCode;

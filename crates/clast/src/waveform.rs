@@ -12,6 +12,7 @@ use http::Method;
 use serde::Serialize;
 
 use crate::files::{ObjectUrl, create_temporary_file};
+use crate::operator::parse_bucket;
 use crate::output::{Report, ReportArguments};
 
 /// The text form of `stat` lists at most this many channels, and as many skipped ranges.
@@ -48,6 +49,9 @@ pub struct GetArguments {
     end: String,
     /// The file to write
     file: PathBuf,
+    /// Search only this bucket, marked or not [default: the buckets marked with `clast bucket waveforms`]
+    #[arg(long, value_parser = parse_bucket)]
+    bucket: Option<String>,
     /// R, D, Q or M, or B for the best that is stored
     #[arg(long, value_name = "CODE", default_value = "B")]
     quality: String,
@@ -98,7 +102,17 @@ impl GetArguments {
                 .into_iter()
                 .zip(self.codes.iter().map(String::as_str)),
         );
-        let request = Request::for_admin(Method::GET, "waveforms", &query);
+        let (resource, scope) = match &self.bucket {
+            Some(bucket) => (
+                format!("waveforms/buckets/{bucket}"),
+                format!("bucket {bucket}"),
+            ),
+            None => (
+                "waveforms".to_owned(),
+                "the marked buckets; --bucket searches another".to_owned(),
+            ),
+        };
+        let request = Request::for_admin(Method::GET, &resource, &query);
         let client = self.report.connection.create_client()?;
         let describe_write = || format!("cannot write {}", self.file.display());
         let (file, path) = create_temporary_file(&self.file).with_context(describe_write)?;
@@ -113,7 +127,7 @@ impl GetArguments {
         let size = written.with_context(describe_write)?;
         ensure!(
             size > 0,
-            "no data for {} from {} to {}",
+            "no data for {} from {} to {} in {scope}",
             self.codes.join("."),
             self.start,
             self.end

@@ -37,7 +37,12 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     match (request.method(), &request.split_path()[..]) {
         ("GET", ["fragment"]) => fragments::export_fragment(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
-        ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn).await,
+        ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn, None).await,
+        ("GET", ["waveforms", "buckets", bucket]) => {
+            waveforms::select_records(request, fdsn, Some(bucket)).await
+        }
+        ("GET", ["buckets"]) => waveforms::list_marks(request).await,
+        ("GET", ["buckets", "waveforms"]) => waveforms::get_mark(request).await,
         ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
         ("POST", ["waveforms", "exclusion"]) => waveforms::set_exclusion(request).await,
         _ => route_administrator_request(request).await,
@@ -54,6 +59,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
     match (request.method(), &request.split_path()[..]) {
         ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
         ("GET", ["buckets", "anonymous-read"]) => access::get_anonymous_read(request).await,
+        ("POST", ["buckets", "waveforms"]) => waveforms::set_mark(request).await,
         ("POST", ["certificates", "revoke"]) => access::revoke_certificates(request).await,
         ("GET", ["keys"]) => access::list_keys(request).await,
         ("POST", ["keys"]) => access::create_key(request).await,

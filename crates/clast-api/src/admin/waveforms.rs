@@ -1,6 +1,7 @@
-//! Time queries for clients that sign their requests, index reports, and exclusion.
+//! Time queries for clients that sign their requests, the marks of buckets, index reports, and
+//! exclusion.
 
-use clast_gateway::waveform::ExclusionCommand;
+use clast_gateway::waveform::{ExclusionCommand, MarkCommand, MarkReport};
 use clast_metadata::Permission;
 use s3s::{HttpResponse, S3Result};
 
@@ -8,15 +9,52 @@ use super::objects::find_manifest;
 use super::{AdminRequest, encode_report};
 use crate::fdsn::FdsnServices;
 use crate::s3::auth::Requirement;
+use crate::s3::bucket::{describe_missing_bucket, require_bucket};
 use crate::s3::error::MapS3Error;
 use crate::s3::get::require_manifest;
 
 pub(super) async fn select_records(
     request: &AdminRequest<'_>,
     services: &FdsnServices,
+    bucket: Option<&str>,
 ) -> S3Result<HttpResponse> {
     let key = request.authorize(Requirement::AnyKey).await?;
-    Ok(services.handle_signed_query(key, request.uri()).await)
+    Ok(services
+        .handle_signed_query(key, bucket, request.uri())
+        .await)
+}
+
+/// Lists the marks of the buckets that ListBuckets shows to the caller.
+pub(super) async fn list_marks(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let key = request.authorize(Requirement::AnyKey).await?;
+    let marks = read_marks(request).await?;
+    encode_report(&Vec::from_iter(
+        marks.filter(|mark| key.allows(&mark.bucket, Permission::Read)),
+    ))
+}
+
+pub(super) async fn get_mark(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let bucket = request.get_parameter("bucket")?;
+    request.authorize(Requirement::ReadObjects(&bucket)).await?;
+    let mark = read_marks(request)
+        .await?
+        .find(|mark| mark.bucket == bucket);
+    encode_report(&mark.ok_or_else(|| describe_missing_bucket(&bucket))?)
+}
+
+/// Reads the mark of every bucket linearizably.
+async fn read_marks(request: &AdminRequest<'_>) -> S3Result<impl Iterator<Item = MarkReport>> {
+    let buckets = request.gateway.list_buckets().await.map_s3_error()?;
+    Ok(buckets
+        .into_iter()
+        .map(|bucket| MarkReport::new(bucket.name, bucket.waveform_mark)))
+}
+
+pub(super) async fn set_mark(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let command: MarkCommand = request.parse_command()?;
+    require_bucket(request.gateway, &command.bucket).await?;
+    let report = request.gateway.set_waveform_mark(command);
+    encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn describe_index(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

@@ -8,6 +8,7 @@ use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::HttpResponse;
 
+use super::path::ServicePath;
 use super::service::Service;
 use super::table::format_timestamp;
 use super::{TEXT_TYPE, create_response};
@@ -55,13 +56,15 @@ impl FdsnError {
     }
 
     pub(super) fn into_response(self, uri: &Uri) -> HttpResponse {
-        let service = Service::from_path(uri.path()).unwrap_or(Service::Dataselect);
+        let path = ServicePath::parse(uri.path());
+        let service = path.get_service().unwrap_or(Service::Dataselect);
         let detail = format!(
-            "Error {}: {}\n\n{}\n\nUsage details are available from {}\n\nRequest:\n{uri}\n\n\
+            "Error {}: {}\n\n{}\n\nUsage details are available from {}{}\n\nRequest:\n{uri}\n\n\
              Request Submitted:\n{}\n\nService version:\n{}\n",
             self.status.as_u16(),
             self.status.canonical_reason().unwrap_or_default(),
             self.detail,
+            path.base_path,
             service.get_path(),
             format_timestamp(Timestamp::now()),
             service.get_version(),

@@ -1,9 +1,11 @@
 //! The FDSN web services: dataselect, availability, and a proxy for station.
 
 mod availability;
+mod buckets;
 mod dataselect;
 mod digest;
 mod error;
+mod path;
 mod request;
 mod service;
 mod station;
@@ -12,13 +14,14 @@ mod table;
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_metadata::{AccessKey, KeyScope};
+use clast_metadata::AccessKey;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::{Body, HttpRequest, HttpResponse};
 
 use self::digest::DigestAuthenticator;
 use self::error::FdsnError;
+use self::path::ServicePath;
 use self::request::Query;
 use self::service::Service;
 pub use self::station::StationProxy;
@@ -54,20 +57,25 @@ impl FdsnServices {
     /// Answers a request whose path starts with [`PATH_PREFIX`].
     pub(crate) async fn handle_request(&self, request: HttpRequest) -> HttpResponse {
         let uri = request.uri().clone();
-        let segments = Vec::from_iter(uri.path()[PATH_PREFIX.len()..].split_terminator('/'));
-        let result = match (
-            Service::from_path(uri.path()),
-            &segments[..],
-            &self.station_proxy,
-        ) {
-            (Some(service), [_, "1"], _) => {
-                Ok(create_response(TEXT_TYPE, service.describe_usage()))
-            }
+        let path = ServicePath::parse(uri.path());
+        let result = match (path.get_service(), &path.segments[..], &self.station_proxy) {
+            (Some(service), [_, "1"], _) => Ok(create_response(
+                TEXT_TYPE,
+                service.describe_usage(path.base_path),
+            )),
             (Some(service), [_, "1", resource], _) => {
-                self.handle_resource(service, resource, request).await
+                self.handle_resource(&path, service, resource, request)
+                    .await
             }
             (None, ["station", "1", resource], Some(proxy)) => {
-                proxy.forward_request(resource, request).await
+                match path.find_corrected_base_path() {
+                    // ObsPy would take this WADL for that of another service.
+                    Some(base_path) if *resource == "application.wadl" => Err(FdsnError::new(
+                        StatusCode::NOT_FOUND,
+                        format!("the station service needs the base URL {base_path}"),
+                    )),
+                    _ => proxy.forward_request(resource, request).await,
+                }
             }
             _ => Err(FdsnError::new(
                 StatusCode::NOT_FOUND,
@@ -78,15 +86,23 @@ impl FdsnServices {
     }
 
     /// Answers a dataselect query whose S3 signature has identified `key`.
-    pub(crate) async fn handle_signed_query(&self, key: AccessKey, uri: &Uri) -> HttpResponse {
+    pub(crate) async fn handle_signed_query(
+        &self,
+        key: AccessKey,
+        bucket: Option<&str>,
+        uri: &Uri,
+    ) -> HttpResponse {
         let mut request = HttpRequest::default();
         *request.uri_mut() = uri.clone();
-        let result = self.run_query(Operation::Records, Some(key), request).await;
+        let result = self
+            .run_query(Operation::Records, Some(key), bucket, request)
+            .await;
         result.unwrap_or_else(FdsnError::into_brief_response)
     }
 
     async fn handle_resource(
         &self,
+        path: &ServicePath<'_>,
         service: Service,
         resource: &str,
         request: HttpRequest,
@@ -96,7 +112,10 @@ impl FdsnServices {
                 return Ok(create_response(TEXT_TYPE, service.get_version().to_owned()));
             }
             (_, "application.wadl") => {
-                return Ok(create_response("application/xml", service.build_wadl()));
+                return Ok(create_response(
+                    "application/xml",
+                    service.build_wadl(path.base_path),
+                ));
             }
             (Service::Dataselect, "query" | "queryauth") => Operation::Records,
             (Service::Availability, "query" | "queryauth") => Operation::Spans,
@@ -107,18 +126,20 @@ impl FdsnServices {
         if resource.ends_with("auth") {
             key = Some(self.authenticator.authenticate_request(&request).await?);
         }
-        self.run_query(operation, key, request).await
+        self.run_query(operation, key, path.get_bucket().as_deref(), request)
+            .await
     }
 
     async fn run_query(
         &self,
         operation: Operation,
         key: Option<AccessKey>,
+        bucket: Option<&str>,
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
         let permit = self.gateway.admit_query(access_key)?;
-        let buckets = self.list_readable_buckets(key.as_ref()).await?;
+        let buckets = buckets::select_buckets(&self.gateway, key.as_ref(), bucket).await?;
         let http_version = request.version();
         let mut query = Query::receive(request).await?;
         let no_data_status = query.take_choice(
@@ -144,36 +165,6 @@ impl FdsnServices {
             }
         };
         response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
-    }
-
-    /// Returns patterns of the buckets that `key`, or a caller without one, may read.
-    async fn list_readable_buckets(
-        &self,
-        key: Option<&AccessKey>,
-    ) -> Result<Vec<String>, FdsnError> {
-        let mut names = match key.map(|key| &key.scope) {
-            Some(KeyScope::Admin) => return Ok(vec!["*".to_owned()]),
-            Some(KeyScope::Buckets(grants)) => grants.keys().cloned().collect(),
-            Some(KeyScope::Monitor) | None => Vec::new(),
-        };
-        // A stale list could omit a bucket that has just become public.
-        let buckets = self
-            .gateway
-            .list_buckets()
-            .await
-            .map_err(FdsnError::from_unavailable)?;
-        names.retain(|name| buckets.iter().any(|bucket| bucket.name == *name));
-        names.extend(
-            buckets
-                .into_iter()
-                .filter(|bucket| self.gateway.has_anonymous_grant(&bucket.name))
-                .map(|bucket| bucket.name),
-        );
-        if key.is_none() && names.is_empty() {
-            let detail = "no bucket is public; use queryauth with an access key and its secret as user and password";
-            return Err(FdsnError::new(StatusCode::FORBIDDEN, detail));
-        }
-        Ok(names)
     }
 }
 

@@ -30,8 +30,8 @@ pub(super) enum Service {
 }
 
 impl Service {
-    pub(super) fn from_path(path: &str) -> Option<Self> {
-        match path.split('/').nth(2)? {
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        match name {
             "dataselect" => Some(Self::Dataselect),
             "availability" => Some(Self::Availability),
             _ => None,
@@ -66,9 +66,9 @@ impl Service {
         }
     }
 
-    pub(super) fn describe_usage(self) -> String {
+    pub(super) fn describe_usage(self, base_path: &str) -> String {
         let mut text = format!(
-            "Clast {} version {}\n\n",
+            "Clast {base_path}{} version {}\n\n",
             self.get_path(),
             self.get_version()
         );
@@ -79,7 +79,7 @@ impl Service {
         text + "version, application.wadl\n\nUser and password are an access key and its secret.\n"
     }
 
-    pub(super) fn build_wadl(self) -> String {
+    pub(super) fn build_wadl(self, base_path: &str) -> String {
         let mut resources = String::new();
         for (name, parameters) in self.list_resources() {
             let parameters = String::from_iter(parameters.iter().map(|(name, schema_type)| {
@@ -96,7 +96,7 @@ impl Service {
         format!(
             "<?xml version='1.0' encoding='UTF-8'?>\n\
              <application xmlns='http://wadl.dev.java.net/2009/02' \
-             xmlns:xs='http://www.w3.org/2001/XMLSchema'>\n<resources base='{}'>\n{resources}\
+             xmlns:xs='http://www.w3.org/2001/XMLSchema'>\n<resources base='{base_path}{}'>\n{resources}\
              <resource path='version'><method name='GET'/></resource>\n\
              <resource path='application.wadl'><method name='GET'/></resource>\n\
              </resources>\n</application>\n",

@@ -40,7 +40,7 @@ impl Domains {
             .map(|(bucket, key)| (bucket.to_owned(), key.to_owned()))
     }
 
-    fn find_bucket(&self, host: &str) -> Option<String> {
+    pub(super) fn find_bucket(&self, host: &str) -> Option<String> {
         let host = normalize_host(host);
         let prefixes = self
             .0

@@ -73,7 +73,7 @@ impl ToErrorCode for AccessKeyError {
 impl ToErrorCode for CreateBucketError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
-            Self::ReservedName(_) => S3ErrorCode::InvalidBucketName,
+            Self::InvalidName(_) => S3ErrorCode::InvalidBucketName,
             Self::Metadata(error) => error.to_error_code(),
         }
     }

@@ -101,6 +101,7 @@ impl SignedService {
     }
 
     async fn call_service(&self, request: HttpRequest) -> S3Result<HttpResponse> {
+        bucket::explain_unparsable_name(&request, &self.domains)?;
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
         let result = self.service.call(request).await;
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {

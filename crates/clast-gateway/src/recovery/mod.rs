@@ -33,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
+use crate::waveform::marks::list_undecided_marks;
 use crate::{GatewayConfig, StartError};
 
 /// How long a group may be without a leader, or short of voters, before the recovery gives up.
@@ -166,6 +167,8 @@ impl Recovery {
         }
         report_step("checking every object against the volume table");
         objects::check_objects(&context, &holes, &mut report).await?;
+        let view = retry_request(|| context.cluster.refresh()).await?;
+        report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {
             return Ok(report);
         }

@@ -1,9 +1,9 @@
 //! The preview and the result of a recovery.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use clast_metadata::{Manifest, SuspendedAccess, UploadRef};
+use clast_metadata::{Manifest, SuspendedAccess, UploadRef, WaveformMark};
 use clast_planner::VolumeId;
 use clast_raft::{GroupAssessment, QuorumState};
 use serde::Serialize;
@@ -60,6 +60,8 @@ pub struct RecoveryReport {
     pub aborted_uploads: Vec<ObjectName>,
     /// The keys and public buckets of the survivor, which the operator must confirm.
     pub suspended: SuspendedAccess,
+    /// The buckets that `/fdsnws/` may have served, and serves again once the operator marks them.
+    pub waveform_marks: BTreeMap<String, WaveformMark>,
     /// What the reachable nodes do not hold.
     pub losses: Losses,
 }

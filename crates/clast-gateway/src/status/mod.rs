@@ -26,6 +26,7 @@ pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RaftGroupReport, RepairReport, SlotReport, SlotStatus,
     StatReport, StatusReport, VolumeReport,
 };
+pub(crate) use self::verdict::format_names;
 pub use self::verdict::{Safety, Verdict};
 use self::volume::describe_volume;
 use crate::context::Context;

@@ -5,13 +5,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::activation::describe_pending_activation;
 use crate::context::Context;
+use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&Context, &ClusterView) -> Option<String>;
 
 /// The `kind` of each notice, and its source.
-const NOTICE_SOURCES: &[(&str, DescribeNotice)] =
-    &[("pending_activation", describe_pending_activation)];
+const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
+    ("pending_activation", describe_pending_activation),
+    ("waveform_review", describe_unreviewed_marks),
+    ("waveform_recovery", describe_undecided_marks),
+];
 
 /// Advice for the operator that does not change the verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -186,7 +186,7 @@ fn advise_on_space(report: &StatusReport) -> Option<String> {
 }
 
 /// Lists the first few of `names`, or returns `None` if there are none.
-fn format_names<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+pub(crate) fn format_names<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
     let names = Vec::from_iter(names.map(String::as_str));
     let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
     match omitted.len() {

@@ -5,6 +5,7 @@
 //! | `ingest` | Builds and stores the index of an upload |
 //! | `attachment` | Reads a stored index, and derives its catalog rows |
 //! | `admission` | Limits the number and the memory of queries |
+//! | `marks` | Sets and reports where each bucket is served |
 //! | `search` | Finds the files that a query touches |
 //! | `plan`, `batch`, `records` | Choose the blocks, combine them into reads, and merge their records |
 //! | `availability` | Lists the times that have samples |
@@ -17,6 +18,7 @@ mod attachment;
 mod availability;
 mod batch;
 pub(crate) mod ingest;
+pub(crate) mod marks;
 mod plan;
 mod planned_file;
 mod records;
@@ -30,6 +32,7 @@ pub(crate) use self::admission::QueryAdmission;
 pub use self::admission::QueryPermit;
 pub(crate) use self::attachment::{SectionCache, derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
+pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
 pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};

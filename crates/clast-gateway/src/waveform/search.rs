@@ -36,7 +36,7 @@ pub struct Selector {
 pub struct Search {
     /// The query's share of the gateway.
     pub permit: Arc<QueryPermit>,
-    /// Patterns of the buckets that the caller may read.
+    /// The names of the buckets to search.
     pub buckets: Vec<String>,
     /// The query selects the union of these.
     pub selectors: Vec<Selector>,

@@ -18,10 +18,12 @@ use crate::cluster::recovery::ListUnreconciledChanges;
 use crate::cluster::registration::{DescribeCaller, HasRegistered, RegistrationClaim};
 use crate::cluster::security::UpdateSecurity;
 use crate::cluster::slots::{ListOwnSlots, SlotPage};
+use crate::cluster::waveform_marks::SetWaveformMark;
 use crate::cluster::{ClusterCommand, ClusterQuery};
 use crate::request::{Command, Query};
 use crate::{
     AccessKey, Bucket, MetadataError, NodeRegistration, NodeSlots, NodeUpdate, Rejection, UniqueId,
+    WaveformMark,
 };
 
 const MAX_CONFLICT_RETRY_COUNT: usize = 8;
@@ -212,18 +214,34 @@ impl<T: Transport> MetadataClient<T> {
         bucket: &str,
         anonymous_grant: Option<Hash>,
     ) -> Result<()> {
+        self.update_bucket(bucket, |Bucket { name, revision, .. }| SetAnonymousRead {
+            name,
+            revision,
+            anonymous_grant,
+        })
+        .await
+    }
+
+    /// Sets [`Bucket::waveform_mark`] to `On` or `Off`, and returns it.
+    pub async fn set_waveform_mark(&self, bucket: &str, is_served: bool) -> Result<WaveformMark> {
+        self.update_bucket(bucket, |Bucket { name, revision, .. }| SetWaveformMark {
+            name,
+            revision,
+            is_served,
+        })
+        .await
+    }
+
+    /// Proposes the compare-and-swap that `build_command` returns for the current entry of `bucket`.
+    async fn update_bucket<C: Command + Into<ClusterCommand>>(
+        &self,
+        bucket: &str,
+        build_command: impl Fn(Bucket) -> C,
+    ) -> Result<C::Response> {
         retry_on_conflict(|| async {
-            let Bucket { name, revision, .. } = self
-                .query_cluster(GetBucket {
-                    name: bucket.to_owned(),
-                })
-                .await?;
-            self.propose_to_cluster(SetAnonymousRead {
-                name,
-                revision,
-                anonymous_grant,
-            })
-            .await
+            let name = bucket.to_owned();
+            let entry = self.query_cluster(GetBucket { name }).await?;
+            self.propose_to_cluster(build_command(entry)).await
         })
         .await
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
 use super::schema::{ACCESS_KEYS, BUCKETS};
+use super::waveform_marks::{choose_initial_mark, suspend_marks};
 use crate::error::{Outcome, ensure_argument};
 use crate::recovery::check_recovery_epoch;
 use crate::request::{Command, Query};
@@ -21,9 +22,35 @@ fn load_bucket(view: &ReadView, name: &str) -> Outcome<Bucket> {
     Ok(BUCKETS.get(view, name)?.ok_or(Rejection::NoSuchBucket)?)
 }
 
-fn store_bucket(transaction: &mut Transaction, bucket: &Bucket) -> Outcome<()> {
+pub(super) fn store_bucket(transaction: &mut Transaction, bucket: &Bucket) -> Outcome<()> {
     BUCKETS.put(transaction, &bucket.name, bucket)?;
     record_change(transaction, Entity::Bucket(bucket.name.clone()))
+}
+
+/// Applies `change` if the bucket has `revision`. Otherwise `change` must already be in effect.
+pub(super) fn update_bucket(
+    transaction: &mut Transaction,
+    name: &str,
+    revision: u64,
+    change: impl FnOnce(&mut Bucket),
+) -> Outcome<()> {
+    let stored = load_bucket(transaction, name)?;
+    let mut bucket = stored.clone();
+    change(&mut bucket);
+    if stored.revision == revision {
+        // The revision also increases when the value stays, to fence an opposite request that
+        // timed out and is still in flight.
+        bucket.revision += 1;
+        store_bucket(transaction, &bucket)?;
+    } else if bucket != stored {
+        return Err(Rejection::Conflict.into());
+    }
+    Ok(())
+}
+
+/// Returns whether a recovery has ever restored this group.
+pub(super) fn was_recovered(view: &ReadView) -> Outcome<bool> {
+    Ok(!SUSPENDED_ACCESS.scan_page(view, (), (), 1)?.is_empty())
 }
 
 fn load_access_key(view: &ReadView, id: &str) -> Outcome<AccessKey> {
@@ -58,6 +85,7 @@ impl Command for CreateBucket {
             created_at,
             anonymous_grant: None,
             revision: 1,
+            waveform_mark: choose_initial_mark(transaction)?,
         };
         store_bucket(transaction, &bucket)?;
         Ok(bucket)
@@ -88,17 +116,9 @@ impl Command for SetAnonymousRead {
     type Response = ();
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
-        let mut bucket = load_bucket(transaction, &self.name)?;
-        if bucket.revision == self.revision {
-            // The revision also increases when the value stays, to fence an opposite request that
-            // timed out and is still in flight.
-            bucket.revision += 1;
+        update_bucket(transaction, &self.name, self.revision, |bucket| {
             bucket.anonymous_grant = self.anonymous_grant;
-            store_bucket(transaction, &bucket)?;
-        } else if bucket.anonymous_grant != self.anonymous_grant {
-            return Err(Rejection::Conflict.into());
-        }
-        Ok(())
+        })
     }
 }
 
@@ -166,7 +186,7 @@ pub struct SuspendedAccess {
     pub public_buckets: Vec<String>,
 }
 
-/// Suspends every key and withdraws every anonymous grant of a restored group.
+/// Suspends every key and waveform mark, and withdraws every anonymous grant, of a restored group.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SuspendAccess {
     pub recovery_epoch: u32,
@@ -178,6 +198,8 @@ impl Command for SuspendAccess {
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<SuspendedAccess> {
         check_recovery_epoch(transaction, self.recovery_epoch)?;
+        // An earlier run of this recovery may have found only format 1.
+        suspend_marks(transaction)?;
         if let Some(access) = SUSPENDED_ACCESS.get(transaction, self.recovery_epoch)? {
             return Ok(access);
         }

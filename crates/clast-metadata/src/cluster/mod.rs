@@ -19,6 +19,7 @@ pub(crate) mod stuck_volumes;
 pub(crate) mod types;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
+pub(crate) mod waveform_marks;
 
 use access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
@@ -44,6 +45,7 @@ use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
     SetTemplateMatrix,
 };
+use waveform_marks::SetWaveformMark;
 
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 
@@ -81,6 +83,7 @@ crate::request::define_machine! {
         AbortRepair,
         CreateBucket,
         SetAnonymousRead,
+        SetWaveformMark,
         CreateAccessKey,
         RevokeAccessKey,
         ResumeAccessKey,

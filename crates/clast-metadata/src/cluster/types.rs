@@ -12,6 +12,8 @@ use clast_planner::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::waveform_marks::WaveformMark;
+
 /// What a starting node reports. Its name and site come from its certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRegistration {
@@ -204,6 +206,9 @@ pub struct Bucket {
     pub anonymous_grant: Option<Hash>,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
+    /// Whether the bucket is served at `/fdsnws/`.
+    #[serde(default, skip_serializing_if = "WaveformMark::is_unreviewed")]
+    pub waveform_mark: WaveformMark,
 }
 
 /// A level of access to a bucket. A higher level includes the lower.

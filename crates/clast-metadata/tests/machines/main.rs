@@ -14,3 +14,4 @@ mod transport;
 mod uploads;
 mod volumes;
 mod watcher;
+mod waveform_marks;

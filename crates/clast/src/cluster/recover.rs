@@ -15,12 +15,14 @@ use clast_rpc::Bundle;
 use crate::dev::DevCluster;
 use crate::output::{OutputArguments, Report, escape_controls};
 use crate::server::resolve_address;
+use crate::waveform_service::describe_mark;
 
 const CLUSTER_RECOVERY_STEPS: &str = "
 The lost history may have withdrawn access, so only the keys in the gateways' admin_key_file work now.
   1. Run `clast key list`, revoke every key that must not work, and run `clast key resume --all`.
   2. Run `clast bucket anonymous-read BUCKET on` for each bucket that should be public.
-  3. Repeat recent certificate revocations, drains, quarantines and `clast cluster set`.";
+  3. Run `clast bucket waveforms BUCKET on` for each bucket that /fdsnws/ should serve, and `off` for the others above.
+  4. Repeat recent certificate revocations, drains, quarantines and `clast cluster set`.";
 
 #[derive(Args)]
 pub struct RecoverArguments {
@@ -178,6 +180,13 @@ impl Report for RecoveryReport {
         }
         for bucket in &self.suspended.public_buckets {
             writeln!(output, "No longer public\ts3://{bucket}")?;
+        }
+        for (bucket, &mark) in &self.waveform_marks {
+            writeln!(
+                output,
+                "Mark to confirm\ts3://{bucket}: {}",
+                describe_mark(mark)
+            )?;
         }
         if self.is_complete && self.recovered_groups.iter().any(|group| group == "cluster") {
             writeln!(output, "{CLUSTER_RECOVERY_STEPS}")?;

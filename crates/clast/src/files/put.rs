@@ -17,6 +17,7 @@ use walkdir::{DirEntry, WalkDir};
 use super::ObjectUrl;
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use super::verify::has_same_content;
+use crate::waveform_service::UnservedDetector;
 
 const MAX_PART_COUNT: u64 = 10_000;
 
@@ -47,9 +48,18 @@ impl PutArguments {
                 Err(error) => entries.push(Err(anyhow!("{error}"))),
             }
         }
-        self.transfer
-            .transfer_files(client, entries, upload_file)
-            .await
+        let detector = UnservedDetector::default();
+        let store_file = async |context: &TransferContext, file: &FileTransfer| {
+            let outcome = upload_file(context, file).await?;
+            detector.examine_file(&context.client, &file.url).await;
+            Ok(outcome)
+        };
+        let result = self
+            .transfer
+            .transfer_files(client, entries, store_file)
+            .await;
+        detector.print_warning();
+        result
     }
 
     fn plan_file(&self, entry: DirEntry) -> anyhow::Result<FileTransfer> {

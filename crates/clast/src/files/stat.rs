@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use super::ObjectUrl;
 use crate::output::{Report, ReportArguments};
+use crate::waveform_service::{WaveformService, fetch_index};
 
 #[derive(Args)]
 pub struct StatArguments {
@@ -24,15 +25,21 @@ impl StatArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.report.connection.create_client()?;
         let stat = self.url.fetch_stat(&client).await?;
-        let query = [("bucket", &*self.url.bucket), ("key", &self.url.key)];
         // The volumes of a file matter most when they, and so its index, cannot be read.
-        let index = client.get_report("waveforms/index", &query).await;
+        let index = fetch_index(&client, &self.url).await;
         let waveform_index = index
             .inspect_err(|error| eprintln!("warning: cannot read the time index: {error}"))
             .ok();
+        let waveform_service = match &waveform_index {
+            Some(index) if index.record_count > 0 => {
+                WaveformService::fetch_or_warn(&client, &self.url.bucket).await
+            }
+            _ => None,
+        };
         self.report.output.print_report(&FileReport {
             stat,
             waveform_index,
+            waveform_service,
         })
     }
 }
@@ -42,11 +49,16 @@ struct FileReport {
     #[serde(flatten)]
     stat: StatReport,
     waveform_index: Option<IndexReport>,
+    /// Present if the file has miniSEED records.
+    waveform_service: Option<WaveformService>,
 }
 
 impl Report for FileReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         self.stat.write_text(output)?;
+        if let Some(service) = &self.waveform_service {
+            service.write_text(output)?;
+        }
         self.waveform_index
             .iter()
             .try_for_each(|index| index.write_text(output))

@@ -1,15 +1,19 @@
 //! `clast bucket`.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Subcommand};
-use clast_client::BucketEntry;
+use clast_client::{BucketEntry, Client};
 use clast_gateway::SetAnonymousRead;
+use clast_gateway::waveform::{MarkCommand, MarkReport};
+use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{Report, ReportArguments};
+use crate::waveform_service::{MARK_PATH, WaveformService, describe_mark, warn_of_unknown_marks};
 
 #[derive(Subcommand)]
 pub enum BucketCommand {
@@ -21,7 +25,7 @@ pub enum BucketCommand {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
-    /// List the buckets
+    /// List the buckets, and where their miniSEED is served
     List(ReportArguments),
     /// Show or set whether anyone may get and list a bucket's files without credentials
     AnonymousRead {
@@ -34,9 +38,23 @@ pub enum BucketCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Show or set whether a bucket's miniSEED is served at /fdsnws/
+    ///
+    /// Whoever may write to such a bucket can override the records of the others. Every bucket is also served alone at a
+    /// base URL of its own, which this command shows.
+    Waveforms {
+        /// BUCKET or s3://BUCKET
+        #[arg(value_parser = parse_bucket)]
+        bucket: String,
+        /// The new setting
+        #[arg(value_name = "on|off", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        waveforms: Option<bool>,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
 }
 
-pub(super) fn parse_bucket(text: &str) -> anyhow::Result<String> {
+pub fn parse_bucket(text: &str) -> anyhow::Result<String> {
     let bucket = text.trim_start_matches("s3://").trim_end_matches('/');
     ensure!(
         !bucket.is_empty() && !bucket.contains('/'),
@@ -71,17 +89,72 @@ impl BucketCommand {
                 };
                 report.output.print_report(&setting)
             }
+            Self::Waveforms {
+                bucket,
+                waveforms,
+                report,
+            } => {
+                let client = report.connection.create_client()?;
+                let service = match waveforms {
+                    Some(waveforms) => {
+                        let command = MarkCommand { bucket, waveforms };
+                        WaveformService::new(
+                            &client,
+                            client.post_command(MARK_PATH, &command).await?,
+                        )
+                    }
+                    None => WaveformService::fetch(&client, &bucket).await?,
+                };
+                report.output.print_report(&service)
+            }
             Self::List(report) => report
                 .output
-                .print_report(&report.connection.create_client()?.list_buckets().await?),
+                .print_report(&list_buckets(&report.connection.create_client()?).await?),
         }
     }
 }
 
-impl Report for Vec<BucketEntry> {
+#[derive(Serialize)]
+struct BucketRow {
+    #[serde(flatten)]
+    entry: BucketEntry,
+    /// `None` if the gateway does not report marks.
+    #[serde(flatten)]
+    service: Option<WaveformService>,
+}
+
+async fn list_buckets(client: &Client) -> anyhow::Result<Vec<BucketRow>> {
+    let entries = client.list_buckets().await?;
+    let marks = client.get_report::<Vec<MarkReport>>("buckets", &[]).await;
+    let marks = marks.inspect_err(warn_of_unknown_marks).unwrap_or_default();
+    let mut marks: HashMap<_, _> = marks
+        .into_iter()
+        .map(|mark| (mark.bucket.clone(), mark))
+        .collect();
+    let rows = entries.into_iter().map(|entry| BucketRow {
+        service: marks
+            .remove(&entry.name)
+            .map(|mark| WaveformService::new(client, mark)),
+        entry,
+    });
+    Ok(rows.collect())
+}
+
+impl Report for Vec<BucketRow> {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        self.iter()
-            .try_for_each(|bucket| writeln!(output, "{}\t{}", bucket.creation_date, bucket.name))
+        for BucketRow { entry, service } in self {
+            write!(output, "{}\t{}", entry.creation_date, entry.name)?;
+            if let Some(service) = service {
+                write!(
+                    output,
+                    "\tminiSEED {}\t{}",
+                    describe_mark(service.report.mark),
+                    service.base_url
+                )?;
+            }
+            writeln!(output)?;
+        }
+        Ok(())
     }
 }
 

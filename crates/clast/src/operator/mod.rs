@@ -7,7 +7,7 @@ mod scrub;
 mod status;
 mod volume;
 
-pub use bucket::BucketCommand;
+pub use bucket::{BucketCommand, parse_bucket};
 pub use integrity::IntegrityCommand;
 pub use key::KeyCommand;
 pub use scrub::ScrubArguments;

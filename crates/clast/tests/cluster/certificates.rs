@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use clast_codec::Profile;
@@ -17,16 +18,23 @@ use crate::restarts::read_slot_files;
 const BUCKET: &str = "certificates";
 const OBJECT_LENGTH: usize = 600_000;
 
-fn create_rpc_client(cluster: &TestCluster, name: &str) -> Client {
-    let path = cluster.directory().join(format!("credentials/{name}.toml"));
-    Client::new(&Bundle::load(&path).unwrap(), TransportConfig::default())
+pub fn load_bundle(cluster: &TestCluster, name: &str) -> Bundle {
+    Bundle::load(&cluster.directory().join(format!("credentials/{name}.toml"))).unwrap()
+}
+
+pub fn create_rpc_client(cluster: &TestCluster, name: &str) -> Client {
+    Client::new(&load_bundle(cluster, name), TransportConfig::default())
+}
+
+pub fn get_node_address(cluster: &TestCluster, name: &str) -> SocketAddr {
+    let path = cluster.directory().join(format!("config/{name}.toml"));
+    let config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    config["listen"].as_str().unwrap().parse().unwrap()
 }
 
 /// Makes a call that only gateways may make, and returns its error message, if any.
 async fn probe_node(cluster: &TestCluster, client: &Client, name: &str) -> Result<(), String> {
-    let path = cluster.directory().join(format!("config/{name}.toml"));
-    let config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
-    let peer = Peer::new(name, config["listen"].as_str().unwrap().parse().unwrap());
+    let peer = Peer::new(name, get_node_address(cluster, name));
     let call = client.call(&peer, &Probe, Payload::empty(), Duration::from_secs(60));
     call.await.map(drop).map_err(|error| error.to_string())
 }

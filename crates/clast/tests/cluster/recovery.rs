@@ -1,5 +1,7 @@
 //! `clast cluster recover`, after most voters of a group have lost their replicas.
 
+mod bucket_names;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -359,6 +361,7 @@ async fn groups_without_a_survivor_are_rebuilt_by_an_interrupted_recovery() {
         cluster.wait_until_repaired().await;
     }
     cluster.run_command(&["bucket", "anonymous-read", "waveforms", "on"]);
+    cluster.run_command(&["bucket", "waveforms", "waveforms", "on"]);
     let query = Request::new(Method::GET, "/fdsnws/dataselect/1/query")
         .with_query("station", "STA01")
         .with_query("start", "2024-01-01")
