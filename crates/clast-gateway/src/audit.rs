@@ -129,6 +129,7 @@ pub async fn audit_batch(
             write_epochs: subject.volume.write_epochs.clone(),
         },
         seed: AuditSeed::generate(),
+        omits_proof: false,
     };
     let (report, proof) = context
         .rpc

@@ -19,7 +19,9 @@ mod watcher;
 
 use std::sync::Arc;
 
+pub use catalog::backfill::{BackfillCursor, BackfillPage};
 pub use catalog::chunk_ref::ChunkRef;
+pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::RestoreOutcome;
 pub use catalog::secondary::{Exclusion, ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::types::*;

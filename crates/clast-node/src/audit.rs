@@ -10,13 +10,13 @@ use crate::store::{RecordScanner, ScanEntry};
 const FOLD_RECORD_COUNT: usize = 8;
 
 /// Folds the valid records that start before `stop_offset`, and returns the report and the proof.
-/// Blocks.
+/// Without a `seed` the proof is empty. Blocks.
 pub fn build_proof(
     mut scanner: RecordScanner,
     stop_offset: u64,
-    seed: &AuditSeed,
+    seed: Option<&AuditSeed>,
 ) -> Result<(AuditReport, Vec<u8>), SlotError> {
-    let mut prover = AuditProver::new(seed);
+    let mut prover = seed.map(AuditProver::new);
     let (mut records, mut damaged, mut unfolded) = (Vec::new(), Vec::new(), Vec::new());
     let (mut key_id, mut key_change_offset) = (None, None);
     while records.len() + damaged.len() < MAX_AUDIT_ENTRY_COUNT
@@ -32,15 +32,20 @@ pub fn build_proof(
                     break;
                 }
                 records.push(*record.identity());
-                unfolded.push(record);
+                unfolded.extend(prover.is_some().then_some(record));
             }
         }
-        if unfolded.len() == FOLD_RECORD_COUNT {
-            fold_records(&mut prover, &unfolded);
+        if let Some(prover) = &mut prover
+            && unfolded.len() == FOLD_RECORD_COUNT
+        {
+            fold_records(prover, &unfolded);
             unfolded.clear();
         }
     }
-    fold_records(&mut prover, &unfolded);
+    let proof = prover.map(|mut prover| {
+        fold_records(&mut prover, &unfolded);
+        prover.finish()
+    });
     let end = key_change_offset.unwrap_or(scanner.position());
     Ok((
         AuditReport {
@@ -48,7 +53,7 @@ pub fn build_proof(
             records,
             damaged,
         },
-        prover.finish(),
+        proof.unwrap_or_default(),
     ))
 }
 

@@ -280,6 +280,7 @@ impl StorageNode {
             row,
             span,
             seed,
+            omits_proof,
         } = request;
         let slot = self.get_slot(slot_file)?;
         let validator =
@@ -287,7 +288,11 @@ impl StorageNode {
         run_blocking(move || {
             let file = slot.reopen_file()?;
             let scanner = RecordScanner::new(slot, file, validator, span.range.clone());
-            audit::build_proof(scanner, span.get_stop_offset(), &seed)
+            audit::build_proof(
+                scanner,
+                span.get_stop_offset(),
+                (!omits_proof).then_some(&seed),
+            )
         })
         .await
     }

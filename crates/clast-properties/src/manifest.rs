@@ -63,6 +63,8 @@ fn build_manifest() -> Vec<u8> {
         write_id: Default::default(),
         attributes: Default::default(),
         attachments: Vec::new(),
+        revision: 0,
+        attachment_revision: 0,
         mac: [0; 32],
     })
 }

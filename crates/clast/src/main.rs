@@ -48,7 +48,7 @@ enum Command {
     Ls(files::ListArguments),
     /// Show a file's size, hashes and volumes
     Stat(files::StatArguments),
-    /// Check that a local file has the content hash of a stored file
+    /// Check that a stored file is readable and has the content of a local file
     Verify(files::VerifyArguments),
     /// Fetch waveforms by channel and time, and hide superseded files
     #[command(subcommand)]

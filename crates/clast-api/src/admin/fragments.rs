@@ -22,9 +22,9 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     let chunk_index: usize = parse_index(request, "chunk")?;
     let slot = SlotIndex(parse_index(request, "slot")?);
     request.authorize_bucket(&bucket, Permission::Read).await?;
-    let chunks = &require_manifest(request.gateway, &bucket, &key)
-        .await?
-        .chunks;
+    let manifest = require_manifest(request.gateway, &bucket, &key).await?;
+    let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
+    let chunks = &manifest.chunks;
     let chunk = chunks.get(chunk_index).ok_or_else(|| {
         let count = chunks.len();
         s3_error!(
@@ -44,7 +44,7 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     ))
 }
 
-fn parse_index<T: FromStr>(request: &AdminRequest<'_>, name: &str) -> S3Result<T> {
+pub(super) fn parse_index<T: FromStr>(request: &AdminRequest<'_>, name: &str) -> S3Result<T> {
     let text = request.get_parameter(name)?;
     text.parse()
         .map_err(|_| s3_error!(InvalidArgument, "{name} is {text:?}, which is not an index"))

@@ -36,6 +36,7 @@ pub(crate) const PATH_PREFIX: &str = "/clast-admin/v1/";
 async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Result<HttpResponse> {
     match (request.method(), &request.split_path()[..]) {
         ("GET", ["fragment"]) => fragments::export_fragment(request).await,
+        ("GET", ["inspection"]) => objects::inspect_object(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
         ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn, None).await,
         ("GET", ["waveforms", "buckets", bucket]) => {

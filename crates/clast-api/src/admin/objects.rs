@@ -5,14 +5,26 @@ use std::sync::Arc;
 use clast_metadata::Manifest;
 use s3s::{HttpResponse, S3Result};
 
+use super::fragments::parse_index;
 use super::{AdminRequest, encode_report};
 use crate::s3::auth::Requirement;
 use crate::s3::bucket::require_bucket;
+use crate::s3::error::MapS3Error;
 use crate::s3::get::require_manifest;
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;
     encode_report(&request.gateway.describe_object(&manifest))
+}
+
+/// Has the holders verify the object's chunks, starting at the index in the parameter `chunk`.
+pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let first_chunk = parse_index(request, "chunk")?;
+    let name = find_manifest(request).await?.get_name();
+    let caller = request.authorize(Requirement::AnyKey).await?;
+    let objects = request.gateway.objects();
+    let report = objects.inspect_object(&name, first_chunk, &caller.id).await;
+    encode_report(&report.map_s3_error()?)
 }
 
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.
@@ -21,5 +33,6 @@ pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Ma
     let key = request.get_parameter("key")?;
     request.authorize(Requirement::ReadObjects(&bucket)).await?;
     require_bucket(request.gateway, &bucket).await?;
-    require_manifest(request.gateway, &bucket, &key).await
+    let manifest = require_manifest(request.gateway, &bucket, &key).await?;
+    Ok(request.gateway.objects().refresh_manifest(&manifest).await)
 }

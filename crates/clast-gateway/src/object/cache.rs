@@ -73,8 +73,10 @@ impl ManifestCache {
         self.0.get(&BorrowedName(bucket, key))
     }
 
-    pub(super) fn insert(&self, manifest: Arc<Manifest>) {
+    pub(super) fn insert(&self, manifest: Manifest) -> Arc<Manifest> {
         let name = (manifest.bucket.clone(), manifest.key.clone());
-        self.0.insert(name, manifest);
+        let manifest = Arc::new(manifest);
+        self.0.insert(name, Arc::clone(&manifest));
+        manifest
     }
 }

@@ -1,23 +1,32 @@
-//! The steps of I8 that follow the commit of an object's chunks: check their volumes, insert the
-//! manifest if the key is absent, and commit a copy of the winning manifest.
+//! The steps of I8 that follow the commit of an object's chunks: check their holders, reserve the key
+//! if it is absent, and publish the winning manifest.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use clast_codec::hash_file;
 use clast_metadata::{
-    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError, ObjectAttributes, UniqueId,
-    UploadRef,
+    ChunkRef, CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
+    ObjectAttributes, Reservation, SecondaryRow, UniqueId,
 };
 use clast_planner::Timestamp;
 
-use super::comparison::Fingerprint;
+use super::redundancy::Evidence;
 use super::{ObjectError, Objects, mac, validate_key};
 use crate::compute::start_detached_task;
 use crate::release::PendingChunk;
 use crate::waveform::derive_rows;
 use crate::waveform::ingest::StoredIndex;
 use crate::write::Content;
+
+/// Holders can fail and other requests can change the key during a step, which is then repeated.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
+
+pub(super) fn describe_exhausted_attempts() -> ObjectError {
+    ObjectError::Unavailable(format!(
+        "holders failed or another request changed the key during each of {MAX_ATTEMPT_COUNT} attempts"
+    ))
+}
 
 /// An object that may be acknowledged.
 #[derive(Debug)]
@@ -42,17 +51,12 @@ pub(super) struct Draft<'name> {
     pub(super) index: StoredIndex,
 }
 
-/// How the chunks of a draft were written.
-pub(super) enum Origin {
-    /// By the current request.
-    Request { started_at: Instant },
-    /// For the source of a copy.
-    Copy,
-    /// As the `parts`, given by number and ID, of a multipart upload.
-    Upload {
-        upload: UploadRef,
-        parts: Vec<(u32, UniqueId)>,
-    },
+/// A manifest that the catalog has not accepted yet.
+pub(super) struct Proposal {
+    pub(super) manifest: Manifest,
+    /// The chunks that the current request wrote. Dropping them releases their space.
+    pub(super) owned_chunks: Vec<PendingChunk>,
+    pub(super) secondary_rows: Vec<SecondaryRow>,
 }
 
 impl Objects {
@@ -77,116 +81,151 @@ impl Objects {
             attributes,
             index: content.index,
         };
-        let started_at = content.started_at;
-        self.commit_draft(draft, Origin::Request { started_at })
-            .await
+        let evidence = Evidence::ConfirmedSince(content.started_at);
+        self.commit_draft(draft, evidence, None).await
     }
 
+    /// `evidence` is about the chunks of `draft`, and `completed` is the upload that it closes.
     pub(super) async fn commit_draft(
         &self,
-        mut draft: Draft<'_>,
-        origin: Origin,
+        draft: Draft<'_>,
+        mut evidence: Evidence,
+        completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
-        if draft.chunks.len() > MAX_CHUNK_COUNT {
-            let size = draft.part_sizes.iter().sum();
-            return Err(ObjectError::ObjectTooLarge { size });
+        let mut proposal = draft.into_proposal().await?;
+        // P1 holds at the acknowledgement, which can be hours after the first chunk was stored.
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let (chunks, check_time) = (proposal.manifest.iter_chunks().collect(), Instant::now());
+            let degraded = self.find_degraded_chunks(chunks, evidence).await?;
+            if degraded.is_empty() {
+                // A client that disconnects now does not delay the publication or a restoration.
+                let commit = self.clone().commit_proposal(proposal, completed);
+                return start_detached_task(commit).await;
+            }
+            evidence = Evidence::ConfirmedSince(check_time);
+            let relocation = self.relocate_chunks(&mut proposal.manifest, &degraded, None);
+            proposal.owned_chunks.extend(relocation.await?);
         }
-        self.check_copy_retries()?;
-        let acknowledged_since = match origin {
-            Origin::Request { started_at } => Some(started_at),
-            Origin::Copy | Origin::Upload { .. } => None,
-        };
-        let mut owned_chunks = std::mem::take(&mut draft.pending_chunks);
-        owned_chunks.append(&mut draft.index.pending_chunks);
-        let relocation = self.relocate_draft(&mut draft, acknowledged_since);
-        owned_chunks.extend(relocation.await?);
-
-        let secondary_rows = derive_rows(draft.index.directory.take()).await?;
-        let manifest = self.build_manifest(draft);
-        let proposed = Fingerprint {
-            content_hash: manifest.content_hash,
-            part_sizes: manifest.part_sizes.clone(),
-            crc64: manifest.crc64,
-        };
-        let insert = ManifestInsert {
-            manifest,
-            // From here on the catalog decides which of them are released.
-            owned_chunks: owned_chunks
-                .into_iter()
-                .map(PendingChunk::into_retained)
-                .collect(),
-            secondary_rows,
-        };
-        // A client that disconnects now must not leave a manifest without a copy.
-        let committed = start_detached_task(self.clone().insert_manifest(insert, origin)).await?;
-        if !committed.created {
-            self.confirm_winner(&committed.manifest, &proposed).await?;
-        }
-        Ok(committed)
+        Err(describe_exhausted_attempts())
     }
 
-    /// Returns the key's manifest. If that is the one in `insert`, its copy is committed too.
-    async fn insert_manifest(
+    async fn commit_proposal(
         self,
-        insert: ManifestInsert,
-        origin: Origin,
+        mut proposal: Proposal,
+        completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
-        let proposed = &insert.manifest;
-        let (bucket, key, write_id) = (
-            proposed.bucket.clone(),
-            proposed.key.clone(),
-            proposed.write_id,
-        );
-        let metadata = &self.context.metadata;
-        let result = match origin {
-            Origin::Request { .. } | Origin::Copy => metadata.insert_manifest(insert).await,
-            Origin::Upload { upload, parts } => {
-                metadata.complete_upload(&upload, parts, insert).await
-            }
+        proposal.manifest.created_at = Timestamp::now();
+        if !self.can_reserve() {
+            return self.commit_in_format1(proposal, completed).await;
+        }
+        let check_time = Instant::now();
+        let state = self.reserve_key(&mut proposal, &completed).await?;
+        let created = state.manifest.write_id == proposal.manifest.write_id;
+        let manifest = if created {
+            let evidence = Evidence::ConfirmedSince(check_time);
+            self.ensure_durability(state, evidence, None).await?
+        } else {
+            self.repeat_write(state, proposal, completed).await?
         };
-        if let Err(MetadataError::Unavailable(_)) = result {
-            self.retry_uncertain_copy(&bucket, &key);
-        }
-        let winner = result?;
-        let created = winner.write_id == write_id;
-        let manifest = self.accept_manifest(&bucket, &key, winner)?;
-        if created {
-            let result = self.store_manifest_copy(&manifest, None).await;
-            result.inspect_err(|_| self.retry_manifest_copy(&bucket, &key))?;
-        }
         Ok(Committed { manifest, created })
     }
 
-    /// Prepares the acknowledgement of the write `proposed`, for which the catalog holds an earlier
-    /// write's `winner`. That write may have failed between its insert and its copy.
-    pub(super) async fn confirm_winner(
+    /// Returns the state of the key. If another write has won, `proposal` still owns its chunks.
+    async fn reserve_key(
         &self,
-        winner: &Manifest,
-        proposed: &Fingerprint,
-    ) -> Result<(), ObjectError> {
-        if !self.has_same_content(winner, proposed).await? {
-            return Err(ObjectError::Conflict);
+        proposal: &mut Proposal,
+        completed: &Option<CompletedParts>,
+    ) -> Result<KeyState, ObjectError> {
+        let (metadata, name) = (&self.context.metadata, proposal.manifest.get_name());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let insert = self.build_insert(proposal);
+            let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
+            let result = metadata.reserve_key(insert, completed.clone()).await;
+            // Each of these answers is final, so no duplicate of the command can succeed either.
+            let is_refused = match &result {
+                Ok(Reservation::Decided(state)) => state.manifest.write_id != write_id,
+                Ok(Reservation::SupersededChunks(_)) | Err(MetadataError::Rejected(_)) => true,
+                Err(_) => false,
+            };
+            if is_refused {
+                let track_chunk = |&chunk| self.context.abandoned_chunks.track_chunk(chunk);
+                proposal.owned_chunks = owned_chunks.iter().map(track_chunk).collect();
+            }
+            let superseded = match result? {
+                Reservation::Decided(state) => return self.authenticate_state(&name, *state),
+                Reservation::SupersededChunks(addresses) => addresses.into_iter().collect(),
+            };
+            let relocation = self.relocate_chunks(&mut proposal.manifest, &superseded, None);
+            proposal.owned_chunks.extend(relocation.await?);
         }
-        self.store_manifest_copy(winner, None).await
+        Err(describe_exhausted_attempts())
     }
 
-    fn build_manifest(&self, draft: Draft<'_>) -> Manifest {
-        let mut manifest = Manifest {
-            bucket: draft.bucket.to_owned(),
-            key: draft.key.to_owned(),
-            size: draft.part_sizes.iter().sum(),
-            content_hash: hash_file(draft.chunks.iter().map(|chunk| chunk.hash)),
-            crc64: draft.crc64,
-            etag: draft.etag,
-            part_sizes: draft.part_sizes,
-            chunks: draft.chunks.into(),
+    /// Answers `proposal`, whose key an earlier write has won. Until then the proposal keeps its
+    /// chunks and its upload stays open, because the key's own chunks may be unreadable.
+    async fn repeat_write(
+        &self,
+        state: KeyState,
+        mut proposal: Proposal,
+        completed: Option<CompletedParts>,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        // A conflict also tells the client that the key exists.
+        let state = self.publish_state(state).await?;
+        let (source, stored) = (&proposal.manifest, (&state.manifest).into());
+        let result = if self.has_same_content(source, &stored).await? {
+            let restoration = self.ensure_durability(state, Evidence::None, Some(source));
+            Ok(restoration.await?)
+        } else {
+            Err(ObjectError::Conflict)
+        };
+        if let Some(CompletedParts { upload, parts }) = completed {
+            // The key is taken, so this only closes the upload and releases its chunks.
+            let (metadata, insert) = (&self.context.metadata, self.build_insert(&mut proposal));
+            metadata.complete_upload(&upload, parts, insert).await?;
+        }
+        result
+    }
+
+    /// Signs `proposal` and takes its chunks. The catalog then decides which of them are released.
+    pub(super) fn build_insert(&self, proposal: &mut Proposal) -> ManifestInsert {
+        mac::sign_manifest(&self.context.keys.manifest_mac, &mut proposal.manifest);
+        let owned_chunks = proposal.owned_chunks.drain(..);
+        ManifestInsert {
+            manifest: proposal.manifest.clone(),
+            owned_chunks: owned_chunks.map(PendingChunk::into_retained).collect(),
+            secondary_rows: proposal.secondary_rows.clone(),
+        }
+    }
+}
+
+impl Draft<'_> {
+    async fn into_proposal(mut self) -> Result<Proposal, ObjectError> {
+        let size = self.part_sizes.iter().sum();
+        if self.chunks.len() > MAX_CHUNK_COUNT {
+            return Err(ObjectError::ObjectTooLarge { size });
+        }
+        self.pending_chunks.append(&mut self.index.pending_chunks);
+        let manifest = Manifest {
+            bucket: self.bucket.to_owned(),
+            key: self.key.to_owned(),
+            size,
+            content_hash: hash_file(self.chunks.iter().map(|chunk| chunk.hash)),
+            crc64: self.crc64,
+            etag: self.etag,
+            part_sizes: self.part_sizes,
+            chunks: self.chunks.into(),
             created_at: Timestamp::now(),
             write_id: UniqueId::generate(),
-            attributes: draft.attributes,
-            attachments: draft.index.attachments,
+            attributes: self.attributes,
+            attachments: self.index.attachments,
+            revision: 0,
+            attachment_revision: 0,
             mac: [0; 32],
         };
-        mac::sign_manifest(&self.context.keys.manifest_mac, &mut manifest);
-        manifest
+        Ok(Proposal {
+            manifest,
+            owned_chunks: self.pending_chunks,
+            secondary_rows: derive_rows(self.index.directory).await?,
+        })
     }
 }

@@ -1,8 +1,8 @@
 //! Decides whether a write to an existing key repeats its bytes.
 //!
 //! The content hash depends on part boundaries, and a CRC can be forged. When the hashes differ
-//! but size and CRC agree, the stored object is read and hashed with the new write's boundaries.
-//! The new write's chunks are not read, because the catalog may already have released them.
+//! but size and CRC agree, one of the two is read and hashed with the other's boundaries. That is
+//! the new write as long as it has its chunks, because the stored object may be unreadable.
 
 use bytes::Bytes;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
@@ -19,33 +19,43 @@ pub(super) struct Fingerprint {
     pub(super) crc64: u64,
 }
 
+impl From<&Manifest> for Fingerprint {
+    fn from(manifest: &Manifest) -> Self {
+        Self {
+            content_hash: manifest.content_hash,
+            part_sizes: manifest.part_sizes.clone(),
+            crc64: manifest.crc64,
+        }
+    }
+}
+
 impl Objects {
-    /// Returns whether the object `stored` has the bytes that `proposed` describes.
+    /// Returns whether `manifest` has the bytes that `expected` describes.
     pub(super) async fn has_same_content(
         &self,
-        stored: &Manifest,
-        proposed: &Fingerprint,
+        manifest: &Manifest,
+        expected: &Fingerprint,
     ) -> Result<bool, ObjectError> {
-        if stored.content_hash == proposed.content_hash {
+        if manifest.content_hash == expected.content_hash {
             return Ok(true);
         }
-        if stored.size != proposed.part_sizes.iter().sum::<u64>()
-            || stored.crc64 != proposed.crc64
-            || stored.part_sizes == proposed.part_sizes
+        if manifest.size != expected.part_sizes.iter().sum::<u64>()
+            || manifest.crc64 != expected.crc64
+            || manifest.part_sizes == expected.part_sizes
         {
             return Ok(false);
         }
-        Ok(self.hash_as_parts(stored, &proposed.part_sizes).await? == proposed.content_hash)
+        Ok(self.hash_as_parts(manifest, &expected.part_sizes).await? == expected.content_hash)
     }
 
-    /// Returns the content hash that `stored` would have if it had been uploaded as `part_sizes`.
+    /// Returns the content hash that `manifest` would have if it had been uploaded as `part_sizes`.
     async fn hash_as_parts(
         &self,
-        stored: &Manifest,
+        manifest: &Manifest,
         part_sizes: &[u64],
     ) -> Result<Hash, ObjectError> {
         let profile = self.context.profile;
-        let mut stored_chunks = stored.chunks.iter();
+        let mut chunks = manifest.chunks.iter();
         let mut unconsumed = Bytes::new();
         let mut chunk_hashes = Vec::new();
         for &part_size in part_sizes {
@@ -55,7 +65,7 @@ impl Objects {
                 let mut chunk = Vec::with_capacity(length);
                 while chunk.len() < length {
                     if unconsumed.is_empty() {
-                        let next = stored_chunks.next().ok_or(ObjectError::Conflict)?;
+                        let next = chunks.next().ok_or(ObjectError::Conflict)?;
                         unconsumed = self.reader.read_chunk(next).await?;
                     }
                     let copied_length = unconsumed.len().min(length - chunk.len());

@@ -1,13 +1,15 @@
-//! Server-side copies. Manifests are permanent, so a copy can share the chunks of its source.
+//! Server-side copies, which share the chunks of their source unless those are degraded.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Manifest, ObjectAttributes};
 use clast_planner::split_range;
 use futures::TryStreamExt;
 
-use super::commit::{Draft, Origin};
+use super::commit::Draft;
+use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, validate_key};
 use crate::compute::run_job;
 use crate::read::ReadError;
@@ -18,15 +20,16 @@ use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError};
 impl Objects {
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
     ///
-    /// No data moves, except for chunks on degraded volumes (P1).
+    /// No data moves, except for degraded chunks (P1).
     pub async fn copy_object(
         &self,
-        source: &Manifest,
+        source: &Arc<Manifest>,
         bucket: &str,
         key: &str,
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         validate_key(key)?;
+        let source = &self.refresh_manifest(source).await;
         let draft = Draft {
             bucket,
             key,
@@ -42,7 +45,7 @@ impl Objects {
             etag: source.etag.clone(),
             attributes,
         };
-        self.commit_draft(draft, Origin::Copy).await
+        self.commit_draft(draft, Evidence::None, None).await
     }
 
     /// Shows the content of `source` to `observer`.
@@ -68,7 +71,7 @@ impl Objects {
     /// Like [`Self::write_content`], with `range` of `source` as the body.
     ///
     /// The range is always read, for `observer`. It is stored again only if its chunk boundaries
-    /// differ from those of the source.
+    /// differ from those of the source, or one of its chunks is degraded.
     pub async fn copy_content<O: ContentObserver>(
         &self,
         source: &Manifest,
@@ -76,6 +79,7 @@ impl Objects {
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<ReadError>> {
+        let shared_chunks = self.find_sharable_chunks(source, range.clone()).await;
         let body = self
             .reader
             .read_range(source.chunks.clone(), range.clone(), access_key)
@@ -84,13 +88,20 @@ impl Objects {
         let request = ContentRequest {
             size: range.end - range.start,
             access_key,
-            shared_chunks: find_aligned_chunks(
-                &source.chunks,
-                range,
-                self.context.profile.chunk_size(),
-            ),
+            shared_chunks,
         };
         self.writer.write_content(body, request, observer).await
+    }
+
+    /// Returns the chunks of `range`, if they are aligned with it and none is degraded (P1).
+    async fn find_sharable_chunks(
+        &self,
+        source: &Manifest,
+        range: Range<u64>,
+    ) -> Option<Vec<ChunkRef>> {
+        let chunks = find_aligned_chunks(&source.chunks, range, self.context.profile.chunk_size())?;
+        let degraded = self.find_degraded_chunks(chunks.clone(), Evidence::None);
+        degraded.await.ok()?.is_empty().then_some(chunks)
     }
 }
 

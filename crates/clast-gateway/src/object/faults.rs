@@ -1,8 +1,11 @@
-//! A planted bug of the `fault-injection` build, which shows that the history checker can fail.
+//! Faults of the `fault-injection` build: failed steps of a write, and a planted bug which shows that
+//! the history checker can fail.
 
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+
+use super::ObjectError;
 
 static ABSENT_KEYS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
@@ -12,4 +15,12 @@ pub(super) fn cache_absence<T>(key: &str, manifest: Option<T>) -> Option<T> {
         ABSENT_KEYS.lock().insert(key.to_owned());
     }
     manifest.filter(|_| !ABSENT_KEYS.lock().contains(key))
+}
+
+/// Fails while the fault `name` is set.
+pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
+    if clast_faults::is_fault_set(name) {
+        return Err(ObjectError::Unavailable(format!("injected fault {name}")));
+    }
+    Ok(())
 }

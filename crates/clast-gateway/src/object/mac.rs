@@ -65,6 +65,8 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         write_id,
         attributes,
         attachments,
+        revision,
+        attachment_revision,
         mac: _,
     } = manifest;
     let ObjectAttributes {
@@ -83,6 +85,10 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     input.add_map(user_metadata);
     input.add_checksum(checksum);
     input.add_attachments(attachments);
+    // A first revision has the MAC of format 1.
+    if (*revision, *attachment_revision) != (0, 0) {
+        input.add_numbers(&[*revision, *attachment_revision]);
+    }
     input.0.finalize()
 }
 
@@ -212,6 +218,8 @@ mod tests {
             write_id: UniqueId::generate(),
             attributes: ObjectAttributes::default(),
             attachments: Vec::new(),
+            revision: 0,
+            attachment_revision: 0,
             mac: [0; 32],
         };
         sign_manifest(&MAC_KEY, &mut manifest);
@@ -219,7 +227,9 @@ mod tests {
         assert!(verify_manifest(&MAC_KEY, "ab", "other", &manifest).is_err());
         assert!(verify_manifest(&[8; 32], "ab", "c", &manifest).is_err());
 
-        let alterations: [fn(&mut Manifest); 4] = [
+        let alterations: [fn(&mut Manifest); 6] = [
+            |manifest| manifest.revision = 1,
+            |manifest| manifest.attachment_revision = 1,
             |manifest| (manifest.bucket, manifest.key) = ("a".into(), "bc".into()),
             |manifest| manifest.size = 1,
             |manifest| manifest.chunks = [build_chunk(2), build_chunk(1)].into(),

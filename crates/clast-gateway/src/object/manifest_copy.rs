@@ -1,9 +1,10 @@
 //! Copies manifests into volumes, from which a lost catalog can be rebuilt (I8).
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{Exclusion, Manifest};
+use clast_metadata::{ChunkRef, Exclusion, Manifest};
 use clast_node::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
@@ -35,30 +36,30 @@ struct ManifestSegment {
 pub struct ManifestCopy {
     /// The key's manifest.
     pub manifest: Manifest,
-    /// Present if the copy was stored for a change of the object's exclusion from time queries.
+    /// Present if the object's exclusion from time queries had ever been changed.
     pub exclusion: Option<Exclusion>,
+    /// The number of chunks that the copy takes.
+    pub segment_count: usize,
 }
 
 impl Objects {
-    /// Returns once a copy of `manifest` and `exclusion` is committed.
-    pub(crate) async fn store_manifest_copy(
+    /// Commits a copy of `manifest` and `exclusion`, and returns its chunks.
+    pub(super) async fn store_manifest_copy(
         &self,
         manifest: &Manifest,
-        exclusion: Option<Exclusion>,
-    ) -> Result<(), ObjectError> {
+        exclusion: Exclusion,
+    ) -> Result<Arc<[ChunkRef]>, ObjectError> {
         #[cfg(feature = "fault-injection")]
-        if clast_faults::is_fault_set("fail_manifest_copy") {
-            return Err(ObjectError::Unavailable("injected fault".to_owned()));
-        }
-        let chunk_size = self.context.profile.chunk_size();
+        super::faults::check_fault("fail_manifest_copy")?;
+        let exclusion = (exclusion != Exclusion::default()).then_some(exclusion);
+        let (chunk_size, mut chunks) = (self.context.profile.chunk_size(), Vec::new());
         for segment in encode_segments(&encode(manifest).into(), exclusion, chunk_size) {
             let reservation = self.writer.reserve_memory(segment.len()).await?;
             let data = reservation.attach_bytes(segment);
-            self.writer
-                .store_chunk(ChunkKind::ManifestCopy, data)
-                .await?;
+            let store = self.writer.store_chunk(ChunkKind::ManifestCopy, data);
+            chunks.push(store.await?);
         }
-        Ok(())
+        Ok(chunks.into())
     }
 }
 
@@ -108,6 +109,7 @@ impl ManifestAssembler {
         Ok(Some(ManifestCopy {
             manifest,
             exclusion: segment.exclusion,
+            segment_count: segment.count,
         }))
     }
 }

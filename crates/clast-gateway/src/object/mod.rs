@@ -1,45 +1,55 @@
 //! Objects: gives stored content a name in the catalog, and finds it again.
 //!
-//! Keys are write-once, so a manifest is cached without invalidation. The absence of a key and
-//! listings can change, so they are always linearizable reads (P3).
+//! Keys are write-once, so a cached manifest always has the right content. If a later revision has
+//! replaced its chunks, the read path finds the replacements. The absence of a key and listings can
+//! change, so they are always linearizable reads (P3).
 
 mod cache;
 mod commit;
 mod comparison;
 mod copy;
-mod copy_retries;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod format1;
+mod inspection;
 mod mac;
+mod maintenance;
 mod manifest_copy;
 mod multipart;
+mod publication;
+mod redundancy;
 mod relocation;
+mod restoration;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_metadata::{ListRequest, Listing, Manifest, ObjectSummary};
+use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary};
+use clast_rpc::FormatVersion;
 use futures::Stream;
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
 use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;
 pub use self::error::ObjectError;
+pub use self::inspection::InspectionReport;
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{
     Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
 };
 use crate::context::Context;
-use crate::read::Reader;
+use crate::read::{Reader, is_released};
 use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, Writer};
 
 /// The longest key in bytes of UTF-8, as in S3.
 pub const MAX_KEY_LENGTH: usize = 1024;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(3);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Checks that `key` has 1 to [`MAX_KEY_LENGTH`] bytes.
 pub fn validate_key(key: &str) -> Result<(), ObjectError> {
@@ -57,18 +67,27 @@ pub struct Objects {
     reader: Reader,
     manifests: Arc<ManifestCache>,
     copy_retries: TaskTracker,
+    check_permits: Arc<Semaphore>,
 }
 
 impl Objects {
-    /// Creates the object layer on top of the write and read paths.
+    /// Creates the object layer on top of the write and read paths, and starts its background work.
     pub fn new(context: Arc<Context>, writer: Arc<Writer>, reader: Reader) -> Self {
-        Self {
+        let objects = Self {
             context,
             writer,
             reader,
             manifests: Arc::new(ManifestCache::new()),
             copy_retries: TaskTracker::new(),
-        }
+            check_permits: Arc::new(Semaphore::new(redundancy::MAX_CONCURRENT_CHECKS)),
+        };
+        objects.spawn_maintenance();
+        objects
+    }
+
+    /// Returns whether the catalog accepts reservations and revisions.
+    fn can_reserve(&self) -> bool {
+        self.context.rpc.get_active_format() >= FormatVersion::V2
     }
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
@@ -113,13 +132,17 @@ impl Objects {
         self.writer.write_content(body, request, observer).await
     }
 
-    /// Returns the authenticated manifest of `key`, or `None` if no write of it has committed.
+    /// Returns the authenticated manifest of `key`, or `None` if no write of it is published.
     pub async fn get_manifest(
         &self,
         bucket: &str,
         key: &str,
     ) -> Result<Option<Arc<Manifest>>, ObjectError> {
         if let Some(manifest) = self.manifests.get(bucket, key) {
+            let view = self.context.cluster.get_view();
+            if (manifest.iter_chunks()).any(|chunk| is_released(&view, &chunk)) {
+                return Ok(Some(self.refresh_manifest(&manifest).await));
+            }
             return Ok(Some(manifest));
         }
         let manifest = self.context.metadata.get_manifest(bucket, key).await?;
@@ -127,6 +150,25 @@ impl Objects {
         let manifest = faults::cache_absence(key, manifest);
         let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
         manifest.map(accept_manifest).transpose()
+    }
+
+    /// Returns the latest revision of `manifest`, or `manifest` itself if its shard does not answer.
+    pub async fn refresh_manifest(&self, manifest: &Arc<Manifest>) -> Arc<Manifest> {
+        let name = manifest.get_name();
+        match tokio::time::timeout(REFRESH_TIMEOUT, Box::pin(self.reload_manifest(&name))).await {
+            Ok(Ok(latest)) => latest,
+            _ => Arc::clone(manifest),
+        }
+    }
+
+    /// Returns the latest revision of the manifest of the published key `name`.
+    pub(crate) async fn reload_manifest(
+        &self,
+        name: &FileName,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        let lookup = self.context.metadata.get_latest_manifest(name.clone());
+        let manifest = lookup.await?.ok_or_else(describe_missing_key)?;
+        self.accept_manifest(&name.bucket, &name.key, manifest)
     }
 
     /// Returns one page of keys, which reflects every acknowledged write.
@@ -145,8 +187,10 @@ impl Objects {
         manifest: Manifest,
     ) -> Result<Arc<Manifest>, ObjectError> {
         mac::verify_manifest(&self.context.keys.manifest_mac, bucket, key, &manifest)?;
-        let manifest = Arc::new(manifest);
-        self.manifests.insert(Arc::clone(&manifest));
-        Ok(manifest)
+        Ok(self.manifests.insert(manifest))
     }
+}
+
+fn describe_missing_key() -> ObjectError {
+    ObjectError::Unavailable("the key is not published, or a recovery has removed it".to_owned())
 }

@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use clast_metadata::{
-    Checksum, ListRequest, Listing, Manifest, MetadataError, ObjectAttributes, Part, PartListing,
-    Rejection, UniqueId, Upload, UploadRef, UploadState,
+    Checksum, CompletedParts, FileName, ListRequest, Listing, Manifest, MetadataError,
+    ObjectAttributes, Part, PartListing, Rejection, UniqueId, Upload, UploadRef, UploadState,
 };
 use clast_planner::Timestamp;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
-use super::commit::{Draft, Origin};
+use super::commit::Draft;
 use super::comparison::Fingerprint;
+use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, mac, validate_key};
 use crate::compute::run_job;
 use crate::waveform::ingest::{assemble_index, store_index};
@@ -179,15 +180,12 @@ impl Objects {
             attributes,
             index: store_index(&self.writer, index, assembly.size).await?,
         };
-        let parts = parts.iter().map(|part| (part.number, part.id)).collect();
-        self.commit_draft(
-            draft,
-            Origin::Upload {
-                upload: upload.clone(),
-                parts,
-            },
-        )
-        .await
+        let completed = CompletedParts {
+            upload: upload.clone(),
+            parts: parts.iter().map(|part| (part.number, part.id)).collect(),
+        };
+        self.commit_draft(draft, Evidence::None, Some(completed))
+            .await
     }
 
     /// Discards `upload` and its parts.
@@ -205,14 +203,13 @@ impl Objects {
         Ok(metadata.list_uploads(request, upload_id_marker).await?)
     }
 
-    /// Finishes the steps after the insert, which the first completion may not have reached.
+    /// Repeats the steps after the reservation, which the first completion may not have reached.
     async fn repeat_completion(&self, upload: &UploadRef) -> Result<Completion, ObjectError> {
         let UploadState::Completed {
             etag,
             crc64,
             content_hash,
             part_sizes,
-            winner,
             ..
         } = self.context.metadata.get_upload(upload).await?
         else {
@@ -223,9 +220,19 @@ impl Objects {
             part_sizes,
             crc64,
         };
-        let (bucket, key) = (&upload.bucket, &upload.key);
-        let manifest = self.accept_manifest(bucket, key, *winner)?;
-        self.confirm_winner(&manifest, &proposed).await?;
+        let name = FileName::new(&upload.bucket, &upload.key);
+        let manifest = if self.can_reserve() {
+            let state = self.load_state(&name).await?;
+            let state = self.publish_state(state).await?;
+            if !self.has_same_content(&state.manifest, &proposed).await? {
+                return Err(ObjectError::Conflict);
+            }
+            self.ensure_durability(state, Evidence::None, None).await?
+        } else {
+            let manifest = self.reload_manifest(&name).await?;
+            self.repeat_in_format1(&manifest, &proposed).await?;
+            manifest
+        };
         Ok(Completion::Done {
             manifest,
             proposed_etag: etag,

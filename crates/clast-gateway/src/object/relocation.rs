@@ -1,142 +1,96 @@
-//! Copies chunks out of volumes that lost a holder while their upload was in progress.
-//!
-//! P1 holds at the acknowledgement, which can be hours after the first part was stored. Chunks on
-//! a volume without all its slots are therefore written again before the manifest names them (I8).
+//! Writes degraded chunks again, in a volume that has all its slots.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use clast_metadata::{ChunkRef, ClusterView};
+use clast_metadata::{ChunkRef, Manifest};
 use clast_node::record::ChunkKind;
-use clast_planner::{Volume, VolumeId};
+use clast_planner::ChunkAddress;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::commit::Draft;
 use super::{ObjectError, Objects};
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::release::PendingChunk;
-use crate::write::probe_nodes;
-
-/// Holders that acknowledged an append this recently are not probed.
-const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
 
 const MAX_CONCURRENT_COPIES: usize = 8;
 
-/// More holders can fail during a copy, so the check is repeated up to this many times.
-const MAX_CHECK_COUNT: usize = 5;
-
 impl Objects {
-    /// Applies [`Self::relocate_degraded_chunks`] to the content and attachments of `draft`.
-    pub(super) async fn relocate_draft(
-        &self,
-        draft: &mut Draft<'_>,
-        acknowledged_since: Option<Instant>,
-    ) -> Result<Vec<PendingChunk>, ObjectError> {
-        let chunks = &mut draft.chunks;
-        chunks.extend(
-            draft
-                .index
-                .attachments
-                .iter()
-                .flat_map(|attachment| attachment.chunks.iter()),
-        );
-        let copies = self
-            .relocate_degraded_chunks(chunks, acknowledged_since)
-            .await;
-        for attachment in draft.index.attachments.iter_mut().rev() {
-            attachment.chunks = chunks
-                .split_off(chunks.len() - attachment.chunks.len())
-                .into();
-        }
-        copies
-    }
-
-    /// Replaces the entries of `chunks` that are on degraded volumes, and returns the copies.
+    /// Replaces the chunks of `manifest` that are `degraded`, and returns the new ones.
     ///
-    /// `acknowledged_since` is a time after which every holder acknowledged an append, if known.
-    async fn relocate_degraded_chunks(
+    /// The content is read from `source`, which may have other chunk boundaries, or else from
+    /// `manifest` itself.
+    pub(super) async fn relocate_chunks(
         &self,
-        chunks: &mut [ChunkRef],
-        acknowledged_since: Option<Instant>,
+        manifest: &mut Manifest,
+        degraded: &BTreeSet<ChunkAddress>,
+        source: Option<&Manifest>,
     ) -> Result<Vec<PendingChunk>, ObjectError> {
-        let mut all_copies = Vec::new();
-        if acknowledged_since.is_some_and(|since| since.elapsed() < PROBE_EXEMPTION_PERIOD) {
-            let view = self.context.cluster.get_view();
-            let mut volumes = collect_volume_ids(chunks).into_iter();
-            if volumes.all(|id| get_healthy_volume(&view, id).is_some()) {
-                return Ok(all_copies);
-            }
+        let chunk_count = degraded.len();
+        tracing::info!(
+            manifest.bucket,
+            manifest.key,
+            chunk_count,
+            "writing degraded chunks again"
+        );
+        let mut copies = Vec::new();
+        for attachment in &mut manifest.attachments {
+            let (content, chunks) = (Arc::clone(&attachment.chunks), &mut attachment.chunks);
+            let relocation = self.relocate_list(chunks, content, ChunkKind::Attachment, degraded);
+            copies.extend(relocation.await?);
         }
-        for _ in 0..MAX_CHECK_COUNT {
-            let degraded_volumes = self.find_degraded_volumes(chunks).await?;
-            if degraded_volumes.is_empty() {
-                return Ok(all_copies);
-            }
-            tracing::info!(?degraded_volumes, "copying the chunks of an upload");
-            let mut degraded_chunks: Vec<_> = chunks.iter().copied().enumerate().collect();
-            degraded_chunks.retain(|(_, chunk)| degraded_volumes.contains(&chunk.address.volume));
-            let mut copies = stream::iter(degraded_chunks)
-                .map(|(index, chunk)| async move {
-                    self.copy_chunk(chunk).await.map(|copy| (index, copy))
-                })
-                .buffer_unordered(MAX_CONCURRENT_COPIES);
-            while let Some((index, copy)) = copies.try_next().await? {
-                chunks[index] = copy.get_reference();
-                all_copies.push(copy);
-            }
-        }
-        Err(ObjectError::Unavailable(format!(
-            "holders of the upload failed during each of {MAX_CHECK_COUNT} attempts to commit it"
-        )))
+        let content = Arc::clone(&source.unwrap_or(manifest).chunks);
+        let chunks = &mut manifest.chunks;
+        let relocation = self.relocate_list(chunks, content, ChunkKind::FileData, degraded);
+        copies.extend(relocation.await?);
+        Ok(copies)
     }
 
-    /// Returns the volumes of `chunks` that the volume table or a probe shows to be degraded.
-    async fn find_degraded_volumes(
+    async fn relocate_list(
         &self,
-        chunks: &[ChunkRef],
-    ) -> Result<BTreeSet<VolumeId>, ObjectError> {
-        let view = self.context.cluster.refresh().await?;
-        // A part's chunks are released only after the part has left its upload.
-        let is_released = |chunk: &ChunkRef| {
-            let volume = view.get_volume(chunk.address.volume);
-            volume.is_some_and(|volume| volume.released.contains(chunk.address.offset))
-        };
-        if chunks.iter().any(is_released) {
-            return Err(ObjectError::Unavailable(
-                "a listed part was aborted or replaced, and its space released".into(),
-            ));
+        chunks: &mut Arc<[ChunkRef]>,
+        content: Arc<[ChunkRef]>,
+        kind: ChunkKind,
+        degraded: &BTreeSet<ChunkAddress>,
+    ) -> Result<Vec<PendingChunk>, ObjectError> {
+        let (mut writes, mut offset) = (Vec::new(), 0);
+        for (index, &chunk) in chunks.iter().enumerate() {
+            if degraded.contains(&chunk.address) {
+                writes.push((index, chunk, offset));
+            }
+            offset += u64::from(chunk.address.length);
         }
-        let mut volumes = collect_volume_ids(chunks);
-        let holders: BTreeSet<_> = (volumes.iter())
-            .filter_map(|&id| get_healthy_volume(&view, id))
-            .flat_map(|volume| volume.slots.iter().map(|slot| slot.node))
-            .collect();
-        let reports = probe_nodes(&self.context, view.topology(), &Vec::from_iter(holders)).await;
-        let has_all_slots = |volume: &Volume| {
-            volume.iter_slots().all(|(index, slot)| {
-                let file = volume.get_slot_file(index);
-                (reports.get(&slot.node)).is_some_and(|report| !report.lost_slots.contains(&file))
+        let content = &content;
+        let mut results = stream::iter(writes)
+            .map(|(index, chunk, offset)| async move {
+                let copy = self.rewrite_chunk(chunk, kind, Arc::clone(content), offset);
+                copy.await.map(|copy| (index, copy))
             })
-        };
-        volumes.retain(|&id| !get_healthy_volume(&view, id).is_some_and(has_all_slots));
-        Ok(volumes)
+            .buffer_unordered(MAX_CONCURRENT_COPIES);
+        let mut copies = Vec::new();
+        while let Some((index, copy)) = results.try_next().await? {
+            Arc::make_mut(chunks)[index] = copy.get_reference();
+            copies.push(copy);
+        }
+        Ok(copies)
     }
 
-    async fn copy_chunk(&self, chunk: ChunkRef) -> Result<PendingChunk, ObjectError> {
-        let length = chunk.address.length as usize;
-        let reservation = self.writer.reserve_memory(length).await?;
-        let data = reservation.attach_bytes(self.reader.read_chunk(&chunk).await?);
-        Ok(self
-            .writer
-            .store_pending_chunk(ChunkKind::FileData, data)
-            .await?)
+    /// Stores the bytes of `chunk`, which are at `offset` of `content`.
+    async fn rewrite_chunk(
+        &self,
+        chunk: ChunkRef,
+        kind: ChunkKind,
+        content: Arc<[ChunkRef]>,
+        offset: u64,
+    ) -> Result<PendingChunk, ObjectError> {
+        let length = chunk.address.length;
+        let reservation = self.writer.reserve_memory(length as usize).await?;
+        let range = offset..offset + u64::from(length);
+        let read = self.reader.read_bytes(content, range, INTERNAL_ACCESS_KEY);
+        let data = reservation.attach_bytes(read.await?);
+        let copy = self.writer.store_pending_chunk(kind, data).await?;
+        if copy.get_reference().hash != chunk.hash {
+            return Err(ObjectError::Conflict);
+        }
+        Ok(copy)
     }
-}
-
-fn collect_volume_ids(chunks: &[ChunkRef]) -> BTreeSet<VolumeId> {
-    chunks.iter().map(|chunk| chunk.address.volume).collect()
-}
-
-fn get_healthy_volume(view: &ClusterView, id: VolumeId) -> Option<&Volume> {
-    let volume = view.get_volume(id)?;
-    volume.is_healthy(view.topology()).then_some(volume)
 }

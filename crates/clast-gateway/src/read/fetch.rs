@@ -109,12 +109,12 @@ impl Fetcher {
         cache.get_or_fetch(chunk.hash, &indices, fetch).await
     }
 
-    async fn fetch_symbols(
+    pub async fn fetch_from_holders(
         &self,
         chunk: &ChunkRef,
         indices: &Arc<[usize]>,
         batch: Option<&RecordBatch>,
-    ) -> Result<Vec<Bytes>, ReadError> {
+    ) -> Result<Vec<Bytes>, AttemptError> {
         self.metrics.fetched_symbols.inc_by(indices.len() as u64);
         self.hedge_policy.add_tokens(indices.len());
         let deadline = Instant::now() + FETCH_TIMEOUT;
@@ -132,13 +132,7 @@ impl Fetcher {
                 .run_attempt(chunk, indices, None, deadline + REFRESH_TIMEOUT)
                 .await;
         }
-        result.map_err(|error| {
-            self.metrics.unavailable_chunks.inc();
-            let (offset, volume) = (chunk.address.offset, chunk.address.volume);
-            ReadError::Unavailable(format!(
-                "cannot read the chunk at offset {offset} of volume {volume}: {error}"
-            ))
-        })
+        result
     }
 
     async fn run_attempt(

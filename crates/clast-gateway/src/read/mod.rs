@@ -7,6 +7,7 @@
 //! | `eviction` | Takes memory back from stalled downloads |
 //! | `cache` | Keeps verified symbols and merges concurrent fetches |
 //! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
+//! | `replacement` | Falls back to another address of a lost or released chunk |
 //! | `grouping` | Starts fetches together when the nodes are busy |
 //! | `plans` | Caches the choice of slots and the decoding weights |
 //! | `request` | Reads records from one holder |
@@ -24,6 +25,7 @@ mod hedge;
 mod latency;
 mod metrics;
 mod plans;
+mod replacement;
 mod request;
 mod segment;
 mod stream;
@@ -41,6 +43,8 @@ use futures::{Stream, TryStreamExt};
 
 pub use self::breaker::CircuitBreakers;
 pub(crate) use self::latency::{FragmentLatency, ReadLoad};
+pub(crate) use self::replacement::is_released;
+pub(crate) use self::request::get_record_range;
 use self::{eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor};
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
 use crate::context::Context;
@@ -141,6 +145,21 @@ impl Reader {
         let range = 0..u64::from(chunk.address.length);
         self.read_bytes(Arc::new([*chunk]), range, INTERNAL_ACCESS_KEY)
             .await
+    }
+
+    /// Succeeds if the holders supply all of `chunk` now, whatever the cache contains.
+    pub(crate) async fn check_chunk(
+        &self,
+        chunk: ChunkRef,
+        access_key: &str,
+    ) -> Result<(), ReadError> {
+        let (length, access_key) = (chunk.address.length as usize, Arc::from(access_key));
+        let permit = self.admission.admit_request(&access_key, length).await;
+        let _permit = permit.ok_or(ReadError::SlowDown)?;
+        let symbol_length = self.fetcher.context.profile.symbol_length(length);
+        let indices = (0..length.div_ceil(symbol_length)).collect();
+        self.fetcher.fetch_symbols(&chunk, &indices, None).await?;
+        Ok(())
     }
 
     /// Like [`Self::read_range`], but collects the bytes in one buffer.

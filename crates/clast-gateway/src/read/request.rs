@@ -18,7 +18,7 @@ use super::fetch::Fetcher;
 use crate::context::{DamageReport, get_peer};
 
 /// Returns the range that the record of `chunk` occupies in each slot file.
-pub(super) fn get_record_range(profile: Profile, chunk: &ChunkRef) -> Range<u64> {
+pub(crate) fn get_record_range(profile: Profile, chunk: &ChunkRef) -> Range<u64> {
     let length = get_record_length(&profile, chunk.address.length as usize);
     chunk.address.offset..chunk.address.offset + length as u64
 }

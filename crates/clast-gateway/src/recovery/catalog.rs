@@ -8,29 +8,29 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use clast_metadata::{ChunkRef, Manifest, ManifestInsert, MetadataError, RestoreOutcome};
+use clast_metadata::MetadataError;
 use clast_node::protocol::SURVEY_WINDOW_LENGTH;
-use clast_node::record::{ChunkIdentity, ChunkKind};
+use clast_node::record::ChunkKind;
 use clast_planner::{RangeSet, Volume};
 use clast_raft::GroupId;
-use futures::{TryFutureExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::manifests::UnindexedManifests;
 use super::objects::get_record_range;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::Holes;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use crate::context::Context;
-use crate::object::{ManifestAssembler, ManifestCopy};
+use crate::object::ManifestAssembler;
 use crate::read::Reader;
-use crate::waveform::{derive_rows, read_directory};
 
 const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 /// The scan of a volume keeps one disk busy, so a larger cluster scans more of them at once.
 const NODES_PER_CONCURRENT_VOLUME: usize = 4;
-const MAX_CONCURRENT_COPY_COUNT: usize = 64;
+pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
 /// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
 pub(super) async fn scan_volumes(
@@ -55,6 +55,7 @@ pub(super) async fn scan_volumes(
         copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
         reader: Reader::new(context.clone()),
         assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
+        unindexed: Mutex::default(),
         report: Mutex::new(report),
     };
     let view = retry_request(|| context.cluster.refresh()).await?;
@@ -63,17 +64,19 @@ pub(super) async fn scan_volumes(
         .try_for_each_concurrent(concurrency.max(MIN_CONCURRENT_VOLUME_COUNT), |volume| {
             rebuild.scan_volume(volume)
         })
-        .await
+        .await?;
+    rebuild.retry_unindexed_manifests().await
 }
 
-struct Rebuild<'a> {
-    context: &'a Context,
-    epochs: &'a BTreeMap<GroupId, u32>,
+pub(super) struct Rebuild<'a> {
+    pub context: &'a Context,
+    pub epochs: &'a BTreeMap<GroupId, u32>,
     holes: Mutex<&'a mut Holes>,
-    copy_permits: Semaphore,
-    reader: Reader,
-    assembler: Mutex<ManifestAssembler>,
-    report: Mutex<&'a mut RecoveryReport>,
+    pub copy_permits: Semaphore,
+    pub reader: Reader,
+    pub assembler: Mutex<ManifestAssembler>,
+    pub unindexed: Mutex<UnindexedManifests>,
+    pub report: Mutex<&'a mut RecoveryReport>,
 }
 
 impl Rebuild<'_> {
@@ -190,81 +193,5 @@ impl Rebuild<'_> {
         } else {
             ControlFlow::Break(())
         })
-    }
-
-    async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
-        let _permit = self.copy_permits.acquire().await;
-        let (address, hash) = (record.address, record.chunk_hash);
-        let segment = self.reader.read_chunk(&ChunkRef { address, hash }).await;
-        match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
-            Ok(Ok(Some(copy))) => return self.restore_manifest(copy).await,
-            Ok(Ok(None)) => {}
-            Ok(Err(_)) | Err(_) => {
-                let range = get_record_range(self.context.profile, address);
-                self.report.lock().losses.add_range(address.volume, range);
-            }
-        }
-        Ok(())
-    }
-
-    async fn restore_manifest(&self, copy: ManifestCopy) -> Result<(), MetadataError> {
-        let manifest = copy.manifest;
-        let metadata = &self.context.metadata;
-        let shard = metadata.compute_shard(&manifest.bucket, &manifest.key);
-        let Some(&epoch) = self.epochs.get(&GroupId::Catalog(shard)) else {
-            return Ok(());
-        };
-        if let Some(exclusion) = copy.exclusion {
-            retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
-        }
-        let (insert, mut replaced) = (self.build_insert(manifest).await, None);
-        loop {
-            match retry_request(|| {
-                metadata.restore_manifest(epoch, insert.clone(), replaced.clone())
-            })
-            .await?
-            {
-                RestoreOutcome::Present => return Ok(()),
-                RestoreOutcome::Inserted => {
-                    self.report.lock().restored_manifest_count += 1;
-                    return Ok(());
-                }
-                RestoreOutcome::Differs { existing, has_copy } => {
-                    let manifest = &insert.manifest;
-                    if has_copy && existing.content_hash != manifest.content_hash {
-                        self.report
-                            .lock()
-                            .losses
-                            .conflicting_objects
-                            .insert(manifest.into());
-                    }
-                    if has_copy
-                        && (existing.created_at, existing.mac)
-                            >= (manifest.created_at, manifest.mac)
-                    {
-                        return Ok(());
-                    }
-                    replaced = Some(self.build_insert(*existing).await);
-                }
-            }
-        }
-    }
-
-    async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {
-        let rows = read_directory(&self.reader, &manifest)
-            .and_then(derive_rows)
-            .await;
-        if rows.is_err() {
-            self.report
-                .lock()
-                .losses
-                .unindexed_objects
-                .insert((&manifest).into());
-        }
-        ManifestInsert {
-            manifest,
-            owned_chunks: Arc::default(),
-            secondary_rows: rows.unwrap_or_default(),
-        }
     }
 }

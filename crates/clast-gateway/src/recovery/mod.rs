@@ -12,6 +12,7 @@
 //! | `objects` | Checks every manifest against the volume table |
 
 mod catalog;
+mod manifests;
 mod matrix;
 mod objects;
 mod reconcile;

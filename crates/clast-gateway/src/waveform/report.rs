@@ -101,11 +101,7 @@ impl Gateway {
         excluded: bool,
     ) -> Result<(), ObjectError> {
         let Manifest { bucket, key, .. } = manifest;
-        let metadata = &self.context.metadata;
-        let exclusion = metadata.set_exclusion(bucket, key, excluded).await?;
-        self.objects()
-            .store_manifest_copy(manifest, Some(exclusion))
-            .await?;
+        self.objects().set_exclusion(manifest, excluded).await?;
         tracing::info!(
             bucket,
             key,

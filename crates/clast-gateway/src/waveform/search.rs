@@ -49,6 +49,8 @@ pub(super) struct Source {
     pub bucket: String,
     pub key: String,
     pub created_at: Timestamp,
+    /// Identifies the index that `section` is a range of.
+    pub attachment_revision: u64,
     pub quality: Quality,
     pub section: Range<u64>,
     pub extent: Interval,
@@ -62,6 +64,7 @@ impl Source {
             bucket,
             key,
             created_at,
+            attachment_revision,
             row,
         }: ObjectRow,
     ) -> Result<(Channel, Self), ObjectError> {
@@ -82,6 +85,7 @@ impl Source {
                 bucket,
                 key,
                 created_at,
+                attachment_revision,
                 quality,
                 section,
                 extent,
@@ -167,7 +171,16 @@ impl Gateway {
             .objects()
             .get_manifest(&source.bucket, &source.key)
             .await?;
-        let manifest = manifest.ok_or(ObjectError::Unauthentic)?;
+        let mut manifest = manifest.ok_or(ObjectError::Unauthentic)?;
+        if manifest.attachment_revision != source.attachment_revision {
+            manifest = self.objects().reload_manifest(&manifest.get_name()).await?;
+        }
+        if manifest.attachment_revision != source.attachment_revision {
+            return Err(ObjectError::Unavailable(format!(
+                "the time index of {:?} was rebuilt during the query",
+                source.key
+            )));
+        }
         let series = self
             .index_sections
             .load_section(self.reader(), &manifest, source.section.clone(), access_key)

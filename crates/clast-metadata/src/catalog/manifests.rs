@@ -5,13 +5,17 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
+use super::publication::{check_not_pending, request_copy};
 use super::release::{ChunkSet, queue_unreferenced};
-use super::schema::{MANIFESTS, SUMMARIES};
+use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
+use super::superseded::{find_superseded, supersede_chunks};
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
-use crate::{ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary};
+use crate::{
+    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary, Rejection, SecondaryRow,
+};
 
 /// Checks that `chunks` are within the limits and hold `size` bytes.
 pub(super) fn check_content(chunks: &[ChunkRef], size: u64, profile: Profile) -> Outcome<()> {
@@ -36,29 +40,56 @@ pub(super) fn check_content(chunks: &[ChunkRef], size: u64, profile: Profile) ->
     Ok(())
 }
 
-/// Inserts the manifest unless its key has one, and returns the key's manifest.
-pub(super) fn insert_if_absent(
+/// Makes `manifest` and its secondary `rows` visible, instead of any manifest that its key has.
+pub(super) fn store_manifest(
     transaction: &mut Transaction,
-    insert: &ManifestInsert,
+    manifest: &Manifest,
+    rows: &[SecondaryRow],
     profile: Profile,
-) -> Outcome<Manifest> {
-    let manifest = &insert.manifest;
-    let name = (&manifest.bucket, &manifest.key);
-    if let Some(existing) = MANIFESTS.get(transaction, name)? {
-        return Ok(existing);
-    }
+) -> Outcome<()> {
     ensure_argument!(!manifest.key.is_empty(), "the object key is empty");
     check_content(&manifest.chunks, manifest.size, profile)?;
+    let name = (&manifest.bucket, &manifest.key);
+    let previous = MANIFESTS.get(transaction, name)?;
+    if let Some(previous) = &previous
+        && previous.write_id == manifest.write_id
+        && previous.revision < manifest.revision
+    {
+        supersede_chunks(transaction, previous, manifest)?;
+    }
+    let previous_revision = (previous.as_ref()).map_or(0, |previous| previous.attachment_revision);
+    if previous_revision != manifest.attachment_revision {
+        ATTACHMENT_REVISIONS.put(transaction, name, &manifest.attachment_revision)?;
+    }
     let summary = ObjectSummary {
         key: manifest.key.clone(),
         size: manifest.size,
         etag: manifest.etag.clone(),
         created_at: manifest.created_at,
     };
-    index_volumes(transaction, manifest)?;
+    index_volumes(transaction, previous.as_ref(), manifest)?;
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
-    insert_rows(transaction, insert)?;
+    insert_rows(transaction, manifest, rows)
+}
+
+/// Inserts the manifest in the single step of format 1 unless its key has one, and returns the key's
+/// manifest.
+pub(super) fn insert_if_absent(
+    transaction: &mut Transaction,
+    insert: &ManifestInsert,
+    profile: Profile,
+) -> Outcome<Manifest> {
+    let (manifest, name) = (&insert.manifest, insert.manifest.get_name());
+    if let Some(existing) = MANIFESTS.get(transaction, &name)? {
+        return Ok(existing);
+    }
+    check_not_pending(transaction, &name)?;
+    if !find_superseded(transaction, manifest)?.is_empty() {
+        return Err(Rejection::Conflict.into());
+    }
+    store_manifest(transaction, manifest, &insert.secondary_rows, profile)?;
+    request_copy(transaction, &name)?;
     Ok(manifest.clone())
 }
 

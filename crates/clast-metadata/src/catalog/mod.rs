@@ -2,24 +2,33 @@
 //!
 //! Everything about one key is in one shard, so a completion is a single atomic command.
 
+pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
 pub(crate) mod listing;
 pub(crate) mod manifests;
+pub(crate) mod publication;
 pub(crate) mod recovery;
 pub(crate) mod release;
 mod schema;
 pub(crate) mod secondary;
+pub(crate) mod superseded;
 pub(crate) mod types;
 pub(crate) mod uploads;
 pub(crate) mod volume_files;
 
+use backfill::{AdvanceBackfill, GetBackfillPage};
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
+use publication::{GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey};
 use recovery::{
     BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
 };
 use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
+use superseded::{
+    AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
+    ListSupersededChunks, ResolveSupersededChunks,
+};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
 use volume_files::ListVolumeFiles;
@@ -41,12 +50,25 @@ crate::request::define_machine! {
         QueueUnreferencedChunks,
         RemoveUnreferencedChunks,
         SetExclusion,
+        ReserveKey,
+        ReserveChange,
+        PublishKey,
+        AdvanceBackfill,
+        AddReplacementChunks,
+        FenceChunks,
+        ResolveSupersededChunks,
     },
     CatalogQuery {
         GetRecoveryEpoch,
         ListAbortedUploads,
         ScanManifests,
         GetManifest,
+        GetKeyState,
+        ListPendingKeys,
+        GetBackfillPage,
+        FindReplacementChunks,
+        ListSupersededChunks,
+        FindChunkReferences,
         ListObjects,
         FindSecondaryRows,
         GetExclusion,

@@ -5,12 +5,14 @@
 
 use clast_codec::Profile;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
-use super::manifests::insert_if_absent;
+use super::manifests::store_manifest;
+use super::publication::record_copy;
 use super::schema::{
-    ClosedUpload, EXCLUSIONS, MANIFESTS, OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS,
+    BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
+    PENDING_CHANGES, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::uploads::close_upload;
@@ -18,7 +20,9 @@ use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::{StringPrefix, Table};
-use crate::{MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, UploadRef};
+use crate::{
+    FileName, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, StoredCopy, UploadRef,
+};
 
 /// The last recovery epoch that found a copy of the manifest, by bucket and key.
 const CONFIRMED_MANIFESTS: Table<u32> = Table::new(201);
@@ -36,7 +40,7 @@ pub enum RestoreOutcome {
     Differs {
         /// The key's manifest.
         existing: Box<Manifest>,
-        /// Whether a copy of `existing` was found too.
+        /// Whether a copy of `existing` is known to have been stored.
         has_copy: bool,
     },
 }
@@ -45,6 +49,7 @@ pub enum RestoreOutcome {
 ///
 /// The lost history may have released the parts of any open upload, and may refer to any queued
 /// chunk. So the uploads are aborted and the queue is emptied, without releasing anything.
+/// A pending change may have lost in that history. No client has seen it, so it is discarded too.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BeginCatalogRecovery {
     pub recovery_epoch: u32,
@@ -64,6 +69,15 @@ impl Command for BeginCatalogRecovery {
         for address in UNREFERENCED_CHUNKS.scan_all(transaction, ())? {
             UNREFERENCED_CHUNKS.delete(transaction, address)?;
         }
+        if transaction.get_format_version() >= FormatVersion::V2 {
+            for change in PENDING_CHANGES.scan_all(transaction, ())? {
+                // The backfill then covers a key that `request_copy` had made pending.
+                let name = change.manifest.get_name();
+                PENDING_CHANGES.delete(transaction, &name)?;
+                MANIFEST_COPIES.delete(transaction, &name)?;
+            }
+            BACKFILL_CURSOR.delete(transaction, ())?;
+        }
         RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
     }
 }
@@ -74,18 +88,28 @@ pub(crate) struct RestoreManifest {
     pub insert: ManifestInsert,
     /// Removed first, with its secondary rows, if it is the key's manifest.
     pub replaced: Option<ManifestInsert>,
+    /// Where the copy was found. Without it, the backfill stores another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<StoredCopy>,
 }
 
 impl Command for RestoreManifest {
     type Response = RestoreOutcome;
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
+    fn get_required_format(&self) -> FormatVersion {
+        match (&self.copy, self.insert.manifest.revision) {
+            (None, 0) => FormatVersion::V1,
+            _ => FormatVersion::V2,
+        }
+    }
+
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<RestoreOutcome> {
         check_recovery_epoch(transaction, self.recovery_epoch)?;
-        let name = (&self.insert.manifest.bucket, &self.insert.manifest.key);
+        let (manifest, name) = (&self.insert.manifest, &self.insert.manifest.get_name());
         let outcome = match (MANIFESTS.get(transaction, name)?, self.replaced) {
             (None, _) => RestoreOutcome::Inserted,
-            (Some(existing), _) if existing == self.insert.manifest => RestoreOutcome::Present,
+            (Some(existing), _) if existing == *manifest => RestoreOutcome::Present,
             (Some(existing), Some(replaced)) if existing == replaced.manifest => {
                 delete_rows(transaction, &replaced)?;
                 RestoreOutcome::Inserted
@@ -93,13 +117,19 @@ impl Command for RestoreManifest {
             (Some(existing), _) => {
                 return Ok(RestoreOutcome::Differs {
                     existing: Box::new(existing),
-                    has_copy: CONFIRMED_MANIFESTS.contains(transaction, name)?,
+                    has_copy: CONFIRMED_MANIFESTS.contains(transaction, name)?
+                        || MANIFEST_COPIES.contains(transaction, name)?,
                 });
             }
         };
         // An earlier run may have inserted the manifest while its index was unreadable.
-        MANIFESTS.delete(transaction, name)?;
-        insert_if_absent(transaction, &self.insert, profile)?;
+        store_manifest(transaction, manifest, &self.insert.secondary_rows, profile)?;
+        if outcome == RestoreOutcome::Inserted {
+            forget_copy(transaction, name)?;
+        }
+        if let Some(copy) = self.copy {
+            record_copy(transaction, name, copy)?;
+        }
         CONFIRMED_MANIFESTS.put(transaction, name, &self.recovery_epoch)?;
         Ok(outcome)
     }
@@ -123,11 +153,22 @@ impl Command for RestoreExclusion {
             key,
             exclusion,
         } = self.change;
-        if get_exclusion(transaction, &bucket, &key)?.revision > exclusion.revision {
+        let current = get_exclusion(transaction, &bucket, &key)?;
+        if current.revision > exclusion.revision || current == exclusion {
             return Ok(());
         }
-        EXCLUSIONS.put(transaction, (bucket, key), &exclusion)
+        let name = FileName { bucket, key };
+        forget_copy(transaction, &name)?;
+        EXCLUSIONS.put(transaction, name, &exclusion)
     }
+}
+
+/// Removes the recorded copy of a key whose version has changed.
+fn forget_copy(transaction: &mut Transaction, name: &FileName) -> Outcome<()> {
+    if MANIFEST_COPIES.contains(transaction, name)? {
+        MANIFEST_COPIES.delete(transaction, name)?;
+    }
+    Ok(())
 }
 
 /// Returns the next manifests after the bucket and key `start_after`. An empty page is the end.

@@ -1,7 +1,8 @@
 //! The queue of chunks that no manifest does or ever can refer to.
 //!
 //! A chunk enters the catalog through exactly one part or manifest insert, which owns it. A copy
-//! shares only chunks of manifests, which are permanent, so no reference count is needed.
+//! shares only chunks of manifests. These leave a manifest only through `superseded`, which searches
+//! for other references, so no reference count is needed.
 //!
 //! A chunk is queued by the same command that makes it unreachable. A gateway then releases its
 //! range in the `cluster` group and removes it from the queue; both steps are idempotent.
@@ -14,10 +15,10 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
-use super::schema::UNREFERENCED_CHUNKS;
+use super::schema::{MANIFESTS, PENDING_CHANGES, SUPERSEDED_CHUNKS, UNREFERENCED_CHUNKS};
 use crate::error::Outcome;
 use crate::request::{Command, Query};
-use crate::{Attachment, ChunkRef, MAX_PAGE_LENGTH, Manifest, Part};
+use crate::{Attachment, ChunkRef, FileName, MAX_PAGE_LENGTH, Manifest, Part};
 
 /// A value that refers to chunks.
 pub(super) trait ChunkSet {
@@ -46,9 +47,7 @@ impl ChunkSet for Part {
 
 impl ChunkSet for Manifest {
     fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
-        self.chunks
-            .iter_addresses()
-            .chain(self.attachments.iter_addresses())
+        self.iter_chunks().map(|chunk| chunk.address)
     }
 }
 
@@ -66,16 +65,32 @@ impl Part {
     }
 }
 
-/// Queues each of `candidates` that is not in `referenced`.
+/// Queues each of `candidates` that is not in `referenced`. A late duplicate of a command can name a
+/// chunk that has been superseded since, which copies may still share.
 pub(super) fn queue_unreferenced(
     transaction: &mut Transaction,
     candidates: impl Iterator<Item = ChunkAddress>,
     referenced: impl Iterator<Item = ChunkAddress>,
 ) -> Outcome<()> {
     let referenced = BTreeSet::from_iter(referenced);
-    candidates
-        .filter(|address| !referenced.contains(address))
-        .try_for_each(|address| UNREFERENCED_CHUNKS.put(transaction, address, &address))
+    for address in candidates.filter(|address| !referenced.contains(address)) {
+        if !SUPERSEDED_CHUNKS.contains(transaction, address)? {
+            UNREFERENCED_CHUNKS.put(transaction, address, &address)?;
+        }
+    }
+    Ok(())
+}
+
+/// Queues each of `candidates` that neither the published nor the pending manifest of `name` has.
+pub(super) fn queue_unused_by_key(
+    transaction: &mut Transaction,
+    name: &FileName,
+    candidates: impl Iterator<Item = ChunkAddress>,
+) -> Outcome<()> {
+    let mut manifests = Vec::from_iter(MANIFESTS.get(transaction, name)?);
+    let pending = PENDING_CHANGES.get(transaction, name)?;
+    manifests.extend(pending.map(|change| change.manifest));
+    queue_unreferenced(transaction, candidates, manifests.iter_addresses())
 }
 
 #[derive(Serialize, Deserialize)]

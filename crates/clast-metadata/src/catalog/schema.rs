@@ -4,6 +4,9 @@ use clast_codec::Hash;
 use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
 
+use super::backfill::BackfillCursor;
+use super::publication::{CopyChunks, PendingChange};
+use super::superseded::SupersededChunk;
 use super::volume_files::FileName;
 use crate::table::{Key, Table};
 use crate::{Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef};
@@ -30,6 +33,20 @@ pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
 pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
 /// By volume, bucket and key.
 pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
+/// Changes that are reserved but not published, by bucket and key.
+pub(super) const PENDING_CHANGES: Table<PendingChange> = Table::new(40);
+/// The copy of the published manifest and exclusion, by bucket and key.
+pub(super) const MANIFEST_COPIES: Table<CopyChunks> = Table::new(41);
+/// One row once the backfill has started.
+pub(super) const BACKFILL_CURSOR: Table<BackfillCursor> = Table::new(42);
+/// A manifest's `attachment_revision` unless it is 0, by bucket and key.
+pub(super) const ATTACHMENT_REVISIONS: Table<u64> = Table::new(43);
+/// Chunks that no new key may refer to, by address. Never deleted.
+pub(super) const SUPERSEDED_CHUNKS: Table<()> = Table::new(44);
+/// By address and write ID.
+pub(super) const SUPERSEDED_QUEUE: Table<SupersededChunk> = Table::new(45);
+/// The chunks of revised manifests, by hash and address. The hash determines the shard.
+pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {
@@ -52,5 +69,11 @@ pub(super) struct PartDecision {
 impl Key for UploadRef {
     fn append_to(&self, bytes: &mut Vec<u8>) {
         ((&self.bucket, &self.key), self.id).append_to(bytes);
+    }
+}
+
+impl Key for FileName {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        (&self.bucket, &self.key).append_to(bytes);
     }
 }

@@ -15,11 +15,13 @@ use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
-use super::schema::{EXCLUSIONS, SECONDARY_ROWS};
+use super::publication::{check_not_pending, request_copy};
+use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, SECONDARY_ROWS};
+use super::types::is_first_revision;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::table::{Key, StringPrefix};
-use crate::{MAX_PAGE_LENGTH, ManifestInsert, Rejection};
+use crate::{FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection};
 
 /// The rows that one page examines, whether or not they match.
 const MAX_EXAMINED_ROW_COUNT: usize = 4 * MAX_PAGE_LENGTH;
@@ -44,6 +46,9 @@ pub struct ObjectRow {
     pub key: String,
     /// When the object was stored.
     pub created_at: Timestamp,
+    /// The [`Manifest::attachment_revision`] that the row was derived from.
+    #[serde(default, skip_serializing_if = "is_first_revision")]
+    pub attachment_revision: u64,
     /// The row.
     pub row: SecondaryRow,
 }
@@ -85,21 +90,37 @@ impl Key for [&str] {
     }
 }
 
-pub(super) fn insert_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
-    list_rows(insert).try_for_each(|(key, row)| SECONDARY_ROWS.put(transaction, &key[..], &row))
+pub(super) fn insert_rows(
+    transaction: &mut Transaction,
+    manifest: &Manifest,
+    rows: &[SecondaryRow],
+) -> Outcome<()> {
+    list_rows(manifest, rows)
+        .try_for_each(|(key, row)| SECONDARY_ROWS.put(transaction, &key[..], &row))
 }
 
 pub(super) fn delete_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
-    list_rows(insert).try_for_each(|(key, _)| SECONDARY_ROWS.delete(transaction, &key[..]))
+    list_rows(&insert.manifest, &insert.secondary_rows)
+        .try_for_each(|(key, _)| SECONDARY_ROWS.delete(transaction, &key[..]))
 }
 
-fn list_rows(insert: &ManifestInsert) -> impl Iterator<Item = (Vec<u8>, ObjectRow)> {
-    let manifest = &insert.manifest;
-    (0_u32..).zip(&insert.secondary_rows).map(|(index, row)| {
+/// The rows of a lost attachment are hidden instead of deleted, because only it lists their keys.
+fn is_visible(view: &ReadView, row: &ObjectRow) -> Outcome<bool> {
+    let revision = ATTACHMENT_REVISIONS.get(view, (&row.bucket, &row.key))?;
+    Ok(revision.unwrap_or(0) == row.attachment_revision
+        && !get_exclusion(view, &row.bucket, &row.key)?.is_excluded)
+}
+
+fn list_rows(
+    manifest: &Manifest,
+    rows: &[SecondaryRow],
+) -> impl Iterator<Item = (Vec<u8>, ObjectRow)> {
+    (0_u32..).zip(rows).map(|(index, row)| {
         let stored = ObjectRow {
             bucket: manifest.bucket.clone(),
             key: manifest.key.clone(),
             created_at: manifest.created_at,
+            attachment_revision: manifest.attachment_revision,
             row: row.clone(),
         };
         let position = (
@@ -261,7 +282,7 @@ impl RowPage {
                 }
                 self.examined_count += 1;
                 match scan.examine_row(&row) {
-                    Step::Accept if !get_exclusion(view, &row.bucket, &row.key)?.is_excluded => {
+                    Step::Accept if is_visible(view, &row)? => {
                         self.rows.push((cursor.selector_index, row));
                     }
                     Step::Accept | Step::Ignore => {}
@@ -323,7 +344,7 @@ impl Query for GetExclusion {
     }
 }
 
-/// Stores `exclusion` if its revision directly follows the stored one.
+/// Stores `exclusion` in the single step of format 1, if its revision directly follows the stored one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SetExclusion {
     pub bucket: String,
@@ -336,9 +357,15 @@ impl Command for SetExclusion {
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let current = get_exclusion(transaction, &self.bucket, &self.key)?;
-        if current != self.exclusion && current.revision + 1 != self.exclusion.revision {
+        if current == self.exclusion {
+            return Ok(());
+        }
+        if current.revision + 1 != self.exclusion.revision {
             return Err(Rejection::Conflict.into());
         }
-        EXCLUSIONS.put(transaction, (self.bucket, self.key), &self.exclusion)
+        let name = FileName::new(&self.bucket, &self.key);
+        check_not_pending(transaction, &name)?;
+        EXCLUSIONS.put(transaction, &name, &self.exclusion)?;
+        request_copy(transaction, &name)
     }
 }

@@ -9,7 +9,7 @@ use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
-use crate::{ChunkRef, SecondaryRow, UniqueId};
+use crate::{ChunkRef, FileName, SecondaryRow, UniqueId};
 
 /// The most data chunks in one manifest, which keeps it within one log entry.
 pub const MAX_CHUNK_COUNT: usize = 65_536;
@@ -63,7 +63,7 @@ impl Attachment {
     }
 }
 
-/// The immutable description of an object.
+/// The description of an object. Its revisions differ only in chunk addresses and attachments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The bucket's name.
@@ -91,9 +91,33 @@ pub struct Manifest {
     pub attributes: ObjectAttributes,
     /// Derived data.
     pub attachments: Vec<Attachment>,
+    /// 0 at first, and higher after each replacement of degraded chunks.
+    #[serde(default, skip_serializing_if = "is_first_revision")]
+    pub revision: u64,
+    /// The `revision` that last rebuilt `attachments`. Secondary rows are valid for one such value.
+    #[serde(default, skip_serializing_if = "is_first_revision")]
+    pub attachment_revision: u64,
     /// A gateway's MAC over the other fields.
     #[serde(with = "serde_bytes")]
     pub mac: [u8; 32],
+}
+
+impl Manifest {
+    /// Returns the bucket and key.
+    pub fn get_name(&self) -> FileName {
+        FileName::new(&self.bucket, &self.key)
+    }
+
+    /// Iterates over the chunks of the content and then of the attachments.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
+        let attachments = self.attachments.iter();
+        let attachment_chunks = attachments.flat_map(|attachment| attachment.chunks.iter());
+        self.chunks.iter().chain(attachment_chunks).copied()
+    }
+}
+
+pub(super) fn is_first_revision(revision: &u64) -> bool {
+    *revision == 0
 }
 
 /// A manifest to insert if its key is absent.
@@ -169,7 +193,7 @@ pub enum UploadState {
         content_hash: Hash,
         /// The part sizes of the proposed manifest.
         part_sizes: Vec<u64>,
-        /// The manifest that the key holds, which is another one if the key was taken first.
+        /// The key's manifest, which may be pending, and is another one if the key was taken first.
         winner: Box<Manifest>,
     },
 }

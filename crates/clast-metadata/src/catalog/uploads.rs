@@ -18,7 +18,8 @@ use clast_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::manifests::{check_content, insert_if_absent};
-use super::release::{ChunkSet, queue_unreferenced};
+use super::publication::load_state;
+use super::release::{ChunkSet, queue_unreferenced, queue_unused_by_key};
 use super::schema::{
     CLOSED_UPLOADS, ClosedUpload, MANIFESTS, OPEN_UPLOADS, PART_HISTORY, PARTS, PartDecision,
     UPLOAD_CHUNK_COUNTS,
@@ -26,13 +27,19 @@ use super::schema::{
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::{
-    MAX_CHUNK_COUNT, Manifest, ManifestInsert, Part, PartListing, Rejection, UniqueId, Upload,
-    UploadRef, UploadState,
+    FileName, MAX_CHUNK_COUNT, Manifest, ManifestInsert, Part, PartListing, Rejection, UniqueId,
+    Upload, UploadRef, UploadState,
 };
 
 /// Bounds the work of closing an upload and the size of a part listing. It exceeds the limit of a
 /// manifest because a completion may leave parts out.
 const MAX_UPLOAD_CHUNK_COUNT: usize = 2 * MAX_CHUNK_COUNT;
+
+/// Returns the pending or published manifest of the key of `upload`.
+fn find_manifest(view: &ReadView, upload: &UploadRef) -> Outcome<Option<Manifest>> {
+    let state = load_state(view, &FileName::new(&upload.bucket, &upload.key))?;
+    Ok(state.map(|state| state.manifest))
+}
 
 /// Queues each of `candidates` that neither the key's manifest nor a current part refers to.
 fn release_chunks(
@@ -40,13 +47,11 @@ fn release_chunks(
     upload: &UploadRef,
     candidates: impl Iterator<Item = ChunkAddress>,
 ) -> Outcome<()> {
-    let manifest = MANIFESTS.get(transaction, (&upload.bucket, &upload.key))?;
+    let name = FileName::new(&upload.bucket, &upload.key);
     let parts = PARTS.scan_all(transaction, upload)?;
-    let referenced = manifest
-        .as_slice()
-        .iter_addresses()
-        .chain(parts.iter_addresses());
-    queue_unreferenced(transaction, candidates, referenced)
+    let in_parts = BTreeSet::from_iter(parts.iter_addresses());
+    let candidates = candidates.filter(|address| !in_parts.contains(address));
+    queue_unused_by_key(transaction, &name, candidates)
 }
 
 /// Deletes an open upload and its `parts`, and releases what the key's manifest does not use.
@@ -172,11 +177,13 @@ impl Command for CompleteUpload {
             "the manifest names {manifest_name:?}, expected {name:?}"
         );
         let response = if OPEN_UPLOADS.contains(transaction, upload)? {
-            self.complete_open_upload(transaction, profile)?
+            let store = |transaction: &mut _| insert_if_absent(transaction, insert, profile);
+            complete_open_upload(transaction, upload, &self.parts, insert, store)?
         } else if let Some(ClosedUpload::Completed { .. }) =
             CLOSED_UPLOADS.get(transaction, upload)?
         {
-            Ok(MANIFESTS.get_referenced(transaction, name)?)
+            // The manifest of a format 2 completion may still be pending.
+            MANIFESTS.get(transaction, name)?.ok_or(Rejection::Conflict)
         } else {
             Err(Rejection::NoSuchUpload)
         };
@@ -185,45 +192,47 @@ impl Command for CompleteUpload {
     }
 }
 
-impl CompleteUpload {
-    fn complete_open_upload(
-        &self,
-        transaction: &mut Transaction,
-        profile: Profile,
-    ) -> Outcome<Result<Manifest, Rejection>> {
-        let current_parts = PARTS.scan_all(transaction, &self.upload)?;
-        let current_ids =
-            BTreeMap::from_iter(current_parts.iter().map(|part| (part.number, part.id)));
-        if let Some(&(part_number, _)) = self
-            .parts
-            .iter()
-            .find(|(number, id)| current_ids.get(number) != Some(id))
-        {
-            return Ok(Err(Rejection::PartChanged { part_number }));
-        }
-        let manifest = &self.insert.manifest;
-        let usable = BTreeSet::from_iter(
-            current_parts
-                .iter_addresses()
-                .chain(self.insert.owned_chunks.iter_addresses()),
-        );
-        ensure_argument!(
-            manifest
-                .iter_addresses()
-                .all(|address| usable.contains(&address)),
-            "the manifest has a chunk that is in neither a current part nor owned_chunks"
-        );
-        let winner = insert_if_absent(transaction, &self.insert, profile)?;
-        let state = ClosedUpload::Completed {
-            etag: manifest.etag.clone(),
-            size: manifest.size,
-            crc64: manifest.crc64,
-            content_hash: manifest.content_hash,
-            part_sizes: manifest.part_sizes.clone(),
-        };
-        close_upload(transaction, &self.upload, &current_parts, &state)?;
-        Ok(Ok(winner))
+/// Calls `store_manifest` and closes `upload`, if each of `parts` is still current.
+pub(super) fn complete_open_upload<T>(
+    transaction: &mut Transaction,
+    upload: &UploadRef,
+    parts: &[(u32, UniqueId)],
+    insert: &ManifestInsert,
+    store_manifest: impl FnOnce(&mut Transaction) -> Outcome<T>,
+) -> Outcome<Result<T, Rejection>> {
+    if !OPEN_UPLOADS.contains(transaction, upload)? {
+        return Ok(Err(Rejection::NoSuchUpload));
     }
+    let current_parts = PARTS.scan_all(transaction, upload)?;
+    let current_ids = BTreeMap::from_iter(current_parts.iter().map(|part| (part.number, part.id)));
+    if let Some(&(part_number, _)) = parts
+        .iter()
+        .find(|(number, id)| current_ids.get(number) != Some(id))
+    {
+        return Ok(Err(Rejection::PartChanged { part_number }));
+    }
+    let manifest = &insert.manifest;
+    let usable = BTreeSet::from_iter(
+        current_parts
+            .iter_addresses()
+            .chain(insert.owned_chunks.iter_addresses()),
+    );
+    ensure_argument!(
+        manifest
+            .iter_addresses()
+            .all(|address| usable.contains(&address)),
+        "the manifest has a chunk that is in neither a current part nor owned_chunks"
+    );
+    let stored = store_manifest(transaction)?;
+    let state = ClosedUpload::Completed {
+        etag: manifest.etag.clone(),
+        size: manifest.size,
+        crc64: manifest.crc64,
+        content_hash: manifest.content_hash,
+        part_sizes: manifest.part_sizes.clone(),
+    };
+    close_upload(transaction, upload, &current_parts, &state)?;
+    Ok(Ok(stored))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -268,7 +277,8 @@ impl Query for GetUpload {
         else {
             return Err(Rejection::NoSuchUpload.into());
         };
-        let winner = MANIFESTS.get_referenced(view, (self.upload.bucket, self.upload.key))?;
+        // A recovery discards a pending manifest, and with it the completion.
+        let winner = find_manifest(view, &self.upload)?.ok_or(Rejection::NoSuchUpload)?;
         Ok(UploadState::Completed {
             etag,
             size,

@@ -23,13 +23,31 @@ pub struct FileName {
     pub key: String,
 }
 
-pub(super) fn index_volumes(transaction: &mut Transaction, manifest: &Manifest) -> Outcome<()> {
-    let name = FileName {
-        bucket: manifest.bucket.clone(),
-        key: manifest.key.clone(),
+impl FileName {
+    /// Names `key` in `bucket`.
+    pub fn new(bucket: &str, key: &str) -> Self {
+        Self {
+            bucket: bucket.to_owned(),
+            key: key.to_owned(),
+        }
+    }
+}
+
+/// Indexes `manifest` instead of the key's `previous` one.
+pub(super) fn index_volumes(
+    transaction: &mut Transaction,
+    previous: Option<&Manifest>,
+    manifest: &Manifest,
+) -> Outcome<()> {
+    let name = manifest.get_name();
+    let collect_volumes = |manifest: &Manifest| {
+        BTreeSet::from_iter(manifest.iter_addresses().map(|address| address.volume))
     };
-    for volume in BTreeSet::from_iter(manifest.iter_addresses().map(|address| address.volume)) {
-        VOLUME_FILES.put(transaction, (volume, (&name.bucket, &name.key)), &name)?;
+    for volume in previous.into_iter().flat_map(collect_volumes) {
+        VOLUME_FILES.delete(transaction, (volume, &name))?;
+    }
+    for volume in collect_volumes(manifest) {
+        VOLUME_FILES.put(transaction, (volume, &name), &name)?;
     }
     Ok(())
 }

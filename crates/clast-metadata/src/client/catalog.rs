@@ -16,15 +16,18 @@ use crate::catalog::uploads::{
 use crate::catalog::{CatalogCommand, CatalogQuery};
 use crate::request::{Command, Query};
 use crate::{
-    ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing, UniqueId,
-    Upload, UploadRef, UploadState,
+    FileName, ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing,
+    UniqueId, Upload, UploadRef, UploadState,
 };
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns the shard of a key. The hash function is part of the stored format.
     pub fn compute_shard(&self, bucket: &str, key: &str) -> u32 {
-        let hash = blake3::hash(format!("{bucket}/{key}").as_bytes());
-        let prefix = std::array::from_fn(|index| hash.as_bytes()[index]);
+        self.compute_hash_shard(blake3::hash(format!("{bucket}/{key}").as_bytes()).as_bytes())
+    }
+
+    pub(super) fn compute_hash_shard(&self, hash: &[u8; 32]) -> u32 {
+        let prefix = std::array::from_fn(|index| hash[index]);
         u32::from_be_bytes(prefix) % self.transport.get_catalog_shard_count()
     }
 
@@ -60,24 +63,31 @@ impl<T: Transport> MetadataClient<T> {
         Ok(responses.await?.into_iter().flatten().collect())
     }
 
-    /// Inserts a manifest unless its key has one, and returns the key's manifest.
+    /// Inserts a manifest in the single step of format 1 unless its key has one, and returns the key's manifest.
     pub async fn insert_manifest(&self, insert: ManifestInsert) -> Result<Manifest> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         self.propose_to_shard(shard, insert).await
     }
 
-    /// Returns the manifest of a key.
+    /// Returns a published manifest of a key, which may not be its latest revision.
     pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
         let group = GroupId::Catalog(self.compute_shard(bucket, key));
         let query = encode_request::<CatalogQuery>(GetManifest {
             bucket: bucket.to_owned(),
             key: key.to_owned(),
         });
-        // Manifests are immutable, so only "not found" needs the confirmation of a quorum.
+        // Content is immutable, so only "not found" needs the confirmation of a quorum.
         match decode_response(&self.transport.query_committed(group, query.clone()).await?)? {
             None => decode_response(&self.transport.query(group, query).await?),
             manifest => Ok(manifest),
         }
+    }
+
+    /// Returns the latest published revision of the manifest of `name`.
+    pub async fn get_latest_manifest(&self, name: FileName) -> Result<Option<Manifest>> {
+        let FileName { bucket, key } = name;
+        let shard = self.compute_shard(&bucket, &key);
+        self.query_shard(shard, GetManifest { bucket, key }).await
     }
 
     /// Lists one page of objects. Each shard is asked for its share of the page, and for a whole

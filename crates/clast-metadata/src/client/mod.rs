@@ -4,8 +4,10 @@ mod catalog;
 mod cluster;
 mod integrity;
 mod membership;
+mod publication;
 mod recovery;
 mod secondary;
+mod superseded;
 mod volumes;
 
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use crate::cluster::ClusterCommand;
 use crate::cluster::access::{SuspendAccess, SuspendedAccess};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
-use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, UniqueId, UploadRef};
+use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef};
 
 /// Returns the command that closes a restored `group` to ordinary requests.
 pub fn encode_recovery_start(group: GroupId, recovery_epoch: u32) -> Bytes {
@@ -102,12 +102,14 @@ impl<T: Transport> MetadataClient<T> {
         recovery_epoch: u32,
         insert: ManifestInsert,
         replaced: Option<ManifestInsert>,
+        copy: Option<StoredCopy>,
     ) -> Result<RestoreOutcome> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = RestoreManifest {
             recovery_epoch,
             insert,
             replaced,
+            copy,
         };
         self.propose_to_shard(shard, command).await
     }

@@ -207,6 +207,8 @@ pub fn build_insert(bucket: &str, key: &str, chunks: Arc<[ChunkRef]>) -> Manifes
         attributes: ObjectAttributes::default(),
         attachments: Vec::new(),
         write_id: "00".repeat(16).parse().unwrap(),
+        revision: 0,
+        attachment_revision: 0,
         mac: [5; 32],
     };
     ManifestInsert {

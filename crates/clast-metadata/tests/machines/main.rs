@@ -7,6 +7,7 @@ mod formats;
 mod listing;
 mod manifests;
 mod membership;
+mod publication;
 mod repair;
 mod retained_files;
 mod secondary;

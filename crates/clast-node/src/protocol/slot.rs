@@ -187,6 +187,9 @@ pub struct Audit {
     pub row: Vec<u8>,
     pub span: RecordSpan,
     pub seed: AuditSeed,
+    /// Asks only for the report. A node that does not know this field also sends the proof.
+    #[serde(default)]
+    pub omits_proof: bool,
 }
 define_method!(Audit => Result<AuditReport, SlotError>,
     id: 306, lane: Bulk, caller: Gateway, cancellable: true);

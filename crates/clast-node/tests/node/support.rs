@@ -337,6 +337,7 @@ impl TestNode {
             row: row.to_vec(),
             span,
             seed,
+            omits_proof: false,
         };
         let (report, proof) =
             call_peer(&self.gateway_client, &self.peer, request, Payload::empty()).await?;

@@ -103,6 +103,8 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
                 inline: Bytes::new(),
                 chunks: chunks[..1].into(),
             }],
+            revision: 0,
+            attachment_revision: 0,
             mac: rng.random(),
         },
         owned_chunks: chunks,

@@ -123,7 +123,10 @@ async fn upload_file(
             has_same_content(&transfer.path, &stat).await?,
             "the key holds other content, and keys are write-once"
         );
-        return Ok(Outcome::Skipped);
+        // A skip tells the user that the file is saved, so it needs P1 as an upload does.
+        if transfer.url.inspect_chunks(client).await?.durable {
+            return Ok(Outcome::Skipped);
+        }
     }
     let file =
         File::open(&transfer.path).with_context(|| format!("cannot open {:?}", transfer.path))?;

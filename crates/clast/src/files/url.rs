@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use clast_client::Client;
+use clast_gateway::object::InspectionReport;
 use clast_gateway::status::StatReport;
 
 use crate::output::escape_controls;
@@ -37,6 +38,26 @@ impl ObjectUrl {
             .get_report("stat", &[("bucket", &self.bucket), ("key", &self.key)])
             .await
             .with_context(|| format!("cannot look up {self}"))
+    }
+
+    /// Has the cluster verify the stored chunks of the object, up to the first unreadable one.
+    pub async fn inspect_chunks(&self, client: &Client) -> anyhow::Result<InspectionReport> {
+        let (mut first_chunk, mut durable) = (0, true);
+        loop {
+            let chunk = first_chunk.to_string();
+            let query = [
+                ("bucket", &*self.bucket),
+                ("key", &self.key),
+                ("chunk", &chunk),
+            ];
+            let page: InspectionReport = (client.get_report("inspection", &query).await)
+                .with_context(|| format!("cannot check the stored chunks of {self}"))?;
+            durable &= page.durable;
+            match page.next_chunk {
+                Some(index) if page.read_error.is_none() => first_chunk = index,
+                _ => return Ok(InspectionReport { durable, ..page }),
+            }
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! `clast verify`: recomputing a content hash from a local file.
+//! `clast verify`: compares a local file with a stored one, and checks that the latter is readable.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_gateway::status::StatReport;
@@ -33,6 +33,9 @@ pub struct VerifyArguments {
 struct VerifyReport {
     matches: bool,
     content_hash: Hash,
+    readable: bool,
+    /// Whether the stored file has its full redundancy (P1).
+    durable: bool,
 }
 
 impl Report for VerifyReport {
@@ -46,22 +49,40 @@ impl Report for VerifyReport {
             output,
             "The file {verdict} content hash {}.",
             self.content_hash
-        )
+        )?;
+        let condition = match (self.readable, self.durable) {
+            (true, true) => "is readable and has its full redundancy",
+            (true, false) => {
+                "is readable, but has reduced redundancy until a repair or `clast put` restores it"
+            }
+            (false, _) => "cannot be read",
+        };
+        writeln!(output, "The stored file {condition}.")
     }
 }
 
 impl VerifyArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let stat = self
-            .url
-            .fetch_stat(&self.report.connection.create_client()?)
-            .await?;
-        let matches = has_same_content(&self.file, &stat).await?;
+        let client = self.report.connection.create_client()?;
+        let stat = self.url.fetch_stat(&client).await?;
+        let (matches, inspection) = tokio::try_join!(
+            has_same_content(&self.file, &stat),
+            self.url.inspect_chunks(&client)
+        )?;
         self.report.output.print_report(&VerifyReport {
             matches,
             content_hash: stat.content_hash,
+            readable: inspection.read_error.is_none(),
+            durable: inspection.durable,
         })?;
         ensure!(matches, "{:?} differs from {}", self.file, self.url);
+        if let Some(cause) = inspection.read_error {
+            bail!(
+                "{} is unreadable: {cause}. Keep {:?}, and restore the key with `clast put`",
+                self.url,
+                self.file
+            );
+        }
         Ok(())
     }
 }

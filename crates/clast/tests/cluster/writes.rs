@@ -393,11 +393,10 @@ async fn group_of_a_down_site_is_spread_over_the_other_sites() {
 async fn a_failed_manifest_copy_is_stored_without_another_request() {
     let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
     let [client, _] = prepare_clients(&cluster).await;
-    let sum_lengths = async || -> u64 {
-        let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
-        volumes.iter().map(|volume| volume.committed_length).sum()
-    };
-    cluster.set_fault("gateway-0", "fail_manifest_copy", true);
+    let gateways = ["gateway-0", "gateway-1"];
+    for gateway in gateways {
+        cluster.set_fault(gateway, "fail_manifest_copy", true);
+    }
     let mut index = 0;
     wait_until("the fault fails a write", async || {
         index += 1;
@@ -407,11 +406,11 @@ async fn a_failed_manifest_copy_is_stored_without_another_request() {
             .is_err()
     })
     .await;
-    assert_content(&client, &index.to_string(), &Bytes::new()).await;
-    let length = sum_lengths().await;
-    cluster.clear_fault("gateway-0", "fail_manifest_copy");
-    wait_until("the manifest copy is committed", async || {
-        sum_lengths().await > length
-    })
-    .await;
+    let key = index.to_string();
+    let read_object = async || client.get_object(BUCKET, &key).await.map(drop);
+    assert_status(read_object().await, StatusCode::NOT_FOUND);
+    for gateway in gateways {
+        cluster.clear_fault(gateway, "fail_manifest_copy");
+    }
+    wait_until("the key is published", async || read_object().await.is_ok()).await;
 }

@@ -1,0 +1,79 @@
+//! Tells `clast put` and `clast verify` whether a stored file is readable and satisfies P1.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{ChunkRef, FileName};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::redundancy::Evidence;
+use super::{ObjectError, Objects};
+use crate::read::ReadError;
+
+/// Bounds the duration of one request: 1 GiB in the default profile.
+const PAGE_CHUNK_COUNT: usize = 256;
+const MAX_CONCURRENT_READS: usize = 4;
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The condition of consecutive chunks of a file, its time index and its manifest copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectionReport {
+    /// Whether every slot has each of the chunks, as an acknowledgement requires.
+    pub durable: bool,
+    /// Why a chunk of the file or its time index cannot be read, if so.
+    pub read_error: Option<String>,
+    /// The index of the first chunk that was not inspected, if there is one.
+    pub next_chunk: Option<usize>,
+}
+
+impl Objects {
+    /// Has the holders verify one page of the chunks of the key `name`, from the index
+    /// `first_chunk`. Degraded chunks are also read, on the memory share of `access_key`.
+    pub async fn inspect_object(
+        &self,
+        name: &FileName,
+        first_chunk: usize,
+        access_key: &str,
+    ) -> Result<InspectionReport, ObjectError> {
+        // Format 1 records no copies. The backfill stores one for every key after the activation.
+        let copy_chunks = if first_chunk == 0 && self.can_reserve() {
+            self.find_copy_chunks(name).await?
+        } else {
+            Some(Arc::default())
+        };
+        let manifest = self.reload_manifest(name).await?;
+        let mut page = Vec::from_iter(manifest.iter_chunks().skip(first_chunk));
+        let next_chunk = (page.len() > PAGE_CHUNK_COUNT).then(|| first_chunk + PAGE_CHUNK_COUNT);
+        page.truncate(PAGE_CHUNK_COUNT);
+        let chunks = [&page[..], copy_chunks.as_deref().unwrap_or_default()].concat();
+        let degraded = self.find_degraded_chunks(chunks, Evidence::None).await?;
+        page.retain(|chunk| degraded.contains(&chunk.address));
+        let reads = stream::iter(page)
+            .map(|chunk| self.reader.check_chunk(chunk, access_key))
+            .buffer_unordered(MAX_CONCURRENT_READS);
+        let read_error = match reads.try_collect::<()>().await {
+            Ok(()) => None,
+            Err(ReadError::Unavailable(cause)) => Some(cause),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(InspectionReport {
+            durable: degraded.is_empty() && copy_chunks.is_some(),
+            read_error,
+            next_chunk,
+        })
+    }
+
+    /// Returns the chunks of the key's copy, or `None` if it has none and none can be stored now.
+    async fn find_copy_chunks(
+        &self,
+        name: &FileName,
+    ) -> Result<Option<Arc<[ChunkRef]>>, ObjectError> {
+        let state = self.load_state(name).await?;
+        let result = tokio::time::timeout(COPY_TIMEOUT, self.publish_state(state)).await;
+        Ok(result
+            .ok()
+            .and_then(Result::ok)
+            .map(|state| state.copy_chunks))
+    }
+}

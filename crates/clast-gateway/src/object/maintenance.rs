@@ -1,0 +1,114 @@
+//! The background work on the keys of a catalog shard. Its state is in the shard, and every step is
+//! idempotent, so any gateway can continue it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::FileName;
+use futures::{StreamExt, stream};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use super::{ObjectError, Objects};
+use crate::context::is_assigned;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
+
+impl Objects {
+    pub(super) fn spawn_maintenance(&self) {
+        let (context, backfill_lock) = (&self.context, Arc::default());
+        for shard in 0..context.metadata.raft().get_catalog_shard_count() {
+            context.spawn(self.clone().sweep_pending_keys(shard));
+            context.spawn(self.clone().sweep_superseded_chunks(shard));
+            context.spawn(self.clone().run_backfill(shard, Arc::clone(&backfill_lock)));
+        }
+    }
+
+    /// Publishes the keys that two consecutive sweeps find pending.
+    async fn sweep_pending_keys(self, shard: u32) {
+        let mut previous_names = BTreeSet::new();
+        loop {
+            self.wait_for_sweep(shard).await;
+            let names = self.context.metadata.list_pending_keys(shard).await;
+            let names = BTreeSet::from_iter(names.unwrap_or_default());
+            let stalled_names = Vec::from_iter(&names & &previous_names);
+            if let Err(error) = self.publish_keys(stalled_names).await {
+                tracing::warn!(shard, %error, "publishing pending keys will be retried");
+            }
+            previous_names = names;
+        }
+    }
+
+    /// Restores the server-side copies that share superseded chunks, and releases the chunks.
+    async fn sweep_superseded_chunks(self, shard: u32) {
+        let (objects, metadata) = (&self, &self.context.metadata);
+        let restore_key = |name: FileName| async move {
+            if let Err(error) = objects.restore_key(&name).await {
+                tracing::warn!(name.bucket, name.key, %error, "a server-side copy keeps its degraded chunks");
+            }
+        };
+        loop {
+            self.wait_for_sweep(shard).await;
+            while self.writer.check_ready().is_ok()
+                && let Ok(1..) = metadata.resolve_superseded_chunks(shard, restore_key).await
+            {
+            }
+        }
+    }
+
+    /// Stores a copy for every key that format 1 wrote. Only a recovery starts the backfill again, and
+    /// that also restarts the gateway.
+    async fn run_backfill(self, shard: u32, lock: Arc<Mutex<()>>) {
+        loop {
+            self.wait_for_sweep(shard).await;
+            match self.backfill_pages(shard, &lock).await {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => tracing::debug!(shard, %error, "the backfill will be retried"),
+            }
+        }
+    }
+
+    /// Returns whether the backfill has finished. `lock` limits all shards to one page at a time.
+    async fn backfill_pages(&self, shard: u32, lock: &Mutex<()>) -> Result<bool, ObjectError> {
+        let metadata = &self.context.metadata;
+        while self.maintains_shard(shard) {
+            let Some(page) = metadata.get_backfill_page(shard).await? else {
+                tracing::info!(shard, "every key of the shard has a manifest copy");
+                return Ok(true);
+            };
+            let _guard = lock.lock().await;
+            self.publish_keys(page.names).await?;
+            metadata.advance_backfill(shard, page.next_cursor).await?;
+        }
+        Ok(false)
+    }
+
+    fn maintains_shard(&self, shard: u32) -> bool {
+        let view = self.context.cluster.get_view();
+        self.can_reserve() && is_assigned(&self.context, &view, shard.into())
+    }
+
+    async fn wait_for_sweep(&self, shard: u32) {
+        sleep(SWEEP_INTERVAL).await;
+        while !self.maintains_shard(shard) {
+            sleep(SWEEP_INTERVAL).await;
+        }
+    }
+
+    /// Attempts all of `names`, and returns the first error.
+    async fn publish_keys(&self, names: Vec<FileName>) -> Result<(), ObjectError> {
+        let publish_key = |name: FileName| async move {
+            match self.load_state(&name).await {
+                // It has been logged, and no client can read it.
+                Err(ObjectError::Unauthentic) => Ok(()),
+                state => self.publish_state(state?).await.map(drop),
+            }
+        };
+        let results = stream::iter(names).map(publish_key);
+        let results = results.buffer_unordered(MAX_CONCURRENT_PUBLICATIONS);
+        results.collect::<Vec<_>>().await.into_iter().collect()
+    }
+}

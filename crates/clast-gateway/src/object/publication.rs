@@ -1,0 +1,83 @@
+//! Stores the copy of a reserved change and then makes the change visible (I8).
+//!
+//! The request that reserved a change normally does this. So does any other write of the key, and a
+//! background task for requests that failed and gateways that died.
+
+use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert, StoredCopy};
+
+use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use super::{ObjectError, Objects, describe_missing_key, mac};
+
+impl Objects {
+    /// Checks the `state` that the catalog returned for `name`.
+    pub(super) fn authenticate_state(
+        &self,
+        name: &FileName,
+        state: KeyState,
+    ) -> Result<KeyState, ObjectError> {
+        let mac_key = &self.context.keys.manifest_mac;
+        mac::verify_manifest(mac_key, &name.bucket, &name.key, &state.manifest)?;
+        Ok(state)
+    }
+
+    /// Returns the latest state of a key that is known to be reserved or published.
+    pub(super) async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
+        let state = self.context.metadata.get_key_state(name.clone()).await?;
+        self.authenticate_state(name, state.ok_or_else(describe_missing_key)?)
+    }
+
+    /// Returns `state` or a later one, once that is visible and has a recorded copy.
+    pub(super) async fn publish_state(&self, mut state: KeyState) -> Result<KeyState, ObjectError> {
+        let (metadata, name) = (&self.context.metadata, state.manifest.get_name());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if !state.copy_chunks.is_empty() {
+                return Ok(state);
+            }
+            if state.manifest.revision > 0 {
+                metadata.add_replacement_chunks(&state.manifest).await?;
+            }
+            let chunks = self.store_manifest_copy(&state.manifest, state.exclusion);
+            let copy = StoredCopy {
+                version: state.get_version(),
+                chunks: chunks.await?,
+            };
+            #[cfg(feature = "fault-injection")]
+            super::faults::check_fault("fail_publication")?;
+            let published = metadata.publish_key(name.clone(), copy).await?;
+            state = self.authenticate_state(&name, published)?;
+        }
+        Err(describe_exhausted_attempts())
+    }
+
+    /// Hides the file of `manifest` from time queries or shows it.
+    pub(crate) async fn set_exclusion(
+        &self,
+        manifest: &Manifest,
+        is_excluded: bool,
+    ) -> Result<(), ObjectError> {
+        if !self.can_reserve() {
+            return self.set_exclusion_in_format1(manifest, is_excluded).await;
+        }
+        let name = manifest.get_name();
+        let mut state = self.load_state(&name).await?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            state = self.publish_state(state).await?;
+            let expected = state.get_version();
+            let exclusion = Exclusion {
+                is_excluded,
+                revision: state.exclusion.revision + 1,
+            };
+            let insert = ManifestInsert {
+                manifest: state.manifest,
+                owned_chunks: [].into(),
+                secondary_rows: Vec::new(),
+            };
+            let reservation = (self.context.metadata).reserve_change(expected, insert, exclusion);
+            state = self.authenticate_state(&name, reservation.await?)?;
+            if state.exclusion == exclusion {
+                return self.publish_state(state).await.map(drop);
+            }
+        }
+        Err(describe_exhausted_attempts())
+    }
+}

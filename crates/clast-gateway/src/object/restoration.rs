@@ -1,0 +1,90 @@
+//! Establishes P1 for a key that the catalog holds, before any write of it is acknowledged.
+//!
+//! Degraded chunks are written again, and a *revision* of the manifest names their new addresses.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use clast_metadata::{FileName, KeyState, KeyVersion, Manifest};
+use clast_planner::{ChunkAddress, Timestamp};
+
+use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use super::redundancy::Evidence;
+use super::{ObjectError, Objects};
+use crate::waveform::{derive_rows, read_directory};
+
+impl Objects {
+    /// Applies [`Self::ensure_durability`] to the key `name`, whose chunks must be readable.
+    pub(crate) async fn restore_key(&self, name: &FileName) -> Result<(), ObjectError> {
+        let state = self.load_state(name).await?;
+        self.ensure_durability(state, Evidence::None, None).await?;
+        Ok(())
+    }
+
+    /// Returns the key's manifest once it is published, and neither its content, nor an attachment,
+    /// nor its copy is degraded.
+    ///
+    /// `evidence` is about the chunks of `state`. `source` has the same bytes in other chunks.
+    pub(super) async fn ensure_durability(
+        &self,
+        mut state: KeyState,
+        mut evidence: Evidence,
+        source: Option<&Manifest>,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        let mut evidence_version = state.get_version();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            state = self.publish_state(state).await?;
+            if state.get_version() != evidence_version {
+                evidence = Evidence::None;
+            }
+            let (chunks, check_time) = (state.iter_chunks().collect(), Instant::now());
+            let degraded = self.find_degraded_chunks(chunks, evidence).await?;
+            if degraded.is_empty() {
+                return Ok(self.manifests.insert(state.manifest));
+            }
+            evidence = Evidence::ConfirmedSince(check_time);
+            evidence_version = state.get_version();
+            if (state.manifest.iter_chunks()).all(|chunk| !degraded.contains(&chunk.address)) {
+                state.copy_chunks = Arc::default();
+                continue;
+            }
+            let (name, expected) = (state.manifest.get_name(), state.get_version());
+            let revision = self.revise_manifest(state.manifest, degraded, source);
+            let insert = self.build_insert(&mut revision.await?);
+            evidence_version = KeyVersion::new(&insert.manifest, state.exclusion);
+            let metadata = &self.context.metadata;
+            let reservation = metadata.reserve_change(expected, insert, state.exclusion);
+            state = self.authenticate_state(&name, reservation.await?)?;
+        }
+        Err(describe_exhausted_attempts())
+    }
+
+    async fn revise_manifest(
+        &self,
+        mut manifest: Manifest,
+        mut degraded: BTreeSet<ChunkAddress>,
+        source: Option<&Manifest>,
+    ) -> Result<Proposal, ObjectError> {
+        // The time also orders this revision after one that a recovery discarded while it was pending.
+        manifest.revision = Timestamp::now().0.max(manifest.revision + 1);
+        let has_degraded_attachment = (manifest.iter_chunks().skip(manifest.chunks.len()))
+            .any(|chunk| degraded.contains(&chunk.address));
+        if let Some(source) = source.filter(|_| has_degraded_attachment) {
+            // An index depends on the part boundaries, so the bytes of the lost one are unknown.
+            manifest.attachments.clone_from(&source.attachments);
+            manifest.attachment_revision = manifest.revision;
+            // The chunks of `source` are released with its request.
+            let borrowed_chunks = source.iter_chunks().skip(source.chunks.len());
+            degraded.extend(borrowed_chunks.map(|chunk| chunk.address));
+        }
+        let relocation = self.relocate_chunks(&mut manifest, &degraded, source);
+        let owned_chunks = relocation.await?;
+        let directory = read_directory(&self.reader, &manifest).await?;
+        Ok(Proposal {
+            manifest,
+            owned_chunks,
+            secondary_rows: derive_rows(directory).await?,
+        })
+    }
+}

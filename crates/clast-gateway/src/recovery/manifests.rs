@@ -1,0 +1,146 @@
+//! Inserts manifest copies into restored shards, and chooses among the copies of one key.
+//!
+//! Only the winner of a key is ever copied (I8), so its copies are revisions of one write, and the
+//! highest is kept. A key has copies of two writes only if an earlier recovery lost the first.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use clast_metadata::{
+    ChunkRef, KeyVersion, Manifest, ManifestInsert, MetadataError, RestoreOutcome, StoredCopy,
+};
+use clast_node::record::ChunkIdentity;
+use clast_raft::GroupId;
+use clast_rpc::FormatVersion;
+use futures::{TryFutureExt, TryStreamExt, stream};
+
+use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
+use super::objects::get_record_range;
+use super::retry_request;
+use crate::object::ManifestCopy;
+use crate::waveform::{derive_rows, read_directory};
+
+/// The manifests whose time index could not be read, by MAC. Only those that are kept are losses.
+pub(super) type UnindexedManifests = HashMap<[u8; 32], Manifest>;
+
+impl Rebuild<'_> {
+    pub(super) async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
+        let _permit = self.copy_permits.acquire().await;
+        let (address, hash) = (record.address, record.chunk_hash);
+        let chunk = ChunkRef { address, hash };
+        let segment = self.reader.read_chunk(&chunk).await;
+        match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
+            Ok(Ok(Some(copy))) => return self.restore_key(copy, chunk).await,
+            Ok(Ok(None)) => {}
+            Ok(Err(_)) | Err(_) => {
+                let range = get_record_range(self.context.profile, address);
+                self.report.lock().losses.add_range(address.volume, range);
+            }
+        }
+        Ok(())
+    }
+
+    /// `chunk` is the segment that completed `copy`.
+    async fn restore_key(&self, copy: ManifestCopy, chunk: ChunkRef) -> Result<(), MetadataError> {
+        let (metadata, manifest) = (&self.context.metadata, copy.manifest);
+        // These rows are in the shards of the chunk hashes, whichever shard has the key.
+        if manifest.revision > 0 {
+            retry_request(|| metadata.add_replacement_chunks(&manifest)).await?;
+        }
+        let Some(epoch) = self.find_epoch(&manifest) else {
+            return Ok(());
+        };
+        if let Some(exclusion) = copy.exclusion {
+            retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
+        }
+        let records_copies = self.context.rpc.get_active_format() >= FormatVersion::V2;
+        let stored_copy = (records_copies && copy.segment_count == 1).then(|| StoredCopy {
+            version: KeyVersion::new(&manifest, copy.exclusion.unwrap_or_default()),
+            chunks: Arc::new([chunk]),
+        });
+        self.restore_manifest(epoch, manifest, stored_copy).await
+    }
+
+    /// Returns the recovery epoch of the shard of `manifest`, if that shard is being rebuilt.
+    fn find_epoch(&self, manifest: &Manifest) -> Option<u32> {
+        let shard = (self.context.metadata).compute_shard(&manifest.bucket, &manifest.key);
+        self.epochs.get(&GroupId::Catalog(shard)).copied()
+    }
+
+    async fn restore_manifest(
+        &self,
+        epoch: u32,
+        manifest: Manifest,
+        copy: Option<StoredCopy>,
+    ) -> Result<(), MetadataError> {
+        let metadata = &self.context.metadata;
+        let (insert, mut replaced) = (self.build_insert(manifest).await, None);
+        let manifest = &insert.manifest;
+        loop {
+            let restore =
+                || metadata.restore_manifest(epoch, insert.clone(), replaced.clone(), copy.clone());
+            let (existing, has_copy) = match retry_request(restore).await? {
+                RestoreOutcome::Present => return Ok(()),
+                RestoreOutcome::Inserted => {
+                    self.report.lock().restored_manifest_count += 1;
+                    return Ok(());
+                }
+                RestoreOutcome::Differs { existing, has_copy } => (existing, has_copy),
+            };
+            if has_copy && existing.content_hash != manifest.content_hash {
+                let losses = &mut self.report.lock().losses;
+                losses.conflicting_objects.insert(manifest.into());
+            }
+            if !takes_precedence(manifest, &existing, has_copy) {
+                self.unindexed.lock().remove(&manifest.mac);
+                return Ok(());
+            }
+            let existing = self.build_insert(*existing).await;
+            self.unindexed.lock().remove(&existing.manifest.mac);
+            replaced = Some(existing);
+        }
+    }
+
+    async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {
+        let rows = read_directory(&self.reader, &manifest)
+            .and_then(derive_rows)
+            .await;
+        if rows.is_err() {
+            self.unindexed.lock().insert(manifest.mac, manifest.clone());
+        }
+        ManifestInsert {
+            manifest,
+            owned_chunks: Arc::default(),
+            secondary_rows: rows.unwrap_or_default(),
+        }
+    }
+
+    /// Reads the unreadable time indices once more, now that all replacement chunks are known, and
+    /// reports those that fail again.
+    pub(super) async fn retry_unindexed_manifests(&self) -> Result<(), MetadataError> {
+        let manifests = std::mem::take(&mut *self.unindexed.lock());
+        let retry_manifest = |manifest| async {
+            match self.find_epoch(&manifest) {
+                Some(epoch) => self.restore_manifest(epoch, manifest, None).await,
+                None => Ok(()),
+            }
+        };
+        stream::iter(manifests.into_values().map(Ok))
+            .try_for_each_concurrent(MAX_CONCURRENT_COPY_COUNT, retry_manifest)
+            .await?;
+        let unindexed = self.unindexed.lock();
+        let losses = &mut self.report.lock().losses;
+        (losses.unindexed_objects).extend(unindexed.values().map(Into::into));
+        Ok(())
+    }
+}
+
+/// Returns whether `copied` replaces the manifest `existing` of its key.
+fn takes_precedence(copied: &Manifest, existing: &Manifest, existing_has_copy: bool) -> bool {
+    let get_rank = |manifest: &Manifest| {
+        let write = (manifest.created_at, manifest.write_id);
+        (write, manifest.revision, manifest.mac)
+    };
+    let is_confirmed = existing_has_copy || existing.write_id == copied.write_id;
+    !is_confirmed || get_rank(copied) > get_rank(existing)
+}

@@ -1,0 +1,314 @@
+//! Changes of a key in two steps, so that nothing is visible before a volume has a copy of it (I8).
+//!
+//! A *reservation* decides between racing writers and stores the winner as the key's *pending*
+//! change, which reads, listings and searches ignore. Any gateway may then store its copy and
+//! *publish* it. A reservation is never withdrawn, so only a winner is ever copied, and a key whose
+//! writer has died needs no timeout.
+
+use std::sync::Arc;
+
+use clast_codec::Profile;
+use clast_planner::ChunkAddress;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::{FormatVersion, Identity};
+use serde::{Deserialize, Serialize};
+
+use super::chunk_ref::packed;
+use super::manifests::store_manifest;
+use super::release::{ChunkSet, queue_unused_by_key};
+use super::schema::{EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
+use super::secondary::get_exclusion;
+use super::superseded::find_superseded;
+use super::uploads::complete_open_upload;
+use crate::error::Outcome;
+use crate::request::{Command, Query};
+use crate::{
+    ChunkRef, Exclusion, FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection,
+    SecondaryRow, UniqueId, UploadRef,
+};
+
+/// Identifies a manifest together with its exclusion. A key never returns to an earlier version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyVersion {
+    #[serde(with = "serde_bytes")]
+    mac: [u8; 32],
+    exclusion_revision: u64,
+}
+
+impl KeyVersion {
+    /// Returns the version of a key that has `manifest` and `exclusion`.
+    pub fn new(manifest: &Manifest, exclusion: Exclusion) -> Self {
+        Self {
+            mac: manifest.mac,
+            exclusion_revision: exclusion.revision,
+        }
+    }
+}
+
+/// The latest version of a key, which may be pending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyState {
+    /// The manifest.
+    pub manifest: Manifest,
+    /// The exclusion.
+    pub exclusion: Exclusion,
+    /// The segments of the version's copy. Empty if it is pending, or was stored in format 1.
+    #[serde(with = "packed")]
+    pub copy_chunks: Arc<[ChunkRef]>,
+}
+
+impl KeyState {
+    /// Returns the version of this state.
+    pub fn get_version(&self) -> KeyVersion {
+        KeyVersion::new(&self.manifest, self.exclusion)
+    }
+
+    /// Iterates over the chunks of the content, the attachments and the copy.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
+        (self.manifest.iter_chunks()).chain(self.copy_chunks.iter().copied())
+    }
+}
+
+/// A committed manifest copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCopy {
+    /// What the copy contains.
+    pub version: KeyVersion,
+    /// Its segments.
+    #[serde(with = "packed")]
+    pub chunks: Arc<[ChunkRef]>,
+}
+
+/// The open upload that a manifest completes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompletedParts {
+    /// The upload.
+    pub upload: UploadRef,
+    /// The number and ID of each part that the manifest was assembled from.
+    pub parts: Vec<(u32, UniqueId)>,
+}
+
+/// The answer to the reservation of a key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reservation {
+    /// The key is reserved or published, for the write that `manifest.write_id` names.
+    Decided(Box<KeyState>),
+    /// The key is still absent, because no new manifest may refer to these chunks.
+    SupersededChunks(Vec<ChunkAddress>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PendingChange {
+    pub manifest: Manifest,
+    pub secondary_rows: Vec<SecondaryRow>,
+    pub exclusion: Exclusion,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct CopyChunks(#[serde(with = "packed")] Arc<[ChunkRef]>);
+
+pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<KeyState>> {
+    if let Some(change) = PENDING_CHANGES.get(view, name)? {
+        return Ok(Some(KeyState {
+            manifest: change.manifest,
+            exclusion: change.exclusion,
+            copy_chunks: Arc::default(),
+        }));
+    }
+    let Some(manifest) = MANIFESTS.get(view, name)? else {
+        return Ok(None);
+    };
+    Ok(Some(KeyState {
+        manifest,
+        exclusion: get_exclusion(view, &name.bucket, &name.key)?,
+        copy_chunks: MANIFEST_COPIES.get(view, name)?.unwrap_or_default().0,
+    }))
+}
+
+/// Like [`load_state`], for a key that only a recovery can have removed.
+fn require_state(view: &ReadView, name: &FileName) -> Outcome<KeyState> {
+    Ok(load_state(view, name)?.ok_or(Rejection::Conflict)?)
+}
+
+/// Must be the first write of its command.
+fn reserve_change(
+    transaction: &mut Transaction,
+    change: &PendingChange,
+    profile: Profile,
+) -> Outcome<()> {
+    // A dry run, because a change whose publication is rejected would block its key.
+    let manifest = &change.manifest;
+    store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
+    transaction.roll_back();
+    PENDING_CHANGES.put(transaction, manifest.get_name(), change)
+}
+
+/// Records `copy` as that of the key `name`, if it has the key's version.
+pub(super) fn record_copy(
+    transaction: &mut Transaction,
+    name: &FileName,
+    copy: StoredCopy,
+) -> Outcome<KeyState> {
+    let mut state = require_state(transaction, name)?;
+    if state.get_version() == copy.version {
+        state.copy_chunks = Arc::clone(&copy.chunks);
+        MANIFEST_COPIES.put(transaction, name, &CopyChunks(copy.chunks))?;
+    }
+    Ok(state)
+}
+
+/// Has a gateway copy the key `name`, which a format 1 command has changed in a single step. Such a
+/// command can arrive after the activation of format 2, and so after the backfill has passed the key.
+pub(super) fn request_copy(transaction: &mut Transaction, name: &FileName) -> Outcome<()> {
+    if transaction.get_format_version() >= FormatVersion::V2
+        && let Some(manifest) = MANIFESTS.get(transaction, name)?
+    {
+        let change = PendingChange {
+            manifest,
+            secondary_rows: Vec::new(),
+            exclusion: get_exclusion(transaction, &name.bucket, &name.key)?,
+        };
+        PENDING_CHANGES.put(transaction, name, &change)?;
+    }
+    Ok(())
+}
+
+/// Rejects a command that would overtake a reserved change of the key `name`.
+pub(super) fn check_not_pending(view: &ReadView, name: &FileName) -> Outcome<()> {
+    if let Some(change) = PENDING_CHANGES.get(view, name)?
+        && (MANIFESTS.get(view, name)? != Some(change.manifest)
+            || get_exclusion(view, &name.bucket, &name.key)? != change.exclusion)
+    {
+        return Err(Rejection::Conflict.into());
+    }
+    Ok(())
+}
+
+/// Reserves an absent key, and closes the upload of `completed`. In every other case nothing
+/// changes, because the writer may need its chunks to restore the key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveKey {
+    pub insert: ManifestInsert,
+    pub completed: Option<CompletedParts>,
+}
+
+impl Command for ReserveKey {
+    type Response = Reservation;
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V2
+    }
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Reservation> {
+        let Self { insert, completed } = self;
+        let (manifest, name) = (&insert.manifest, insert.manifest.get_name());
+        if let Some(state) = load_state(transaction, &name)? {
+            return Ok(Reservation::Decided(Box::new(state)));
+        }
+        let superseded = find_superseded(transaction, manifest)?;
+        if !superseded.is_empty() {
+            return Ok(Reservation::SupersededChunks(superseded));
+        }
+        let change = PendingChange {
+            manifest: manifest.clone(),
+            secondary_rows: insert.secondary_rows.clone(),
+            exclusion: get_exclusion(transaction, &name.bucket, &name.key)?,
+        };
+        reserve_change(transaction, &change, profile)?;
+        if let Some(CompletedParts { upload, parts }) = completed {
+            complete_open_upload(transaction, &upload, &parts, &insert, |_| Ok(()))??;
+        }
+        queue_unused_by_key(transaction, &name, insert.owned_chunks.iter_addresses())?;
+        let state = require_state(transaction, &name)?;
+        Ok(Reservation::Decided(Box::new(state)))
+    }
+}
+
+/// Reserves a revised manifest or a changed exclusion, if the key's latest version is `expected`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveChange {
+    pub expected: KeyVersion,
+    pub insert: ManifestInsert,
+    pub exclusion: Exclusion,
+}
+
+impl Command for ReserveChange {
+    type Response = KeyState;
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V2
+    }
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
+        let name = self.insert.manifest.get_name();
+        if require_state(transaction, &name)?.get_version() == self.expected {
+            check_not_pending(transaction, &name)?;
+            let change = PendingChange {
+                manifest: self.insert.manifest,
+                secondary_rows: self.insert.secondary_rows,
+                exclusion: self.exclusion,
+            };
+            reserve_change(transaction, &change, profile)?;
+        }
+        let owned = self.insert.owned_chunks.iter_addresses();
+        queue_unused_by_key(transaction, &name, owned)?;
+        require_state(transaction, &name)
+    }
+}
+
+/// Records `copy`, and makes its version visible if that is pending.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PublishKey {
+    pub name: FileName,
+    pub copy: StoredCopy,
+}
+
+impl Command for PublishKey {
+    type Response = KeyState;
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V2
+    }
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
+        let name = &self.name;
+        if let Some(change) = PENDING_CHANGES.get(transaction, name)?
+            && KeyVersion::new(&change.manifest, change.exclusion) == self.copy.version
+        {
+            PENDING_CHANGES.delete(transaction, name)?;
+            let manifest = &change.manifest;
+            store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
+            if change.exclusion != Exclusion::default() {
+                EXCLUSIONS.put(transaction, name, &change.exclusion)?;
+            }
+        }
+        record_copy(transaction, name, self.copy)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetKeyState {
+    pub name: FileName,
+}
+
+impl Query for GetKeyState {
+    type Response = Option<KeyState>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<KeyState>> {
+        load_state(view, &self.name)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListPendingKeys {}
+
+impl Query for ListPendingKeys {
+    type Response = Vec<FileName>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<FileName>> {
+        (PENDING_CHANGES.scan_prefix(view, (), ())?)
+            .take(MAX_PAGE_LENGTH)
+            .map(|change| Ok(change?.manifest.get_name()))
+            .collect()
+    }
+}

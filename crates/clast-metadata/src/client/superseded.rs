@@ -1,0 +1,92 @@
+//! Finds the replacements of superseded chunks, and releases those chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use clast_codec::Hash;
+use clast_planner::{ChunkAddress, VolumeId};
+use futures::future::try_join_all;
+
+use super::{MetadataClient, Result, Transport};
+use crate::catalog::superseded::{
+    AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
+    ListSupersededChunks, ResolveSupersededChunks,
+};
+use crate::{FileName, Manifest};
+
+impl<T: Transport> MetadataClient<T> {
+    /// Lets reads find each chunk of the revised `manifest` by its hash.
+    pub async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<()> {
+        let mut shards = BTreeMap::<u32, BTreeMap<_, _>>::new();
+        for chunk in manifest.iter_chunks() {
+            let shard = self.compute_hash_shard(chunk.hash.as_bytes());
+            shards.entry(shard).or_default().insert(chunk.hash, chunk);
+        }
+        let proposals = shards.into_iter().map(|(shard, chunks)| {
+            let chunks = chunks.into_values().collect();
+            self.propose_to_shard(shard, AddReplacementChunks { chunks })
+        });
+        try_join_all(proposals).await.map(drop)
+    }
+
+    /// Returns the addresses at which revised manifests have stored a chunk with `hash`. Some may
+    /// have been lost or released since.
+    pub async fn find_replacement_chunks(&self, hash: Hash) -> Result<Vec<ChunkAddress>> {
+        let shard = self.compute_hash_shard(hash.as_bytes());
+        let query = FindReplacementChunks { hash };
+        self.query_shard(shard, query).await
+    }
+
+    /// Takes one page of the superseded chunks of `shard`, and queues those for release that no
+    /// manifest of any shard refers to. Calls `restore_key` for each key that still does. Returns the
+    /// length of the page.
+    pub async fn resolve_superseded_chunks<F: Future<Output = ()>>(
+        &self,
+        shard: u32,
+        restore_key: impl Fn(FileName) -> F,
+    ) -> Result<usize> {
+        let page = self.query_shard(shard, ListSupersededChunks {}).await?;
+        for chunks in page.chunk_by(|left, right| left.address.volume == right.address.volume) {
+            let addresses = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.address));
+            let volume = chunks[0].address.volume;
+            let searches = (0..self.transport.get_catalog_shard_count()).map(|shard| {
+                self.fence_and_find_references(shard, volume, &addresses, &restore_key)
+            });
+            let references = try_join_all(searches).await?;
+            let command = ResolveSupersededChunks {
+                chunks: chunks.to_vec(),
+                referenced: references.into_iter().flatten().collect(),
+            };
+            self.propose_to_shard(shard, command).await?;
+        }
+        Ok(page.len())
+    }
+
+    /// Returns those `addresses` of `volume` that a manifest of `shard` does or will refer to.
+    async fn fence_and_find_references<F: Future<Output = ()>>(
+        &self,
+        shard: u32,
+        volume: VolumeId,
+        addresses: &BTreeSet<ChunkAddress>,
+        restore_key: &impl Fn(FileName) -> F,
+    ) -> Result<BTreeSet<ChunkAddress>> {
+        let fence = FenceChunks {
+            addresses: addresses.clone(),
+        };
+        self.propose_to_shard(shard, fence).await?;
+        let (mut referenced, mut cursor) = (BTreeSet::new(), Some(FileName::default()));
+        while let Some(start_after) = cursor {
+            let query = FindChunkReferences {
+                volume,
+                addresses: addresses.clone(),
+                start_after,
+            };
+            let page = self.query_shard(shard, query).await?;
+            referenced.extend(page.referenced);
+            for name in page.sharing_keys {
+                restore_key(name).await;
+            }
+            cursor = page.last_name;
+        }
+        Ok(referenced)
+    }
+}

@@ -1,0 +1,207 @@
+//! Reservation, publication and revision of keys.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use clast_metadata::*;
+use clast_raft::GroupId;
+
+use crate::fixture::*;
+use crate::transport::SHARD_COUNT;
+use crate::uploads::build_part;
+
+/// Builds a write with one secondary row. Its first chunk offset also serves as its MAC.
+fn build_write<const N: usize>(key: &str, offsets: [u64; N]) -> ManifestInsert {
+    let mut insert = build_insert(BUCKET, key, build_chunks(offsets));
+    insert.manifest.write_id = UniqueId::generate();
+    insert.manifest.mac = [offsets[0] as u8; 32];
+    insert.secondary_rows = vec![SecondaryRow {
+        names: [(); 4].map(|()| "name".to_owned()),
+        interval: offsets[0] as i64..=100,
+        value: Bytes::new(),
+    }];
+    insert
+}
+
+/// Builds a revision of `state` that replaces its first chunk by the one at `offset`.
+fn build_revision(state: &KeyState, offset: u64) -> ManifestInsert {
+    let kept_offset = state.manifest.chunks[1].address.offset;
+    let mut insert = build_write(&state.manifest.key, [offset, kept_offset]);
+    insert.manifest.write_id = state.manifest.write_id;
+    insert.manifest.revision = state.manifest.revision + 1;
+    insert.manifest.attachment_revision = insert.manifest.revision;
+    insert.owned_chunks = build_chunks([offset]);
+    insert
+}
+
+async fn reserve_key(client: &Client, insert: ManifestInsert) -> KeyState {
+    match client.reserve_key(insert, None).await.unwrap() {
+        Reservation::Decided(state) => *state,
+        other => panic!("expected a decision, got {other:?}"),
+    }
+}
+
+async fn reserve_revision(client: &Client, state: &KeyState, offset: u64) -> KeyState {
+    let insert = build_revision(state, offset);
+    let reservation = client.reserve_change(state.get_version(), insert, state.exclusion);
+    reservation.await.unwrap()
+}
+
+async fn publish_state(client: &Client, state: &KeyState) -> KeyState {
+    let copy = StoredCopy {
+        version: state.get_version(),
+        chunks: build_chunks([99]),
+    };
+    let publication = client.publish_key(state.manifest.get_name(), copy);
+    publication.await.unwrap()
+}
+
+/// Returns the interval starts of the visible secondary rows.
+async fn list_row_starts(client: &Client) -> Vec<i64> {
+    let selectors = [RowSelector {
+        patterns: [(); 4].map(|()| vec!["*".to_owned()]),
+        interval: 0..=100,
+    }];
+    let (buckets, admit_page) = ([BUCKET.to_owned()], |_| Ok::<_, MetadataError>(()));
+    let rows = client.find_secondary_rows(&buckets, &selectors, 100, admit_page);
+    let rows = rows.await.unwrap().into_iter();
+    rows.map(|(_, found)| *found.row.interval.start()).collect()
+}
+
+/// Returns the keys that share a superseded chunk.
+async fn resolve_superseded_chunks(client: &Client) -> Vec<String> {
+    let keys = Mutex::new(Vec::new());
+    for shard in 0..SHARD_COUNT {
+        let add_key = async |name: FileName| keys.lock().unwrap().push(name.key);
+        let resolution = client.resolve_superseded_chunks(shard, add_key);
+        resolution.await.unwrap();
+    }
+    keys.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn reserved_key_is_invisible_and_excludes_other_writers() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let request = ListRequest {
+        bucket: BUCKET.to_owned(),
+        limit: 10,
+        ..ListRequest::default()
+    };
+    let state = reserve_key(client, build_write("key", [1])).await;
+    assert_eq!(reserve_key(client, build_write("key", [2])).await, state);
+    let format1_insert = client.insert_manifest(build_write("key", [3])).await;
+    assert_eq!(expect_rejection(format1_insert), Rejection::Conflict);
+    assert_eq!(client.get_manifest(BUCKET, "key").await, Ok(None));
+    assert_eq!(client.list_objects(&request).await.unwrap().items, []);
+    assert!(list_row_starts(client).await.is_empty());
+    let shard = client.compute_shard(BUCKET, "key");
+    let pending_names = client.list_pending_keys(shard).await.unwrap();
+    assert_eq!(pending_names, [state.manifest.get_name()]);
+
+    publish_state(client, &state).await;
+    fixture.groups.replay_history();
+    assert_eq!(
+        client.get_manifest(BUCKET, "key").await,
+        Ok(Some(state.manifest))
+    );
+    assert_eq!(client.list_objects(&request).await.unwrap().items.len(), 1);
+    assert_eq!(list_row_starts(client).await, [1]);
+    assert_eq!(client.list_pending_keys(shard).await, Ok(Vec::new()));
+    assert!(fixture.list_released_offsets().await.is_empty());
+}
+
+#[tokio::test]
+async fn exclusion_takes_effect_at_its_publication() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let insert = build_write("key", [1]);
+    let state = publish_state(client, &reserve_key(client, insert.clone()).await).await;
+    let exclusion = Exclusion {
+        is_excluded: true,
+        revision: 1,
+    };
+    let reservation = client.reserve_change(state.get_version(), insert, exclusion);
+    let pending = reservation.await.unwrap();
+    fixture.groups.replay_history();
+    assert_eq!(list_row_starts(client).await, [1]);
+    publish_state(client, &pending).await;
+    fixture.groups.replay_history();
+    assert!(list_row_starts(client).await.is_empty());
+}
+
+#[tokio::test]
+async fn superseded_chunk_is_released_only_after_its_last_reference() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let build_copy = |key| ManifestInsert {
+        owned_chunks: build_chunks([]),
+        secondary_rows: Vec::new(),
+        ..build_write(key, [1, 2])
+    };
+    // A duplicate of this command releases those of its chunks that the key does not use.
+    let source = client.insert_manifest(build_write("source", [1, 2])).await;
+    let source = client.get_key_state(source.unwrap().get_name()).await;
+    let source = publish_state(client, &source.unwrap().unwrap()).await;
+    let copy = reserve_key(client, build_copy("copy")).await;
+
+    let revised = reserve_revision(client, &source, 3).await;
+    assert_eq!(reserve_revision(client, &source, 4).await, revised);
+    assert_eq!(list_row_starts(client).await, [1]);
+    publish_state(client, &revised).await;
+    assert_eq!(resolve_superseded_chunks(client).await, ["copy"]);
+    fixture.groups.replay_history();
+    assert_eq!(list_row_starts(client).await, [3]);
+    assert_eq!(fixture.list_released_offsets().await, [4]);
+    assert_eq!(
+        client.reserve_key(build_copy("late copy"), None).await,
+        Ok(Reservation::SupersededChunks(vec![
+            source.manifest.chunks[0].address
+        ]))
+    );
+
+    let copy = publish_state(client, &copy).await;
+    publish_state(client, &reserve_revision(client, &copy, 5).await).await;
+    assert!(resolve_superseded_chunks(client).await.is_empty());
+    fixture.groups.replay_history();
+    assert_eq!(fixture.list_released_offsets().await, [1, 4]);
+}
+
+#[tokio::test]
+async fn recovery_discards_a_pending_completion_without_releasing_it() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let (upload, part) = (
+        create_upload(client, BUCKET, "key").await,
+        build_part(1, [1]),
+    );
+    client.put_part(&upload, part.clone()).await.unwrap();
+    let insert = ManifestInsert {
+        owned_chunks: build_chunks([]),
+        ..build_write("key", [1])
+    };
+    let completed = CompletedParts {
+        upload: upload.clone(),
+        parts: vec![(1, part.id)],
+    };
+    client.reserve_key(insert, Some(completed)).await.unwrap();
+    fixture.groups.replay_history();
+    assert!(fixture.list_released_offsets().await.is_empty());
+    let state = client.get_upload(&upload).await;
+    assert!(matches!(state, Ok(UploadState::Completed { .. })));
+
+    let group = GroupId::Catalog(client.compute_shard(BUCKET, "key"));
+    let start = client
+        .raft()
+        .propose(group, encode_recovery_start(group, 1));
+    start.await.unwrap();
+    client.finish_recovery(group, 1).await.unwrap();
+    let rejection = expect_rejection(client.get_upload(&upload).await);
+    assert_eq!(rejection, Rejection::NoSuchUpload);
+    let later = build_write("key", [2]);
+    assert_eq!(
+        reserve_key(client, later.clone()).await.manifest,
+        later.manifest
+    );
+    assert!(fixture.list_released_offsets().await.is_empty());
+}

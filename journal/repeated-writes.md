@@ -1,0 +1,41 @@
+# Repeated writes and the restoration of a key
+
+## Problem
+
+A write that found the same bytes under its key released its own chunks and was acknowledged. Nothing looked at
+the key's chunks. A PUT got 200 with 8 holders down, and again when the file was unreadable, and `clast put` and
+`clast verify` only compared hashes. Copies and completions probed their holders, which does not find bit rot.
+
+The rejected options below were reasoned about, not built.
+
+## Evidence for P1
+
+| Option | Why not |
+|---|---|
+| The view, or a probe of each holder | Neither sees bit rot |
+| Always adopt the new chunks | A repeated completion and a copy have none, and every repeat would leave a manifest copy behind |
+| Read all 48 records | Moves 1.5 times the file between sites for every completion and copy |
+| An audit with its proof | A proof has several combinations of full fragments, so it is larger than the two records of an 8 MiB part |
+| **An audit without the proof** | Chosen. The holder reads its records and verifies their checksums. The gateway believes it, as it believes the answer to an append |
+
+The price is that a completion makes each holder read its fragments of the upload once. Exempting recent parts would save
+that, but would make P1 depend on a clock and on the age of a part.
+
+## Restoring
+
+Writing the records back at their addresses would need no new manifest, and would restore server-side copies too. It cannot
+give P1 while holders are down, so degraded chunks get new addresses in a *revision* of the manifest.
+
+- The write's own chunks are only a source of bytes. They are read and cut at the stored boundaries, so the ETag, part sizes
+  and content hash never change, and no revision refers to a part that an abort could release. Adopting them where the
+  boundaries agree would save one write of a rare operation.
+- The time index cannot be cut again, because it depends on the part boundaries and on the indexer. A revision takes the
+  new write's index. The old rows cannot be deleted without the lost index, so they are hidden by `attachment_revision`.
+- Invalidating manifest caches by broadcast misses a paused gateway, and retrying a failed request misses a download in
+  progress. Instead a failed fetch asks the catalog for another address with the same chunk hash. That one fallback covers
+  cached manifests, open downloads, time queries and server-side copies.
+- Never releasing a superseded chunk is safe, but leaks a whole file for each repeat during an outage, and keeps its volume
+  reported as damaged. Reference counts would cost every copy a command in another shard. Instead all shards first refuse
+  new references, and are then searched through their index of files by volume.
+- A late duplicate of a format 1 insert or of a part releases the chunks that its key does not use. After a revision these
+  can be chunks that a copy shares, so superseded chunks are exempt.

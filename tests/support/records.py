@@ -1,0 +1,69 @@
+"""Finds and damages the records in the slot files of a cluster, and destroys its catalog."""
+
+import shutil
+import subprocess
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+from support.cluster import Cluster, wait_until
+
+RECORD_ALIGNMENT = 512
+KIND_OFFSET = 11
+FILE_DATA, MANIFEST_COPY, ATTACHMENT = 1, 2, 3
+
+
+class Record(NamedTuple):
+    volume: int
+    file_offset: int
+    kind: int
+
+
+def list_records(cluster: Cluster) -> set[Record]:
+    """Return the records that any slot file has."""
+    records = set()
+    for path in cluster.directory.glob("data/*/volumes/*.slot"):
+        with suppress(FileNotFoundError):
+            data, volume = path.read_bytes(), int(path.name.split("-")[0])
+            for offset in range(0, len(data), RECORD_ALIGNMENT):
+                if data.startswith(b"CLRC", offset):
+                    records.add(Record(volume, offset, data[offset + KIND_OFFSET]))
+    return records
+
+
+@contextmanager
+def collect_new_records(cluster: Cluster) -> Iterator[set[Record]]:
+    """Yield a set that has the records which the block wrote, once the block has ended."""
+    earlier_records = list_records(cluster)
+    records: set[Record] = set()
+    yield records
+    records |= list_records(cluster) - earlier_records
+
+
+def corrupt_records(cluster: Cluster, records: Iterable[Record], slot_indices: range) -> None:
+    """Overwrite the chunk hash of `records` in the slots `slot_indices`."""
+    for record in records:
+        for index in slot_indices:
+            for path in cluster.directory.glob(f"data/*/volumes/{record.volume}-{index}-*.slot"):
+                with suppress(FileNotFoundError), path.open("r+b") as file:
+                    file.seek(record.file_offset + 40)
+                    file.write(bytes(32))
+
+
+def rebuild_catalog(cluster: Cluster) -> dict:
+    """Delete every replica of the catalog, recover it, and return the report of the recovery."""
+    cluster.run_dev_command("kill", "--all")
+    for path in cluster.directory.glob("data/*/raft/replicas/catalog*"):
+        shutil.rmtree(path)
+    nodes = [node["name"] for node in cluster.description["nodes"]]
+    cluster.run_dev_command("start", *nodes)
+
+    def are_all_nodes_reachable() -> bool:
+        with suppress(subprocess.CalledProcessError):
+            return len(cluster.get_report("cluster", "recover")["reachable_nodes"]) == len(nodes)
+        return False
+
+    wait_until(are_all_nodes_reachable, "every node answers")
+    report = cluster.get_report("cluster", "recover", "--apply")
+    cluster.run_dev_command("up")
+    return report

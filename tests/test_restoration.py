@@ -1,0 +1,164 @@
+"""Every acknowledgement means P1, and uploading the original bytes restores a key.
+
+The small profile has three groups of three slots. It survives the loss of one group, not of two.
+"""
+
+import itertools
+
+import pytest
+
+from support.cluster import wait_until
+from support.records import (
+    ATTACHMENT,
+    MANIFEST_COPY,
+    collect_new_records,
+    corrupt_records,
+    list_records,
+    rebuild_catalog,
+)
+from support.s3 import MIB, NO_RETRIES, Upload, expect_error, generate_bytes, read_object
+from support.waveforms import Archive, generate_samples
+
+# No read of a healthy file touches the last group, so its corruption stays undetected.
+FIRST_GROUP, LAST_GROUP, ALL_SLOTS = range(3), range(6, 9), range(9)
+NETWORK_NUMBERS = itertools.count(10)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_small_cluster):
+    options = ["--cache-size", "0", "--repair-delay", "10m", "--site-outage-delay", "10m"]
+    with start_small_cluster(*options) as cluster:
+        cluster.get_report("cluster", "set", "--rebalance", "off")
+        yield cluster
+
+
+@pytest.fixture
+def archive(cluster):
+    return Archive(cluster, str(next(NETWORK_NUMBERS)))
+
+
+@pytest.fixture
+def data():
+    """Bytes that no other test has, because a lost chunk can be read from any restored key."""
+    return generate_bytes(MIB // 2, seed=next(NETWORK_NUMBERS))
+
+
+def select_content(records):
+    return {record for record in records if record.kind != MANIFEST_COPY}
+
+
+def test_upload_restores_an_unreadable_key_and_its_copy(cluster, client, archive):
+    bucket, reader = archive.bucket, cluster.create_client(1, NO_RETRIES)
+    # With this many channels, the time index is too long to be inline.
+    channels = [
+        b"".join(archive.pack_records(0, generate_samples(12_000, seed), f"S{seed}..HHZ"))
+        for seed in range(200)
+    ]
+    data = b"".join(channels)
+    assert len(data) > 5 * MIB + 1
+    with collect_new_records(cluster) as records:
+        upload = Upload(client, bucket, "key", Metadata={"origin": "first"})
+        parts = upload.upload_parts([data[: 5 * MIB + 1], data[5 * MIB + 1 :]])
+        etag = upload.complete(parts)["ETag"]
+    assert ATTACHMENT in {record.kind for record in records}
+    client.copy_object(Bucket=bucket, Key="copy", CopySource={"Bucket": bucket, "Key": "key"})
+    archive.get_report("waveform", "exclude", f"s3://{bucket}/copy")
+
+    def assert_readable():
+        assert archive.fetch_records(sta="S99") == channels[99]
+        assert read_object(reader, bucket, "key") == read_object(reader, bucket, "copy") == data
+        head = reader.head_object(Bucket=bucket, Key="key")
+        assert (head["ETag"], head["Metadata"]) == (etag, {"origin": "first"})
+
+    corrupt_records(cluster, select_content(records), ALL_SLOTS)
+    # This also puts the first revision into the manifest cache of the second gateway.
+    with expect_error(503, "ServiceUnavailable"):
+        read_object(reader, bucket, "key")
+    with expect_error(409, "ObjectAlreadyExists"):
+        client.put_object(Bucket=bucket, Key="key", Body=b"other")
+    assert client.put_object(Bucket=bucket, Key="key", Body=data)["ETag"] == etag
+    assert_readable()
+
+    wait_until(
+        lambda: not select_content(records) & list_records(cluster), "the lost chunks are released"
+    )
+    assert_readable()
+    assert rebuild_catalog(cluster)["is_complete"]
+    assert_readable()
+
+
+def test_repeated_write_replaces_a_lost_manifest_copy(cluster, client, bucket, data):
+    with collect_new_records(cluster) as records:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+    corrupt_records(cluster, records - select_content(records), LAST_GROUP)
+    with collect_new_records(cluster) as new_records:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+    assert new_records - select_content(new_records)
+
+
+def test_repeated_write_of_a_healthy_key_leaves_no_record(cluster, client, bucket, data):
+    client.put_object(Bucket=bucket, Key="key", Body=data)
+    records = list_records(cluster)
+    client.put_object(Bucket=bucket, Key="key", Body=data)
+    upload = Upload(client, bucket, "key")
+    parts = upload.upload_parts([data])
+    for _ in range(2):
+        upload.complete(parts)
+    wait_until(lambda: list_records(cluster) <= records, "the new records are released")
+
+
+@pytest.mark.parametrize(
+    "operation", ["put", "completion", "repeated completion", "copy", "part copy"]
+)
+def test_acknowledgement_after_undetected_corruption(cluster, client, bucket, data, operation):
+    upload, source = Upload(client, bucket, "key"), {"Bucket": bucket, "Key": "source"}
+    with collect_new_records(cluster) as records:
+        client.put_object(**source, Body=data)
+        parts = upload.upload_parts([data])
+        if operation in ["put", "repeated completion"]:
+            upload.complete(parts)
+    corrupt_records(cluster, select_content(records), LAST_GROUP)
+    with collect_new_records(cluster) as new_records:
+        match operation:
+            case "put":
+                client.put_object(Bucket=bucket, Key="key", Body=data)
+            case "copy":
+                client.copy_object(Bucket=bucket, Key="key", CopySource=source)
+            case "part copy":
+                parts = [upload.copy_part(1, source)]
+            case _:
+                upload.complete(parts)
+    corrupt_records(cluster, select_content(records | new_records), FIRST_GROUP)
+    if operation == "part copy":
+        upload.complete(parts)
+    assert read_object(cluster.create_client(1, NO_RETRIES), bucket, "key") == data
+
+
+def test_put_and_verify_commands_check_the_stored_file(cluster, archive, data, tmp_path):
+    path, url = tmp_path / "file", f"s3://{archive.bucket}/key"
+    path.write_bytes(data)
+    with collect_new_records(cluster) as records:
+        archive.get_report("put", path, url)
+    assert archive.get_report("put", path, url)["skipped_file_count"] == 1
+    corrupt_records(cluster, [max(select_content(records))], ALL_SLOTS)
+    result = archive.run_command("verify", path, url)
+    assert result.returncode != 0
+    assert "is unreadable" in result.stderr
+    assert archive.get_report("put", path, url)["transferred_file_count"] == 1
+    report = archive.get_report("verify", path, url)
+    assert (report["matches"], report["readable"], report["durable"]) == (True, True, True)
+
+
+def test_repeated_write_avoids_a_holder_that_has_just_stopped(cluster, client, bucket, data):
+    def list_holders() -> list[str]:
+        volume_ids = cluster.get_report("stat", f"s3://{bucket}/key")["volumes"]
+        volumes = [cluster.get_report("volume", "show", str(volume_id)) for volume_id in volume_ids]
+        return [slot["node"] for volume in volumes for slot in volume["slots"]]
+
+    client.put_object(Bucket=bucket, Key="key", Body=data)
+    holder = list_holders()[0]
+    cluster.run_dev_command("kill", holder)
+    cluster.create_client(1).put_object(Bucket=bucket, Key="key", Body=data)
+    assert holder not in list_holders()
+    assert read_object(client, bucket, "key") == data
+    cluster.run_dev_command("start", holder)
