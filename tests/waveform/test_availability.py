@@ -49,6 +49,9 @@ def test_output_formats(archive):
 
 
 def test_request_format_is_accepted_by_dataselect(archive):
+    for station in ["A;B", "A,B", "A=B"]:
+        records = archive.pack_records(0, generate_samples(10), f"{station}..HHZ")
+        archive.store_file(station, records)
     body = f"format=request\n{archive.network} * * *"
     lines = archive.send_request("availability/1/queryauth", data=body).text
     response = archive.send_request("dataselect/1/queryauth", data=lines)

@@ -147,6 +147,11 @@ def test_invalid_and_oversized_requests_name_their_cause(archive):
         assert message in response.text
     for body, status, message in [
         ("\nXX STA HHZ 2024-01-01 2024-01-02", 400, "line 2: expected NET STA LOC CHA"),
+        ("XX STA 2024-01-01 2024-01-02", 400, "line 1: expected NET STA LOC CHA"),
+        *[
+            (f"* * * * * *\nXX STA {codes} * *".encode(), 400, "line 2: invalid code")
+            for codes in ['"" HHZ', "\N{EM DASH} HHZ", "-- HHZ;HHN", "-- HH[ZN]"]
+        ],
         ("quality=B", 400, "has no line"),
         ("* * * * * *\n" * 50_001, 413, "more than 50000 lines"),
         (" " * (5 << 20), 413, "exceeds 4194304 bytes"),

@@ -227,7 +227,10 @@ impl Query {
             .split_first_chunk()
         {
             Some((&codes, [start, end])) => parse_selector(codes, parse_window(start, end)?),
-            Some((&codes, [])) => parse_selector(codes, parse_default_window()?),
+            // Four fields that end with a time lack codes, and would silently match nothing.
+            Some((&codes, [])) if Time::from_str(codes[3]).is_err() => {
+                parse_selector(codes, parse_default_window()?)
+            }
             _ => Err("expected NET STA LOC CHA START END, with -- for a blank code".to_owned()),
         };
         let lines = self.lines.drain(..);
@@ -264,7 +267,22 @@ fn parse_window(start: &str, end: &str) -> Result<Interval, String> {
     Ok(Interval { start, end })
 }
 
+/// Returns whether `character` belongs to the quoting or list syntax of another program, or is a
+/// typographic dash or quotation mark. A code with one would silently match nothing.
+pub(super) fn is_foreign_syntax(character: char) -> bool {
+    matches!(
+        character,
+        '"' | '\'' | ';' | '|' | '[' | ']' | '{' | '}' | '\u{2010}'..='\u{201f}'
+    )
+}
+
 fn parse_selector(codes: [&str; 4], window: Interval) -> Result<Selector, String> {
+    if let Some(list) = codes.iter().find(|list| list.contains(is_foreign_syntax)) {
+        return Err(format!(
+            "invalid code {list:?}: expected unquoted codes separated by commas, with * and ? as \
+             wildcards and -- for a blank code"
+        ));
+    }
     let parse_pattern = |text: &str| match text.trim() {
         "--" => String::new(),
         pattern => pattern.to_ascii_uppercase(),

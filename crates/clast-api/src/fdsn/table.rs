@@ -5,6 +5,7 @@ use clast_planner::Timestamp;
 use serde_json::{Map, Value, json};
 
 use super::TEXT_TYPE;
+use super::request::is_foreign_syntax;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {
@@ -51,6 +52,11 @@ impl Column {
             (Value::String(text), Format::Text | Format::Request) if text.is_empty() => {
                 "--".to_owned()
             }
+            // A wildcard stands for each character of a stored code that a request cannot have.
+            (Value::String(text), Format::Request) => text.replace(
+                |character| is_foreign_syntax(character) || ",=#".contains(character),
+                "?",
+            ),
             (Value::String(text), _) => text,
             (number, _) => number.to_string(),
         }
