@@ -16,6 +16,12 @@ def pytest_addoption(parser):
     parser.addoption("--clast-binary", type=Path, help="the binary to test; default: build it")
     parser.addoption("--large-file", action="store_true", help="also round-trip a 2 GB file")
     parser.addoption("--sample-directory", type=Path, help="also round-trip each file in it")
+    parser.addoption("--miniseed-seeds", type=int, default=3, help="seeds to compare with libmseed")
+
+
+def pytest_generate_tests(metafunc):
+    if "miniseed_seed" in metafunc.fixturenames:
+        metafunc.parametrize("miniseed_seed", range(metafunc.config.getoption("miniseed_seeds")))
 
 
 def pytest_collection_modifyitems(config, items):

@@ -22,6 +22,11 @@ def waveform_cluster(clast_binary, tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture(scope="package")
+def create_archive(waveform_cluster):
+    return lambda: Archive(waveform_cluster, str(next(NETWORK_NUMBERS)))
+
+
 @pytest.fixture
-def archive(waveform_cluster):
-    return Archive(waveform_cluster, str(next(NETWORK_NUMBERS)))
+def archive(create_archive):
+    return create_archive()

@@ -1,77 +1,139 @@
-"""The header parser agrees with libmseed.
+"""The answers for generated files are what libmseed reads from them.
 
 Each record has its own station code, so the availability service shows how its header was parsed.
+`--miniseed-seeds` sets the number of seeds.
 """
 
-import random
-import struct
+import json
+from random import Random
 
 import pytest
 from obspy import UTCDateTime
-from pymseed import MS3Record, sourceid2nslc
+from pymseed import NSTERROR, MS3Record
 
-from support.waveforms import generate_samples, pack_records
+from support.libmseed import convert_header, get_codes, list_records, parse_record
+from support.miniseed_generator import generate_file, generate_version_3
+from support.waveforms import generate_samples
 
-RECORD_COUNT = 1500
+FILE_COUNT = 10
+RECORD_COUNT = 1000
+# The availability service prints microseconds.
+TIME_TOLERANCE = 1000
 
 
-def generate_version_2(rng: random.Random, network: str, station: str) -> bytes:
-    """Return a record with random times, rate fields, byte order and blockettes."""
-    order, exponent = rng.choice("<>"), rng.randint(8, 12)
-    blockettes = [(1000, bytes([3, order == ">", exponent, 0]))]
-    optional_blockettes = [
-        (1001, struct.pack("Bbxx", 100, rng.randint(-50, 99))),
-        (100, struct.pack(f"{order}f4x", 10 ** rng.uniform(-2, 4))),
-        (200, bytes(20) + b" " * 28),
+@pytest.fixture(scope="module")
+def shared_archive(create_archive):
+    return create_archive()
+
+
+@pytest.fixture
+def store_files(shared_archive, request):
+    """Stores files that are served until the test ends, because network codes are scarce."""
+    keys = []
+
+    def store_contents(contents: list[bytes]) -> None:
+        for content in contents:
+            keys.append(f"{request.node.name}-{len(keys)}")
+            shared_archive.store_file(keys[-1], [content])
+
+    yield store_contents
+    for key in keys:
+        shared_archive.get_report("waveform", "exclude", f"s3://{shared_archive.bucket}/{key}")
+
+
+def sort_records(records) -> list[MS3Record]:
+    return sorted(records, key=lambda record: (get_codes(record), record.starttime))
+
+
+def list_available_spans(archive) -> list[tuple]:
+    """Return the codes, start, end, quality and rate of each span."""
+    spans = []
+    for source in archive.query_availability(format="json").json()["datasources"]:
+        codes = tuple(source[name] for name in ["network", "station", "location", "channel"])
+        for times in source["timespans"]:
+            start, end = (UTCDateTime(time).ns for time in times)
+            spans.append((codes, start, end, source["quality"], source["samplerate"]))
+    return sorted(spans)
+
+
+def test_records_are_found_and_parsed_as_by_libmseed(shared_archive, store_files, miniseed_seed):
+    rng, network = Random(miniseed_seed), shared_archive.network.encode()
+    stations = [b"%03d" % index for index in range(RECORD_COUNT)]
+    files = [
+        generate_file(rng, network, stations[index::FILE_COUNT]) for index in range(FILE_COUNT)
     ]
-    blockettes += rng.sample(optional_blockettes, rng.randint(0, 3))
-    rng.shuffle(blockettes)
-    codes = f"{station:5}{rng.choice(['', '0', '00']):2}{rng.choice(['HHZ', 'LH1'])}{network}"
-    record = f"{rng.choice(['000001', ' ' * 6, chr(0) * 6])}{rng.choice('RDQM')} {codes}".encode()
-    # libmseed shortens a record that contains a leap second, and those occur on other days.
-    day = rng.choice([rng.randint(2, 170), rng.randint(190, 350)])
-    time = [rng.randint(1900, 2050), day, rng.randrange(24), rng.randrange(60), rng.randrange(61)]
-    record += struct.pack(f"{order}HHBBBxH", *time, rng.randrange(10_000))
-    rate_fields = [rng.choice([-rng.randint(1, 100), rng.randint(1, 1000)]) for _ in range(2)]
-    record += struct.pack(f"{order}Hhh", rng.randint(1, 16), *rate_fields)
-    correction = rng.choice([0, rng.randint(-100_000, 100_000)])
-    record += struct.pack(
-        f"{order}BxxBiHH", rng.choice([0, 2]), len(blockettes), correction, 192, 48
+    store_files(files)
+    answer = shared_archive.fetch_records(start="1600-01-01", format="original")
+    expected = sort_records(
+        record
+        for data in files
+        for record in list_records(data, lambda found: found.record in answer)
     )
-    for index, (number, body) in enumerate(blockettes, 1):
-        next_offset = len(record) + 4 + len(body) if index < len(blockettes) else 0
-        record += struct.pack(f"{order}HH", number, next_offset) + body
-    return record.ljust(1 << exponent, b"\0")
+    assert len(expected) > RECORD_COUNT / 2
+
+    spans = list_available_spans(shared_archive)
+    assert {codes for codes, *_ in spans} == set(map(get_codes, expected))
+    for (codes, start, end, quality, rate), record in zip(spans, expected, strict=True):
+        assert quality == "DRDQM"[min(record.pubversion, 4)], codes
+        assert rate == pytest.approx(record.samprate, rel=1e-12, abs=0), codes
+        assert abs(start - record.starttime) <= TIME_TOLERANCE / 2, codes
+        rounding_error = (end - start) * 1e-15
+        if record.endtime != NSTERROR:
+            assert abs(end - record.endtime) <= TIME_TOLERANCE + rounding_error, codes
+    offset = 0
+    for record in expected:
+        assert answer[offset : offset + record.reclen] == record.record, get_codes(record)
+        offset += record.reclen
+    assert offset == len(answer)
 
 
-def generate_version_3(rng: random.Random, network: str, station: str) -> bytes:
-    return pack_records(
-        f"{network}.{station}.{rng.choice(['', 'LOCATION'])}.HHZ",
-        UTCDateTime(ns=rng.randrange(-(10**18), 4 * 10**18)),
-        generate_samples(rng.randint(1, 100)),
-        formatversion=3,
-        samprate=rng.choice([-1, 1]) * 10 ** rng.uniform(0, 2),
-        pubversion=rng.randint(1, 4),
-    )[0]
+def test_conversion_equals_that_of_libmseed(shared_archive, store_files, miniseed_seed):
+    rng, network = Random(miniseed_seed), shared_archive.network.encode()
+    records = (generate_version_3(rng, network, b"%03d" % index) for index in range(RECORD_COUNT))
+    parsed = (parse_record(record, unpack_data=True) for record in records)
+    sources = sort_records(
+        source
+        for source in parsed
+        if source is not None and source.samplecnt > 0 and convert_header(source) is not None
+    )
+    assert len(sources) > RECORD_COUNT / 2
+    store_files([b"".join(source.record for source in sources)])
+    answer = shared_archive.fetch_records(start="1600-01-01")
+    converted = MS3Record.from_buffer(answer, unpack_data=True)
+
+    def describe_header(record: MS3Record) -> tuple:
+        extra_headers = json.loads(record.extra or "{}")
+        return record.record[:20], record.starttime, record.flags, extra_headers
+
+    for source in sources:
+        record, codes = next(converted), get_codes(source)
+        assert describe_header(record) == describe_header(convert_header(source)), codes
+        assert record.samprate == pytest.approx(source.samprate, rel=1e-7), codes
+        samples = bytes(record.datasamples)
+        while len(samples) < source.datasamples.nbytes:
+            samples += bytes(next(converted).datasamples)
+        assert samples == bytes(source.datasamples), codes
+    assert next(converted, None) is None
 
 
-@pytest.mark.parametrize("generate_record", [generate_version_2, generate_version_3])
-def test_random_headers_are_parsed_as_libmseed_parses_them(archive, generate_record):
-    rng = random.Random(1)
-    records = [
-        generate_record(rng, archive.network, f"{index:04}") for index in range(RECORD_COUNT)
-    ]
+def test_literal_and_blank_locations_are_both_selected_by_hyphens(archive):
+    samples = generate_samples(10)
+    records = [archive.pack_records(0, samples, f"STA.{code}.HHZ")[0] for code in ["", "--", "00"]]
     archive.store_file("key", records)
-    report = archive.get_index_report("key")
-    assert (report["record_count"], report["skipped_bytes"]) == (RECORD_COUNT, 0)
+    assert archive.fetch_records(loc="--") == records[0] + records[1]
 
-    extents = archive.query_availability("extent", format="json").json()["datasources"]
-    for record, extent in zip(records, extents, strict=True):
-        expected = MS3Record.parse(record)
-        codes = tuple(extent[name] for name in ["network", "station", "location", "channel"])
-        assert (codes, len(record)) == (sourceid2nslc(expected.sourceid), expected.reclen)
-        assert extent["quality"] == "RDQM"[expected.pubversion - 1]
-        assert extent["samplerate"] == pytest.approx(expected.samprate, rel=1e-12)
-        for name, nanoseconds in [("earliest", expected.starttime), ("latest", expected.endtime)]:
-            # The service prints microseconds.
-            assert abs(UTCDateTime(extent[name]).ns - nanoseconds) <= 501, codes
+
+def test_request_lines_of_unusual_codes_select_their_records(archive):
+    [template] = archive.pack_records(0, generate_samples(10))
+    all_codes = [
+        b"A    --HHZ",
+        b"B      H\xc4Z",
+        b"C\xc3\x84    HHZ",
+        b"D\xc4     HHZ",
+        b"E\t     HHZ",
+    ]
+    records = [template[:8] + codes + template[18:] for codes in all_codes]
+    archive.store_file("key", records)
+    lines = archive.query_availability(format="request").content.splitlines()
+    answers = [archive.send_request("dataselect/1/queryauth", data=line).content for line in lines]
+    assert answers == records

@@ -10,13 +10,14 @@ use foldhash::HashMap;
 
 use crate::index::check_limits;
 use crate::{
-    Block, FileIndex, IndexLimitError, MAX_RECORD_LENGTH, SeriesId, SeriesIndex, SkippedRange,
-    Summary,
+    Block, FileIndex, IndexLimitError, IndexVersion, MAX_RECORD_LENGTH, SeriesId, SeriesIndex,
+    SkippedRange, Summary,
 };
 
 /// Combines the indices of parts and seams.
 #[derive(Default)]
 pub struct Assembler {
+    version: IndexVersion,
     /// The byte range and summary of each part.
     parts: Vec<(Range<u64>, Summary)>,
     series: HashMap<SeriesId, SeriesIndex>,
@@ -24,6 +25,14 @@ pub struct Assembler {
 }
 
 impl Assembler {
+    /// Creates an assembler for indices of `version`.
+    pub fn new(version: IndexVersion) -> Self {
+        Self {
+            version,
+            ..Self::default()
+        }
+    }
+
     /// Adds the `index` of the next part, which has `size` bytes.
     pub fn add_part(&mut self, size: u64, index: FileIndex) -> Result<(), IndexLimitError> {
         let offset = self.parts.last().map_or(0, |(range, _)| range.end);
@@ -96,7 +105,11 @@ impl Assembler {
         for series in self.series.values_mut() {
             series.blocks.sort_by_key(|block| block.offset);
         }
-        Ok(FileIndex::new(summary, self.series.into_iter().collect()))
+        Ok(FileIndex::new(
+            self.version,
+            summary,
+            self.series.into_iter().collect(),
+        ))
     }
 }
 

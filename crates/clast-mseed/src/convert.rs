@@ -1,11 +1,12 @@
 //! Converts miniSEED 3 records to version 2 without changing a sample value.
 //!
-//! Start times are rounded to microseconds, and extra headers are dropped.
+//! Start times are rounded to microseconds, and only the FDSN's extra headers are kept.
 
-use chrono::{Datelike, Timelike};
-
-use crate::header::{Fields, compute_nominal_rate};
-use crate::{Channel, Header, HeaderError, parse_header, steim};
+use crate::blockette::MAX_BLOCKETTE_COUNT;
+use crate::channel::truncate_to_utf8;
+use crate::extra_headers::{ExtraHeaders, create_blockette, pad_text};
+use crate::header::{Fields, SIGNATURE_LENGTH, VERSION3_HEADER_LENGTH, compute_nominal_rate};
+use crate::{Channel, Header, HeaderError, Record, parse_header, steim};
 
 const TEXT: u8 = 0;
 const INT16: u8 = 1;
@@ -14,6 +15,12 @@ const FLOAT32: u8 = 4;
 const FLOAT64: u8 = 5;
 const STEIM1: u8 = 10;
 const STEIM2: u8 = 11;
+const GEOSCOPE24: u8 = 12;
+const GEOSCOPE16_3: u8 = 13;
+const GEOSCOPE16_4: u8 = 14;
+const CDSN: u8 = 16;
+const SRO: u8 = 30;
+const DWWSSN: u8 = 32;
 
 const MAX_SAMPLE_COUNT: usize = u16::MAX as usize;
 /// The samples in each piece of a split record. With its header, a piece nearly fills a power of two.
@@ -43,20 +50,23 @@ pub enum ConversionError {
 /// Returns one or more version 2 records with the samples of `record`.
 pub fn convert_to_version2(record: &[u8]) -> Result<Vec<u8>, ConversionError> {
     let header = parse_header(record)?;
+    let bytes = record.get(..header.length.unwrap_or(record.len()));
+    let bytes = bytes.ok_or(HeaderError::Incomplete)?;
+    convert_record(Record { header, bytes })
+}
+
+/// Like [`convert_to_version2`], for a record that is already parsed.
+pub fn convert_record(Record { header, bytes }: Record<'_>) -> Result<Vec<u8>, ConversionError> {
     if header.version == 2 {
-        return Ok(record.to_vec());
+        return Ok(bytes.to_vec());
     }
-    let bytes = header
-        .length
-        .and_then(|length| record.get(..length))
-        .ok_or(HeaderError::Incomplete)?;
-    let payload_length = Fields {
+    let fields = Fields {
         bytes,
         is_big_endian: false,
-    }
-    .read_u32(36)?;
-    let payload = &bytes[bytes.len() - payload_length as usize..];
-    let mut writer = RecordWriter::new(header, bytes[3], bytes[15])?;
+    };
+    let identifier_end = VERSION3_HEADER_LENGTH + usize::from(bytes[33]);
+    let (json, payload) = bytes[identifier_end..].split_at(fields.read_u16(34)?.into());
+    let mut writer = RecordWriter::new(header, ExtraHeaders::parse(json), bytes[3], bytes[15])?;
     let sample_count = header.sample_count as usize;
     let invalid_payload = ConversionError::InvalidPayload(header.sample_count);
     let (width, samples) = match writer.encoding {
@@ -95,7 +105,8 @@ pub fn convert_to_version2(record: &[u8]) -> Result<Vec<u8>, ConversionError> {
 fn get_sample_width(encoding: u8) -> Result<usize, ConversionError> {
     match encoding {
         TEXT => Ok(1),
-        INT16 => Ok(2),
+        INT16 | GEOSCOPE16_3 | GEOSCOPE16_4 | CDSN | SRO | DWWSSN => Ok(2),
+        GEOSCOPE24 => Ok(3),
         INT32 | FLOAT32 => Ok(4),
         FLOAT64 => Ok(8),
         _ => Err(ConversionError::UnsupportedEncoding(encoding)),
@@ -106,19 +117,26 @@ fn get_sample_width(encoding: u8) -> Result<usize, ConversionError> {
 struct RecordWriter<'a> {
     header: Header<'a>,
     /// The sequence number, quality and codes.
-    text_fields: String,
+    text_fields: Vec<u8>,
+    extra_headers: ExtraHeaders,
     flags: u8,
     encoding: u8,
 }
 
 impl<'a> RecordWriter<'a> {
-    fn new(header: Header<'a>, flags: u8, encoding: u8) -> Result<Self, ConversionError> {
-        let codes = header.get_channel();
-        let [network, station, location, channel] = codes.get_codes();
-        let quality = header.quality.to_code();
-        let text_fields = format!("000000{quality} {station:5}{location:2}{channel:3}{network:2}");
+    fn new(
+        header: Header<'a>,
+        extra_headers: ExtraHeaders,
+        flags: u8,
+        encoding: u8,
+    ) -> Result<Self, ConversionError> {
+        let [network, station, location, channel] = header.split_identifier();
+        let mut text_fields = format!("000000{} ", header.quality.to_code()).into_bytes();
+        for (code, length) in [(station, 5), (location, 2), (channel, 3), (network, 2)] {
+            text_fields.extend(pad_text(truncate_to_utf8(&code), length));
+        }
         if text_fields.len() != 20 {
-            return Err(ConversionError::CodeTooLong(codes));
+            return Err(ConversionError::CodeTooLong(header.get_channel()));
         }
         if header.sample_rate != 0.0 && !(header.sample_rate as f32).is_normal() {
             return Err(ConversionError::RateOutOfRange(header.sample_rate));
@@ -126,6 +144,7 @@ impl<'a> RecordWriter<'a> {
         Ok(Self {
             header,
             text_fields,
+            extra_headers,
             flags,
             encoding,
         })
@@ -140,52 +159,57 @@ impl<'a> RecordWriter<'a> {
         let rate = self.header.sample_rate;
         let (factor, multiplier) = approximate_rate(rate);
         let nominal_error = (compute_nominal_rate(factor, multiplier) - rate).abs();
-        let needs_blockette_100 = (f64::from(rate as f32) - rate).abs() < nominal_error;
-        let data_offset = if needs_blockette_100 { 128 } else { 64 };
-        let length = (data_offset + payload.len())
-            .next_power_of_two()
-            .max(MIN_RECORD_LENGTH);
         let leading_samples = Header {
             sample_count: first_sample_index as u32 + 1,
             ..self.header
         };
-        let start = leading_samples.get_span().interval.end.round_to_date_time();
-        let microsecond = start.nanosecond() / 1000;
+        let [start @ .., microseconds] = leading_samples.get_span().interval.end.encode_version2();
+
+        let mut blockettes = vec![create_blockette(1000, &[self.encoding, 1])];
+        // Blockette 1001 has no value for an unknown timing quality.
+        let timing_quality = self.extra_headers.get_timing_quality();
+        if timing_quality.is_some() || microseconds != 0 {
+            blockettes.push(create_blockette(
+                1001,
+                &[timing_quality.unwrap_or(0), microseconds],
+            ));
+        }
+        if (f64::from(rate as f32) - rate).abs() < nominal_error {
+            blockettes.push(create_blockette(100, &(rate as f32).to_be_bytes()));
+        }
+        let remaining_count = MAX_BLOCKETTE_COUNT - blockettes.len();
+        blockettes.extend(self.extra_headers.list_blockettes().take(remaining_count));
+        let chain_end = SIGNATURE_LENGTH + blockettes.iter().map(Vec::len).sum::<usize>();
+        let data_offset = chain_end.next_multiple_of(steim::FRAME_LENGTH);
+        let length = (data_offset + payload.len())
+            .next_power_of_two()
+            .max(MIN_RECORD_LENGTH);
+        blockettes[0][6] = length.ilog2() as u8;
         let [is_calibration, is_time_questionable, is_clock_locked] =
             [0, 1, 2].map(|bit| (self.flags >> bit) & 1);
 
         let mut record = Vec::with_capacity(length);
-        record.extend(self.text_fields.as_bytes());
-        append_words(&mut record, [start.year() as u16, start.ordinal() as u16]);
-        record.extend([
-            start.hour() as u8,
-            start.minute() as u8,
-            start.second() as u8,
-            0,
-        ]);
+        record.extend(&self.text_fields);
+        record.extend(start);
         append_words(
             &mut record,
-            [(microsecond / 100) as u16, sample_count as u16],
+            &[sample_count as u16, factor as u16, multiplier as u16],
         );
-        append_words(&mut record, [factor as u16, multiplier as u16]);
         record.extend([
             is_calibration,
             is_clock_locked << 5,
             is_time_questionable << 7,
         ]);
         // The blockette count and a time correction of 0.
-        record.extend([2 + u8::from(needs_blockette_100), 0, 0, 0, 0]);
-        append_words(&mut record, [data_offset as u16, 48]);
-        append_words(&mut record, [1000, 56]);
-        record.extend([self.encoding, 1, length.ilog2() as u8, 0]);
-        append_words(
-            &mut record,
-            [1001, if needs_blockette_100 { 64 } else { 0 }],
-        );
-        record.extend([0, (microsecond % 100) as u8, 0, 0]);
-        if needs_blockette_100 {
-            append_words(&mut record, [100, 0]);
-            record.extend((rate as f32).to_be_bytes());
+        record.extend([blockettes.len() as u8, 0, 0, 0, 0]);
+        append_words(&mut record, &[data_offset as u16, SIGNATURE_LENGTH as u16]);
+        self.extra_headers.update_fixed_header(&mut record);
+        for mut blockette in blockettes {
+            let end = record.len() + blockette.len();
+            if end < chain_end {
+                blockette[2..4].copy_from_slice(&(end as u16).to_be_bytes());
+            }
+            record.extend(blockette);
         }
         record.resize(data_offset, 0);
         record.extend(payload);
@@ -194,8 +218,8 @@ impl<'a> RecordWriter<'a> {
     }
 }
 
-fn append_words(record: &mut Vec<u8>, words: [u16; 2]) {
-    record.extend(words.map(u16::to_be_bytes).as_flattened());
+fn append_words(record: &mut Vec<u8>, words: &[u16]) {
+    record.extend(words.iter().flat_map(|word| word.to_be_bytes()));
 }
 
 /// Returns a factor and multiplier close to `rate`, from its continued fraction.

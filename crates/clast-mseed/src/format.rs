@@ -13,7 +13,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Block, FileIndex, Interval, SeriesId, SeriesIndex, Span, Summary};
 
-const FORMAT_VERSION: u8 = 1;
+/// The rules by which the records of an index were parsed. All versions have the same layout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IndexVersion {
+    /// The rules of Clast 0.2, which differ from libmseed for some unusual records.
+    V1 = 1,
+    /// The rules of libmseed 3.
+    #[default]
+    V2 = 2,
+}
+
+impl IndexVersion {
+    /// The version of the functions that take none.
+    pub const LATEST: Self = Self::V2;
+}
 
 /// The length of the bytes that locate the directory.
 pub const PREAMBLE_LENGTH: usize = 5;
@@ -51,6 +64,8 @@ pub struct DirectoryEntry {
 /// The first part of a stored index.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Directory {
+    /// The rules that built the index.
+    pub version: IndexVersion,
     /// What was indexed.
     pub summary: Summary,
     /// Each series, with the byte range of its section in the stored index.
@@ -60,20 +75,12 @@ pub struct Directory {
 impl Directory {
     /// Returns the length of the preamble and directory of the index that starts with `bytes`.
     pub fn decode_length(bytes: &[u8]) -> Result<u64, FormatError> {
-        match bytes.first_chunk::<PREAMBLE_LENGTH>() {
-            Some(&[FORMAT_VERSION, ref length @ ..]) => {
-                Ok(PREAMBLE_LENGTH as u64 + u64::from(u32::from_le_bytes(*length)))
-            }
-            _ => Err(FormatError(format!(
-                "unsupported format version {:?}",
-                bytes.first()
-            ))),
-        }
+        Ok(decode_preamble(bytes)?.1)
     }
 
     /// Decodes the directory of the index that starts with `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut offset = Self::decode_length(bytes)?;
+        let (version, mut offset) = decode_preamble(bytes)?;
         let (summary, entries): (_, Vec<DirectoryEntry>) =
             decode_value(get_slice(bytes, PREAMBLE_LENGTH as u64..offset)?)?;
         let locate_section = |entry: DirectoryEntry| {
@@ -82,7 +89,11 @@ impl Directory {
             (entry, start..offset)
         };
         let entries = entries.into_iter().map(locate_section).collect();
-        Ok(Self { summary, entries })
+        Ok(Self {
+            version,
+            summary,
+            entries,
+        })
     }
 }
 
@@ -102,16 +113,21 @@ impl FileIndex {
         let mut directory = Vec::new();
         encode_value(&mut directory, &(&self.summary, entries));
         let length = (directory.len() as u32).to_le_bytes();
-        [&[FORMAT_VERSION][..], &length, &directory, &sections].concat()
+        [&[self.version as u8][..], &length, &directory, &sections].concat()
     }
 
     /// Decodes the whole stored form.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let Directory { summary, entries } = Directory::decode(bytes)?;
+        let Directory {
+            version,
+            summary,
+            entries,
+        } = Directory::decode(bytes)?;
         let series = entries.into_iter().map(|(entry, section)| {
             Ok((entry.id, SeriesIndex::decode(get_slice(bytes, section)?)?))
         });
         Ok(Self {
+            version,
             summary,
             series: series.collect::<Result<_, _>>()?,
         })
@@ -200,6 +216,22 @@ fn compute_extents(spans: &[Span], max_split_count: usize) -> Vec<Extent> {
         .array_windows()
         .filter_map(build_extent)
         .collect()
+}
+
+/// Returns the version of an index, and the length of its preamble and directory.
+fn decode_preamble(bytes: &[u8]) -> Result<(IndexVersion, u64), FormatError> {
+    let (version, length) = match bytes.first_chunk::<PREAMBLE_LENGTH>() {
+        Some(&[1, length @ ..]) => (IndexVersion::V1, length),
+        Some(&[2, length @ ..]) => (IndexVersion::V2, length),
+        _ => {
+            let message = format!("unsupported format version {:?}", bytes.first());
+            return Err(FormatError(message));
+        }
+    };
+    Ok((
+        version,
+        PREAMBLE_LENGTH as u64 + u64::from(u32::from_le_bytes(length)),
+    ))
 }
 
 fn get_slice(bytes: &[u8], range: Range<u64>) -> Result<&[u8], FormatError> {

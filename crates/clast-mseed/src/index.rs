@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Interval, Quality, SkipReason, Span, Time, join_spans};
+use crate::{Channel, IndexVersion, Interval, Quality, SkipReason, Span, Time, join_spans};
 
 /// Keeps a file's catalog rows within one log entry.
 const MAX_SERIES_COUNT: usize = 20_000;
@@ -141,6 +141,8 @@ impl Summary {
 /// The index of a file, or of any byte range that was scanned as if it were one.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FileIndex {
+    /// The rules that built the index.
+    pub version: IndexVersion,
     /// What was indexed.
     pub summary: Summary,
     /// The index of each series.
@@ -158,12 +160,20 @@ impl FileIndex {
     }
 
     /// Creates an index from series whose spans are in any order.
-    pub(crate) fn new(summary: Summary, mut series: BTreeMap<SeriesId, SeriesIndex>) -> Self {
+    pub(crate) fn new(
+        version: IndexVersion,
+        summary: Summary,
+        mut series: BTreeMap<SeriesId, SeriesIndex>,
+    ) -> Self {
         for SeriesIndex { spans, .. } in series.values_mut().filter(|series| series.spans.len() > 1)
         {
             let joined = join_spans(spans.drain(..).map(|span| (span, ())).collect());
             spans.extend(joined.into_iter().map(|(span, ())| span));
         }
-        Self { summary, series }
+        Self {
+            version,
+            summary,
+            series,
+        }
     }
 }

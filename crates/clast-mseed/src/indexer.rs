@@ -4,7 +4,9 @@ use foldhash::HashMap;
 
 use crate::index::check_limits;
 use crate::scanner::{Boundary, Item, scan_item};
-use crate::{Block, FileIndex, Header, IndexLimitError, Record, SeriesId, SeriesIndex, Summary};
+use crate::{
+    Block, FileIndex, Header, IndexLimitError, IndexVersion, Record, SeriesId, SeriesIndex, Summary,
+};
 
 /// A block ends once it has this many bytes of its own series: half a default symbol.
 const TARGET_BLOCK_BYTES: u32 = 64 << 10;
@@ -24,6 +26,13 @@ pub struct Indexer {
 }
 
 impl Indexer {
+    /// Creates an indexer that follows the rules of `version`.
+    pub fn new(version: IndexVersion) -> Self {
+        let mut indexer = Self::default();
+        indexer.builder.version = version;
+        indexer
+    }
+
     /// Processes the next `bytes` of the stream.
     pub fn push(&mut self, bytes: &[u8]) {
         let mut copied_length = 0;
@@ -48,6 +57,7 @@ impl Indexer {
     pub fn finish(mut self) -> Result<FileIndex, IndexLimitError> {
         self.builder.scan_bytes(&self.pending, true);
         let Builder {
+            version,
             summary,
             mut series,
             series_by_id,
@@ -57,7 +67,7 @@ impl Indexer {
         check_limits(series.len(), entry_count)?;
         let take_series = |(id, index)| (id, std::mem::take(&mut series[index]));
         let series = series_by_id.into_iter().map(take_series).collect();
-        Ok(FileIndex::new(summary, series))
+        Ok(FileIndex::new(version, summary, series))
     }
 }
 
@@ -70,6 +80,7 @@ pub fn index_bytes(bytes: &[u8]) -> Result<FileIndex, IndexLimitError> {
 
 #[derive(Default)]
 struct Builder {
+    version: IndexVersion,
     offset: u64,
     previous_length: usize,
     summary: Summary,
@@ -93,7 +104,7 @@ impl Builder {
             } else {
                 Boundary::Open
             };
-            let Some(item) = scan_item(&bytes[position..], boundary) else {
+            let Some(item) = scan_item(&bytes[position..], self.version, boundary) else {
                 return position;
             };
             let length = self.add_item(item);

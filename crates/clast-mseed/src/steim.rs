@@ -1,6 +1,6 @@
-//! Steim decompression, for records with more samples than a version 2 record can hold.
+//! Steim decompression, for splitting a long record and for detecting a truncated one.
 
-const FRAME_LENGTH: usize = 64;
+pub(crate) const FRAME_LENGTH: usize = 64;
 
 /// Decodes `sample_count` samples, or returns `None` if the frames do not hold them.
 pub(crate) fn decode_samples(
@@ -17,6 +17,8 @@ pub(crate) fn decode_samples(
     for (frame, index) in frames
         .iter()
         .flat_map(|frame| (1..16).map(move |index| (frame, index)))
+        // These two words are the first and last sample, whatever their codes.
+        .skip(2)
     {
         if samples.len() >= sample_count {
             break;

@@ -3,10 +3,16 @@
 use std::fmt;
 use std::str::FromStr;
 
-use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, TimeDelta, Timelike};
 use serde::{Deserialize, Serialize};
 
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+/// The days since 1970 that follow a step of UTC, from 1972-01-01 to 2017-01-01. Stored indices
+/// depend on this list, so only a future day may be added.
+const LEAP_SECOND_DAYS: [i64; 28] = [
+    730, 912, 1096, 1461, 1826, 2191, 2557, 2922, 3287, 3652, 4199, 4564, 4929, 5660, 6574, 7305,
+    7670, 8217, 8582, 8947, 9496, 10043, 10592, 13149, 14245, 15522, 16617, 17167,
+];
 
 /// Nanoseconds since 1970, without leap seconds. Arithmetic saturates, in 1677 and 2262.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,9 +38,39 @@ impl Time {
         Self(self.0.saturating_add(nanoseconds))
     }
 
+    /// Converts a time that was computed as `start` plus elapsed seconds to UTC.
+    pub(crate) fn subtract_leap_seconds_since(self, start: Self) -> Self {
+        let get_midnight = |day: &i64| Self::from_seconds(day * 86_400);
+        let first_index = LEAP_SECOND_DAYS.partition_point(|day| get_midnight(day) <= start);
+        LEAP_SECOND_DAYS[first_index..]
+            .iter()
+            .fold(self, |time, day| {
+                let corrected = time.add_nanoseconds(-NANOSECONDS_PER_SECOND);
+                if corrected >= get_midnight(day) {
+                    corrected
+                } else {
+                    time
+                }
+            })
+    }
+
+    /// Returns the 10 bytes of a big-endian miniSEED 2 time, which has units of 0.1 ms, and then
+    /// the remaining microseconds, from -50 to 49.
+    pub(crate) fn encode_version2(self) -> [u8; 11] {
+        let time = self.round_to_date_time() + TimeDelta::microseconds(50);
+        let microsecond = time.nanosecond() / 1000;
+        let mut bytes = [0; 11];
+        bytes[..2].copy_from_slice(&(time.year() as u16).to_be_bytes());
+        bytes[2..4].copy_from_slice(&(time.ordinal() as u16).to_be_bytes());
+        bytes[4..7].copy_from_slice(&[time.hour() as u8, time.minute() as u8, time.second() as u8]);
+        bytes[8..10].copy_from_slice(&((microsecond / 100) as u16).to_be_bytes());
+        bytes[10] = ((microsecond % 100) as u8).wrapping_sub(50);
+        bytes
+    }
+
     /// Rounds to the nearest microsecond, the resolution of miniSEED 2 and the FDSN services.
-    pub(crate) fn round_to_date_time(self) -> NaiveDateTime {
-        let rounded = self.0.saturating_add(500).div_euclid(1000);
+    fn round_to_date_time(self) -> NaiveDateTime {
+        let rounded = self.0.saturating_add(500 * self.0.signum()) / 1000;
         DateTime::from_timestamp_nanos(rounded.saturating_mul(1000)).naive_utc()
     }
 }

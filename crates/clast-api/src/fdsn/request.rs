@@ -294,12 +294,21 @@ fn parse_selector(codes: [&str; 4], window: Interval) -> Result<Selector, String
         ));
     }
     let is_valid = |pattern: &str| {
-        pattern.len() <= MAX_PATTERN_LENGTH && pattern.bytes().all(|byte| byte.is_ascii_graphic())
+        pattern.len() <= MAX_PATTERN_LENGTH
+            && !pattern
+                .contains(|character: char| character.is_control() || character.is_whitespace())
     };
     if let Some(pattern) = patterns.iter().flatten().find(|pattern| !is_valid(pattern)) {
         return Err(format!(
-            "invalid code {pattern:?}: expected up to {MAX_PATTERN_LENGTH} ASCII characters without spaces"
+            "invalid code {pattern:?}: expected up to {MAX_PATTERN_LENGTH} bytes without spaces or control characters"
         ));
+    }
+    // Some recorders write the `--` that stands for a blank code into their records.
+    for list in patterns
+        .iter_mut()
+        .filter(|list| list.iter().any(String::is_empty))
+    {
+        list.push("--".to_owned());
     }
     // In a record, the blank location is two spaces.
     let locations = &mut patterns[2];

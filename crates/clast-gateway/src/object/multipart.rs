@@ -17,7 +17,7 @@ use super::comparison::Fingerprint;
 use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, mac, validate_key};
 use crate::compute::run_job;
-use crate::waveform::ingest::{assemble_index, store_index};
+use crate::waveform::ingest::{assemble_index, get_index_version, store_index};
 use crate::write::Content;
 
 /// The highest part number, as in S3.
@@ -165,7 +165,7 @@ impl Objects {
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
-        let index = assemble_index(&self.reader, parts).await?;
+        let index = assemble_index(&self.reader, parts, get_index_version(&self.context)).await?;
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,

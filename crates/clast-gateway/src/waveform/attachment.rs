@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, Manifest, SecondaryRow};
-use clast_mseed::{Directory, FormatError, PREAMBLE_LENGTH, Quality, SeriesIndex};
+use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality, SeriesIndex};
 use clast_rpc::encoding::encode;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -22,16 +22,20 @@ const CACHE_CAPACITY_BYTES: u64 = 64 << 20;
 /// An estimate of the fixed memory of a cache entry.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 256;
 
-/// The value of a catalog row. The variant is the format version.
+/// The value of a catalog row. The variant is the [`IndexVersion`].
 #[derive(Serialize, Deserialize)]
 pub(super) enum RowValue {
-    V1 {
-        quality: Quality,
-        /// The series' section of the stored index.
-        section: Range<u64>,
-        /// Present if the row's interval is a single span.
-        sample_rate: Option<f64>,
-    },
+    V1(RowFields),
+    V2(RowFields),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RowFields {
+    pub quality: Quality,
+    /// The series' section of the stored index.
+    pub section: Range<u64>,
+    /// Present if the row's interval is a single span.
+    pub sample_rate: Option<f64>,
 }
 
 impl From<FormatError> for ObjectError {
@@ -89,15 +93,19 @@ pub(crate) async fn derive_rows(
 }
 
 fn list_rows(directory: &Directory) -> Vec<SecondaryRow> {
+    let create_value = match directory.version {
+        IndexVersion::V1 => RowValue::V1,
+        IndexVersion::V2 => RowValue::V2,
+    };
     let rows = directory.entries.iter().flat_map(|(entry, section)| {
         entry.extents.iter().map(|extent| SecondaryRow {
             names: entry.id.channel.get_codes().map(str::to_owned),
             interval: extent.interval.start.0..=extent.interval.end.0,
-            value: Bytes::from(encode(&RowValue::V1 {
+            value: Bytes::from(encode(&create_value(RowFields {
                 quality: entry.id.quality,
                 section: section.clone(),
                 sample_rate: extent.sample_rate,
-            })),
+            }))),
         })
     });
     rows.collect()

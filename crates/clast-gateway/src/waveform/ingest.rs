@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part};
-use clast_mseed::{Assembler, FileIndex, index_bytes};
-use futures::{StreamExt, TryStreamExt, stream};
+use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
+use clast_rpc::FormatVersion;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::compute::run_job;
+use crate::context::Context;
 use crate::object::ObjectError;
 use crate::read::Reader;
 use crate::release::PendingChunk;
@@ -31,13 +33,21 @@ pub(crate) struct StoredIndex {
     pub pending_chunks: Vec<PendingChunk>,
 }
 
+/// Returns the latest version of the index that every gateway can read.
+pub(crate) fn get_index_version(context: &Context) -> IndexVersion {
+    match context.rpc.get_active_format() {
+        FormatVersion::V1 => IndexVersion::V1,
+        _ => IndexVersion::V2,
+    }
+}
+
 /// Stores the `index` of `size` bytes of content.
 pub(crate) async fn store_index(
     writer: &Writer,
     index: FileIndex,
     size: u64,
 ) -> Result<StoredIndex, WriteError> {
-    if index == FileIndex::from_unrecognized(size) {
+    if index.summary == FileIndex::from_unrecognized(size).summary {
         return Ok(StoredIndex::default());
     }
     let bytes = run_job(move || Bytes::from(index.encode())).await;
@@ -62,10 +72,15 @@ pub(crate) async fn store_index(
 pub(crate) async fn assemble_index(
     reader: &Reader,
     parts: &[Part],
+    version: IndexVersion,
 ) -> Result<FileIndex, ObjectError> {
-    let loads = Vec::from_iter(parts.iter().map(|part| load_part_index(reader, part)));
+    let loads = Vec::from_iter(
+        parts
+            .iter()
+            .map(|part| load_part_index(reader, part, version)),
+    );
     let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_READS);
-    let mut assembler = Assembler::default();
+    let mut assembler = Assembler::new(version);
     while let Some((size, index)) = loads.try_next().await? {
         assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler)).await?;
     }
@@ -74,14 +89,27 @@ pub(crate) async fn assemble_index(
         .flat_map(|part| part.chunks.iter().copied())
         .collect();
     let seams = stream::iter(assembler.find_seams())
-        .map(|range| index_seam(reader, chunks.clone(), range))
+        .map(|range| {
+            index_range(
+                reader,
+                chunks.clone(),
+                range.clone(),
+                version,
+                INTERNAL_ACCESS_KEY,
+            )
+            .map_ok(|index| (range, index))
+        })
         .buffered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
     Ok(run_job(move || assembler.finish(seams)).await?)
 }
 
-async fn load_part_index(reader: &Reader, part: &Part) -> Result<(u64, FileIndex), ObjectError> {
+async fn load_part_index(
+    reader: &Reader,
+    part: &Part,
+    version: IndexVersion,
+) -> Result<(u64, FileIndex), ObjectError> {
     let Some(attachment) = find_index(&part.attachments) else {
         return Ok((part.size, FileIndex::from_unrecognized(part.size)));
     };
@@ -92,16 +120,29 @@ async fn load_part_index(reader: &Reader, part: &Part) -> Result<(u64, FileIndex
         INTERNAL_ACCESS_KEY,
     )
     .await?;
-    Ok((part.size, run_job(move || FileIndex::decode(&bytes)).await?))
+    let mut index = run_job(move || FileIndex::decode(&bytes)).await?;
+    if index.version != version {
+        let chunks = Arc::from(&part.chunks[..]);
+        index = index_range(reader, chunks, 0..part.size, version, INTERNAL_ACCESS_KEY).await?;
+    }
+    Ok((part.size, index))
 }
 
-async fn index_seam(
+/// Reads `range` of `chunks`, and indexes it as if it were a file.
+pub(crate) async fn index_range(
     reader: &Reader,
     chunks: Arc<[ChunkRef]>,
     range: Range<u64>,
-) -> Result<(Range<u64>, FileIndex), ObjectError> {
-    let bytes = reader
-        .read_bytes(chunks, range.clone(), INTERNAL_ACCESS_KEY)
-        .await?;
-    Ok((range, run_job(move || index_bytes(&bytes)).await?))
+    version: IndexVersion,
+    access_key: &str,
+) -> Result<FileIndex, ObjectError> {
+    let body = reader.read_range(chunks, range, access_key).await?;
+    let index_buffer = |mut indexer: Indexer, bytes: Bytes| {
+        run_job(move || {
+            indexer.push(&bytes);
+            Ok(indexer)
+        })
+    };
+    let indexer = body.try_fold(Indexer::new(version), index_buffer).await?;
+    Ok(run_job(|| indexer.finish()).await?)
 }

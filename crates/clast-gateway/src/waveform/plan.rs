@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_mseed::{Block, Channel, Interval, Quality, Span, merge_spans};
+use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, Span, merge_spans};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::batch::MAX_READ_GAP;
@@ -29,6 +29,7 @@ pub struct RecordOptions {
 pub(super) struct PlannedBlock {
     /// An index into the files of the plan.
     pub file_index: usize,
+    pub index_version: IndexVersion,
     pub quality: Quality,
     pub block: Block,
 }
@@ -163,13 +164,13 @@ impl Gateway {
             .into_iter()
             .map(|(index, windows, source)| async move {
                 let loaded = self.load_series(source, &permit.access_key).await;
-                loaded.map(|(manifest, series)| (index, windows, source.quality, manifest, series))
+                loaded.map(|(manifest, series)| (index, windows, source, manifest, series))
             });
         let (mut files, mut previous_mac) = (Vec::new(), None);
         let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
         let mut candidates = Vec::from_iter(channels.iter().map(|_| Candidates::default()));
         let (mut span_count, mut block_count, mut byte_count) = (0, 0, 0);
-        while let Some((index, windows, quality, manifest, series)) = loads.try_next().await? {
+        while let Some((index, windows, source, manifest, series)) = loads.try_next().await? {
             let Candidates { blocks, spans } = &mut candidates[index];
             if previous_mac.replace(manifest.mac) != Some(manifest.mac) {
                 files.push(PlannedFile::new(
@@ -182,7 +183,7 @@ impl Gateway {
             for &span in &series.spans {
                 if span.interval.intersect_all(windows).next().is_some() {
                     span_count += 1;
-                    spans.push((quality, span));
+                    spans.push((source.quality, span));
                 }
             }
             for block in series.find_blocks(windows) {
@@ -190,7 +191,8 @@ impl Gateway {
                 byte_count += u64::from(block.record_bytes);
                 blocks.push(PlannedBlock {
                     file_index,
-                    quality,
+                    index_version: source.index_version,
+                    quality: source.quality,
                     block,
                 });
             }

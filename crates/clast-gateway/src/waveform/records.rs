@@ -8,7 +8,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_mseed::{Header, Record, Time, convert_to_version2, iter_records};
+use clast_mseed::{Record, Time, convert_record, split_block};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
@@ -128,39 +128,29 @@ impl BlockRead {
         bytes: &[u8],
         options: RecordOptions,
     ) -> Result<Vec<SelectedRecord>, WaveformError> {
-        let PlannedBlock { quality, block, .. } = &self.planned;
-        let mut known_source = None;
-        let mut is_in_channel = |header: &Header<'_>| {
-            if known_source.as_deref() != Some(header.source)
-                && header.get_channel() == self.filter.channel
-            {
-                known_source = Some(header.source.to_vec());
-            }
-            known_source.as_deref() == Some(header.source)
-        };
-        let (mut selected, mut record_bytes) = (Vec::new(), 0);
-        for record in iter_records(bytes).filter(|record| {
-            record.header.sample_count > 0
-                && record.header.quality == *quality
-                && is_in_channel(&record.header)
-        }) {
-            record_bytes += record.bytes.len();
-            if self
-                .filter
-                .is_selected(*quality, record.header.get_span().interval)
-            {
-                selected.push(SelectedRecord::new(record, options)?);
-            }
-        }
-        if record_bytes != block.record_bytes as usize {
+        let PlannedBlock {
+            index_version,
+            quality,
+            block,
+            ..
+        } = self.planned;
+        let Some(records) =
+            split_block(bytes, &block, index_version, &self.filter.channel, quality)
+        else {
             let (bucket, key, range) = (&file.bucket, &file.key, block.get_range());
             tracing::error!(bucket, key, ?range, "a file disagrees with its time index");
             let message = format!(
                 "bytes {range:?} of {key:?} in bucket {bucket} disagree with the time index"
             );
             return Err(ObjectError::Unavailable(message).into());
-        }
-        Ok(selected)
+        };
+        (records.into_iter())
+            .filter(|record| {
+                self.filter
+                    .is_selected(quality, record.header.get_span().interval)
+            })
+            .map(|record| SelectedRecord::new(record, options))
+            .collect()
     }
 }
 
@@ -172,7 +162,7 @@ struct SelectedRecord {
 
 impl SelectedRecord {
     fn new(
-        Record { header, bytes }: Record<'_>,
+        record @ Record { header, bytes }: Record<'_>,
         options: RecordOptions,
     ) -> Result<Self, WaveformError> {
         let start = header.start;
@@ -182,7 +172,7 @@ impl SelectedRecord {
                 bytes: bytes.to_vec(),
             });
         }
-        let bytes = convert_to_version2(bytes).map_err(|cause| WaveformError::Unconvertible {
+        let bytes = convert_record(record).map_err(|cause| WaveformError::Unconvertible {
             channel: header.get_channel().into(),
             start,
             cause: cause.into(),

@@ -1,7 +1,7 @@
 //! What `stat` says about a file's time index, and the exclusion of a file from queries.
 
 use clast_metadata::Manifest;
-use clast_mseed::{Directory, DirectoryEntry, FileIndex, SkippedRange};
+use clast_mseed::{Directory, DirectoryEntry, FileIndex, IndexVersion, SkippedRange};
 use serde::{Deserialize, Serialize};
 
 use super::attachment::read_directory;
@@ -11,6 +11,8 @@ use crate::object::ObjectError;
 /// The summary of a file's time index.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IndexReport {
+    /// The version of the parsing rules, if the file has an index.
+    pub index_version: Option<u8>,
     /// Whether the file is hidden from time queries.
     pub excluded: bool,
     /// The number of valid miniSEED records.
@@ -67,7 +69,11 @@ impl Gateway {
     pub async fn describe_index(&self, manifest: &Manifest) -> Result<IndexReport, ObjectError> {
         let directory = read_directory(self.reader(), manifest).await?;
         let directory = directory.as_deref().map(Directory::decode).transpose()?;
-        let Directory { summary, entries } = directory.unwrap_or_else(|| Directory {
+        let index_version = directory.as_ref().map(|directory| directory.version as u8);
+        let Directory {
+            summary, entries, ..
+        } = directory.unwrap_or_else(|| Directory {
+            version: IndexVersion::LATEST,
             summary: FileIndex::from_unrecognized(manifest.size).summary,
             entries: Vec::new(),
         });
@@ -76,6 +82,7 @@ impl Gateway {
             .metadata
             .get_exclusion(&manifest.bucket, &manifest.key);
         Ok(IndexReport {
+            index_version,
             excluded: !entries.is_empty() && exclusion.await?.is_excluded,
             record_count: summary.record_count,
             indexed_bytes: summary.record_bytes,

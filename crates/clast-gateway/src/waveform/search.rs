@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use clast_metadata::{Manifest, ObjectRow, RowSelector};
-use clast_mseed::{Channel, Interval, Quality, SeriesIndex, Span, Time};
+use clast_mseed::{Channel, IndexVersion, Interval, Quality, SeriesIndex, Span, Time};
 use clast_planner::Timestamp;
 use clast_rpc::encoding::decode;
 
-use super::attachment::RowValue;
+use super::attachment::{RowFields, RowValue};
 use super::{QueryPermit, WaveformError};
 use crate::Gateway;
 use crate::object::ObjectError;
@@ -51,6 +51,7 @@ pub(super) struct Source {
     pub created_at: Timestamp,
     /// Identifies the index that `section` is a range of.
     pub attachment_revision: u64,
+    pub index_version: IndexVersion,
     pub quality: Quality,
     pub section: Range<u64>,
     pub extent: Interval,
@@ -68,13 +69,20 @@ impl Source {
             row,
         }: ObjectRow,
     ) -> Result<(Channel, Self), ObjectError> {
-        let RowValue::V1 {
-            quality,
-            section,
-            sample_rate,
-        } = decode(&row.value).map_err(|error| {
+        let value = decode(&row.value).map_err(|error| {
             ObjectError::Unavailable(format!("invalid time index row: {error}"))
         })?;
+        let (
+            index_version,
+            RowFields {
+                quality,
+                section,
+                sample_rate,
+            },
+        ) = match value {
+            RowValue::V1(fields) => (IndexVersion::V1, fields),
+            RowValue::V2(fields) => (IndexVersion::V2, fields),
+        };
         let extent = Interval {
             start: Time(*row.interval.start()),
             end: Time(*row.interval.end()),
@@ -86,6 +94,7 @@ impl Source {
                 key,
                 created_at,
                 attachment_revision,
+                index_version,
                 quality,
                 section,
                 extent,

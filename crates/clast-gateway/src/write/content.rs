@@ -18,7 +18,7 @@ use super::memory::ChunkData;
 use super::{WriteError, Writer};
 use crate::compute::{run_job, start_task};
 use crate::release::PendingChunk;
-use crate::waveform::ingest::{StoredIndex, store_index};
+use crate::waveform::ingest::{StoredIndex, get_index_version, store_index};
 
 /// The largest body of one request, as in S3.
 pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
@@ -156,7 +156,7 @@ impl Writer {
                 index_receiver,
                 (
                     Digest::new(CrcAlgorithm::Crc64Nvme),
-                    Indexer::default(),
+                    Indexer::new(get_index_version(&self.context)),
                     observer,
                 ),
             )

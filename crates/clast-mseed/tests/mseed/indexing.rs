@@ -1,8 +1,8 @@
 //! The index finds every valid record, however the file is damaged, sliced or split into parts.
 
 use clast_mseed::{
-    Assembler, Directory, FileIndex, IndexLimitError, Indexer, Interval, SkipReason, Time,
-    convert_to_version2, index_bytes, iter_records, parse_header,
+    Assembler, Directory, FileIndex, IndexLimitError, IndexVersion, Indexer, Interval, SkipReason,
+    Time, convert_to_version2, index_bytes, parse_header, split_block,
 };
 use rand::Rng;
 
@@ -10,18 +10,20 @@ use crate::generator::*;
 
 /// Returns the sorted records in `window`, reading only the blocks that `index` selects.
 fn query_index<'a>(index: &FileIndex, file: &'a [u8], window: Interval) -> Vec<&'a [u8]> {
+    filter_records(read_blocks(index, file, window), window)
+}
+
+fn read_blocks<'a>(index: &FileIndex, file: &'a [u8], window: Interval) -> Vec<&'a [u8]> {
     let mut selected = Vec::new();
     for (id, series) in &index.series {
         for block in series.find_blocks(&[window]) {
             let bytes = &file[block.offset as usize..][..block.length as usize];
-            let mut records = Vec::from_iter(iter_records(bytes));
-            records.retain(|record| record.header.get_channel() == id.channel);
-            let record_bytes: usize = records.iter().map(|record| record.bytes.len()).sum();
-            assert_eq!(record_bytes, block.record_bytes as usize);
+            let records =
+                split_block(bytes, &block, index.version, &id.channel, id.quality).unwrap();
             selected.extend(records.iter().map(|record| record.bytes));
         }
     }
-    filter_records(selected, window)
+    selected
 }
 
 fn filter_records(mut records: Vec<&[u8]>, window: Interval) -> Vec<&[u8]> {
@@ -93,7 +95,7 @@ fn queries_equal_a_linear_search_for_whole_and_multipart_files() {
 }
 
 #[test]
-fn mutated_files_index_alike_in_any_slices_and_never_panic() {
+fn mutated_files_index_alike_in_any_slices_and_their_blocks_can_be_split() {
     for (seed, mut rng) in iter_generators(200) {
         let mut records = generate_records(&mut rng);
         for record in &mut records {
@@ -103,12 +105,15 @@ fn mutated_files_index_alike_in_any_slices_and_never_panic() {
             let _ = convert_to_version2(record);
         }
         let file = concatenate_with_damage(&records, &mut rng);
-        let mut indexer = Indexer::default();
+        let version = [IndexVersion::V1, IndexVersion::V2][seed as usize / 2 % 2];
+        let [mut indexer, mut whole] = [version; 2].map(Indexer::new);
+        whole.push(&file);
         for slice in split_randomly(&file, [50, 30_000][seed as usize % 2], &mut rng) {
             indexer.push(slice);
         }
         let index = indexer.finish().unwrap();
-        assert_eq!(index, index_bytes(&file).unwrap(), "seed {seed}");
+        assert_eq!(index, whole.finish().unwrap(), "seed {seed}");
+        read_blocks(&index, &file, Interval::ALL);
         let mut encoded = index.encode();
         let offset = rng.random_range(0..encoded.len());
         encoded[offset] = rng.random();
@@ -141,10 +146,19 @@ fn records_without_a_length_field_survive_any_part_boundary() {
 }
 
 #[test]
+fn truncated_record_whose_length_ends_with_its_block_is_omitted() {
+    let long = convert_to_version2(&build_version3("A", 100, 1.0, &[7; 200])).unwrap();
+    let records = [0, 300].map(|second| build_version2("A", second));
+    let file = [&records[0], &long[..512], &records[1]].concat();
+    let index = index_bytes(&file).unwrap();
+    assert!(query_index(&index, &file, Interval::ALL) == records);
+}
+
+#[test]
 fn summary_gives_the_reason_for_each_skipped_range() {
     let record = build_version2("A", 0);
     let alter_byte = |mut bytes: Vec<u8>, offset: usize| {
-        bytes[offset] = 99;
+        bytes[offset] = 29;
         bytes
     };
     let version3 = build_version3("A", 0, 1.0, &[1; 50]);
@@ -202,4 +216,41 @@ fn too_many_channels_are_refused() {
         20_000
     );
     assert_eq!(index_bytes(&records.concat()), Err(IndexLimitError));
+}
+
+#[test]
+fn blocks_of_a_version_1_index_are_split_by_its_rules() {
+    let mut records = [0, 100, 200, 300, 400].map(|second| build_version2("A", second));
+    // Only version 1 accepts 10,000 ticks, and only version 2 a non-ASCII code.
+    records[1][28..30].copy_from_slice(&10_000_u16.to_be_bytes());
+    records[2][9] = 0xC4;
+    // Version 1 took this negative rate in a blockette 100 for a period.
+    records[3][51] = 56;
+    records[3][57] = 100;
+    records[3][60..64].copy_from_slice(&(-20_f32).to_be_bytes());
+    let file = records.concat();
+    for (version, indices) in [
+        (IndexVersion::V1, [0, 1, 3, 4]),
+        (IndexVersion::V2, [0, 2, 3, 4]),
+    ] {
+        let mut indexer = Indexer::new(version);
+        indexer.push(&file);
+        let index = FileIndex::decode(&indexer.finish().unwrap().encode()).unwrap();
+        let (id, series) = index.series.first_key_value().unwrap();
+        let found = split_block(
+            &file,
+            &series.blocks[0],
+            index.version,
+            &id.channel,
+            id.quality,
+        )
+        .unwrap();
+        assert!(
+            found
+                .iter()
+                .map(|record| record.bytes)
+                .eq(indices.map(|index| &records[index]))
+        );
+        assert!(found.iter().all(|record| record.header.sample_rate == 1.0));
+    }
 }
