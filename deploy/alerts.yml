@@ -8,7 +8,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volumes have too few usable slots to decode"
-          action: Bring the nodes that are down back with their disks. Do not wipe or remove any node.
+          action: Bring the nodes that are down back with their disks. Do not wipe or remove any node. `clast integrity unreadable` lists the files.
+      - alert: ClastDataAtRisk
+        expr: max(clast_cluster_safety{safety="at_risk"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A volume or a quorum has a margin below 2, or a volume cannot be repaired
+          action: Suspend maintenance, and follow the advice of `clast status`.
       - alert: ClastLossMarginLow
         expr: min(clast_cluster_loss_margin) <= min(clast_cluster_tolerance) / 5
         for: 1m
@@ -24,11 +31,18 @@ groups:
           summary: "Redundancy has been reduced for a day; {{ $value | humanize1024 }}B are left to restore"
           action: Check the time left in `clast status`, and raise the rate limits with `clast cluster set`.
       - alert: ClastRepairBlocked
-        expr: sum(clast_repair_stuck_volumes) > 0
+        expr: max(clast_cluster_unrepairable_volumes) > 0
         for: 15m
         labels: { severity: critical }
         annotations:
           summary: "The repair of {{ $value }} volumes keeps failing"
+          action: "`clast status` names the volumes and the reasons."
+      - alert: ClastDrainBlocked
+        expr: sum(clast_repair_stuck_volumes) > 0 unless max(clast_cluster_unrepairable_volumes) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The drain of {{ $value }} volumes keeps failing"
           action: "`clast status` names the volumes and the reasons."
       - alert: ClastSiteOutage
         expr: avg by (site) (clast_node_ready) <= 0.8
@@ -82,6 +96,19 @@ groups:
         annotations:
           summary: A Raft group has no quorum, so writes, listings and uncached lookups fail
           action: Restart its voters. Only if most are destroyed, run `clast cluster recover`.
+      - alert: ClastMetadataQueriesFailing
+        expr: min by (group) (clast_cluster_raft_answers_queries and clast_cluster_raft_has_leader == 1) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.group }} has a leader, but fails queries"
+          action: "`clast status` names the leader and the error."
+      - alert: ClastReplicaDamaged
+        expr: max by (group) (max_over_time(clast_cluster_raft_damaged_replicas[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replicas of {{ $labels.group }} were found damaged"
+          action: They are rebuilt automatically. Check the metadata disks of the nodes that logged it.
       - alert: ClastMetadataMarginReduced
         expr: min by (group) (clast_cluster_raft_quorum_margin) < scalar(min(clast_cluster_tolerance))
         for: 15m

@@ -22,6 +22,7 @@ mod storage;
 mod types;
 
 pub use client::restore::{ClusterSurvey, GroupAssessment, QuorumState, SurveyedNode};
+pub use client::voters::VoterSurvey;
 pub use client::{GroupDescription, MAX_COMMAND_LENGTH, RaftClient, RaftError, Reply};
 pub use config::{HostConfig, Timing};
 pub use fjall::Slice;

@@ -50,10 +50,10 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     }
 }
 
-/// Dispatches the routes that need an administrator key. A monitor key may use two of them.
+/// Dispatches the routes that need an administrator key. A monitor key may use three of them.
 async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let requirement = match (request.method(), &request.split_path()[..]) {
-        ("GET", ["metrics" | "status"]) => Requirement::Monitor,
+        ("GET", ["metrics" | "status"]) | ("POST", ["ok-to-stop"]) => Requirement::Monitor,
         _ => Requirement::Admin,
     };
     request.authorize(requirement).await?;
@@ -71,6 +71,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["nodes", "activate"]) => change_membership(request, Membership::Active).await,
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
+        ("POST", ["ok-to-stop"]) => status::check_stop(request).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,
         ("GET", ["format"]) => format::describe_format(request).await,
         ("POST", ["format", "activate"]) => format::force_activation(request).await,

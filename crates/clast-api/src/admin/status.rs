@@ -1,10 +1,12 @@
-//! `/health` and `/metrics`.
+//! `/health`, `/metrics` and the check before a stop.
 
 use clast_gateway::Gateway;
+use clast_gateway::status::StopRequest;
 use http::StatusCode;
-use s3s::HttpResponse;
+use s3s::{HttpResponse, S3Result, s3_error};
 
-use super::response::{create_response, create_text_response};
+use super::AdminRequest;
+use super::response::{create_response, create_text_response, encode_report};
 
 /// Answers 200 when a write would succeed, and otherwise 503 with the reason.
 pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
@@ -12,6 +14,15 @@ pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
         Ok(()) => create_text_response(StatusCode::OK, "ok"),
         Err(error) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error),
     }
+}
+
+pub(super) async fn check_stop(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let command: StopRequest = request.parse_command()?;
+    if command.names.is_empty() {
+        return Err(s3_error!(InvalidArgument, "names must not be empty"));
+    }
+    let result = request.gateway.check_stop(command).await;
+    encode_report(&result.map_err(|error| s3_error!(InvalidArgument, "{error}"))?)
 }
 
 pub(crate) fn encode_metrics(gateway: &Gateway) -> HttpResponse {

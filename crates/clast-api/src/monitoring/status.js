@@ -152,10 +152,15 @@ function renderIntegrity(status) {
 }
 
 function renderServices({ raft_groups, gateways }) {
-  const describeGroup = ({ name, voters, leader }) => [
-    name,
-    `${voters.length} voters · ${leader ? `leader ${leader}` : "no leader"}`,
-  ];
+  const describeGroup = ({ name, voters, leader, quorum_margin, query_error, damaged_replicas }) => {
+    const facts = [
+      `${voters.length} voters`,
+      leader ? `leader ${leader} · margin ${quorum_margin}` : "no leader",
+      leader && query_error && "queries fail",
+      ...Object.keys(damaged_replicas).map((node) => `damaged on ${node}`),
+    ];
+    return [name, facts.filter(Boolean).join(" · ")];
+  };
   const describeGateway = ({ name, site, is_up }) => [name, `${site} · ${is_up ? "up" : "down"}`];
   setEntries("metadata", raft_groups.map(describeGroup));
   setEntries("gateways", gateways.map(describeGateway));

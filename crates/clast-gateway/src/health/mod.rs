@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 
-pub(crate) use self::lease::{is_lease_maintained, release_lease};
+pub(crate) use self::lease::{is_lease_maintained, release_lease, wait_for_renewal};
 use crate::context::{Context, DamageReport};
 
 /// Starts the failure detection tasks, which stop at shutdown.

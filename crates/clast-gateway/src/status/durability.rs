@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use clast_codec::Profile;
-use clast_planner::{Slot, Topology, Volume};
+use clast_planner::{RangeSet, Slot, Topology, Volume};
 use serde::{Deserialize, Serialize};
 
 const MAX_LISTED_VOLUME_COUNT: usize = 10;
@@ -57,17 +57,15 @@ pub(super) fn assess_durability<'a>(
             *report.volume_counts_by_margin.entry(tolerance).or_default() += 1;
             continue;
         }
-        let available = Vec::from_iter(
-            (volume.slots.iter().enumerate()).filter(|(_, slot)| slot.is_available(topology)),
-        );
+        let available = list_available_slots(topology, volume);
         report.missing_bytes += (volume.slots.len() - available.len()) as u64 * data_length;
         report.missing_bytes += (available.iter())
             .map(|(_, slot)| slot.damaged.total_length())
             .sum::<u64>();
 
         let (mut loss_margin, mut is_readable) = (tolerance, true);
-        for usable in iter_usable_sets(&available) {
-            let margin = tolerance - (volume.slots.len() - usable.len()) as i64;
+        for usable in iter_usable_sets(&available, &RangeSet::default()) {
+            let margin = compute_chunk_margin(profile, &usable);
             loss_margin = loss_margin.min(margin);
             if margin < 0 && is_readable {
                 let rank = ranks
@@ -99,16 +97,47 @@ pub(super) fn assess_durability<'a>(
     report
 }
 
-/// Yields the indices of the undamaged slots at offset 0 and wherever a damaged range starts. The
-/// set at any other offset contains one of these.
-fn iter_usable_sets(available: &[(usize, &Slot)]) -> impl Iterator<Item = Vec<usize>> {
+/// Returns the loss margin of the chunks of `volume` outside `ignored_ranges`.
+pub(super) fn compute_loss_margin(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    ignored_ranges: &RangeSet,
+) -> i64 {
+    iter_usable_sets(&list_available_slots(topology, volume), ignored_ranges)
+        .map(|usable| compute_chunk_margin(profile, &usable))
+        .fold(profile.tolerance() as i64, i64::min)
+}
+
+fn compute_chunk_margin(profile: Profile, usable_slots: &[usize]) -> i64 {
+    profile.tolerance() as i64 - (profile.slot_count() - usable_slots.len()) as i64
+}
+
+fn list_available_slots<'a>(topology: &Topology, volume: &'a Volume) -> Vec<(usize, &'a Slot)> {
+    let slots = volume.slots.iter().enumerate();
+    slots
+        .filter(|(_, slot)| slot.is_available(topology))
+        .collect()
+}
+
+/// Yields the indices of the undamaged slots at offset 0, wherever a damaged range starts and
+/// wherever one of `ignored_ranges` ends. The set at any other offset contains one of these.
+fn iter_usable_sets(
+    available: &[(usize, &Slot)],
+    ignored_ranges: &RangeSet,
+) -> impl Iterator<Item = Vec<usize>> {
     let damaged = available.iter().flat_map(|(_, slot)| slot.damaged.iter());
-    damaged.map(|range| range.start).chain([0]).map(|offset| {
-        let usable = available
-            .iter()
-            .filter(|(_, slot)| !slot.damaged.contains(offset));
-        usable.map(|&(index, _)| index).collect()
-    })
+    let offsets = (damaged.map(|range| range.start))
+        .chain(ignored_ranges.iter().map(|range| range.end))
+        .chain([0]);
+    offsets
+        .filter(|&offset| !ignored_ranges.contains(offset))
+        .map(|offset| {
+            let usable = available
+                .iter()
+                .filter(|(_, slot)| !slot.damaged.contains(offset));
+            usable.map(|&(index, _)| index).collect()
+        })
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::{RaftGroupReport, StatusReport, get_site_name};
+use super::{RaftGroupReport, Safety, StatusReport, get_site_name};
 use crate::Gateway;
 use crate::context::get_peer;
 
@@ -32,6 +32,7 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("degraded_volumes", Gauge, "Volumes with an unavailable slot", |status| status.degraded_volume_count as f64),
     Definition("damaged_volumes", Gauge, "Volumes with a damaged range", |status| status.damaged_volume_count as f64),
     Definition("unreadable_volumes", Gauge, "Volumes below full rank", |status| status.durability.unreadable_volume_count as f64),
+    Definition("unrepairable_volumes", Gauge, "Volumes that lack redundancy and whose last repair failed", |status| status.unrepairable_volume_count as f64),
     Definition("missing_bytes", Gauge, "Slot bytes that are unavailable or damaged", |status| status.durability.missing_bytes as f64),
     Definition("nodes_up", Gauge, "Member nodes that are up", |status| status.nodes_up as f64),
     Definition("nodes_down", Gauge, "Member nodes that are down", |status| status.nodes_down as f64),
@@ -42,15 +43,17 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("repair_cross_site_bytes", Counter, "Bytes sent between sites in recode chains", |status| status.repair.cross_site_bytes as f64),
 ];
 
-struct GroupState {
-    has_leader: bool,
-    quorum_margin: f64,
-}
+#[rustfmt::skip]
+const SAFETY_METRICS: &[Definition<bool>] = &[
+    Definition("safety", Gauge, "1 for the verdict of this gateway, and 0 for the others", |&is_current| is_current.into()),
+];
 
 #[rustfmt::skip]
-const GROUP_METRICS: &[Definition<GroupState>] = &[
-    Definition("raft_has_leader", Gauge, "Whether a leader answered", |group| group.has_leader.into()),
-    Definition("raft_quorum_margin", Gauge, "Voters that are up, minus a majority", |group| group.quorum_margin),
+const GROUP_METRICS: &[Definition<RaftGroupReport>] = &[
+    Definition("raft_has_leader", Gauge, "Whether a leader answered", |group| group.leader.is_some().into()),
+    Definition("raft_answers_queries", Gauge, "Whether a test query and all that had failed succeed", |group| group.query_error.is_none().into()),
+    Definition("raft_quorum_margin", Gauge, "Voters that follow the leader, minus a majority", |group| group.quorum_margin.unwrap_or(-1) as f64),
+    Definition("raft_damaged_replicas", Gauge, "Replicas that are damaged and not rebuilt yet", |group| group.damaged_replicas.len() as f64),
 ];
 
 #[rustfmt::skip]
@@ -123,23 +126,18 @@ impl Gateway {
 impl Collector for StatusReport {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         encode_families(&mut encoder, CLUSTER_METRICS, [(Vec::new(), self)])?;
-        let states = Vec::from_iter(
-            self.raft_groups
-                .iter()
-                .map(|group| get_group_state(self, group)),
-        );
-        let labels = self
+        let states = Safety::ALL.map(|safety| safety == self.verdict.safety);
+        let labels = Safety::ALL.map(|safety| vec![("safety", safety.to_string())]);
+        encode_families(
+            &mut encoder,
+            SAFETY_METRICS,
+            labels.into_iter().zip(&states),
+        )?;
+        let groups = self
             .raft_groups
             .iter()
-            .map(|group| vec![("group", group.name.clone())]);
-        encode_families(&mut encoder, GROUP_METRICS, labels.zip(&states))
-    }
-}
-
-fn get_group_state(status: &StatusReport, group: &RaftGroupReport) -> GroupState {
-    GroupState {
-        has_leader: group.leader.is_some(),
-        quorum_margin: group.compute_quorum_margin(&status.nodes) as f64,
+            .map(|group| (vec![("group", group.name.clone())], group));
+        encode_families(&mut encoder, GROUP_METRICS, groups)
     }
 }
 

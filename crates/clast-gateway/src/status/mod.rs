@@ -1,10 +1,13 @@
 //! Reports on the cluster, its volumes and its files.
 
+mod actions;
 mod activity;
 mod durability;
+mod groups;
 mod metrics;
 mod notices;
 mod report;
+mod stop_check;
 mod verdict;
 mod volume;
 
@@ -16,17 +19,20 @@ use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, Node, SiteId, Topology, VolumeId};
-use clast_raft::GroupDescription;
 
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
 pub use self::durability::{DurabilityReport, VolumeMargin};
+pub use self::groups::RaftGroupReport;
+use self::groups::{GroupCheck, check_groups};
 pub use self::notices::Notice;
 pub use self::report::{
-    ErrorReport, GatewayReport, NodeReport, RaftGroupReport, RepairReport, SlotReport, SlotStatus,
-    StatReport, StatusReport, VolumeReport,
+    ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
+    StatusReport, VolumeReport,
 };
-pub(crate) use self::verdict::format_names;
+pub use self::stop_check::{
+    StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
+};
 pub use self::verdict::{Safety, Verdict};
 use self::volume::describe_volume;
 use crate::context::Context;
@@ -37,6 +43,7 @@ use crate::membership::describe_stuck_volumes;
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FINDING_COUNT: usize = 5;
+const MAX_LISTED_NAME_COUNT: usize = 5;
 
 impl Gateway {
     /// Reports the state of the cluster. This works without a quorum, when operators need it most.
@@ -44,7 +51,7 @@ impl Gateway {
         let context = &self.context;
         let (refreshed, groups) = tokio::join!(
             tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()),
-            context.metadata.raft().describe_groups(),
+            check_groups(context),
         );
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
@@ -104,7 +111,7 @@ impl Gateway {
 fn describe_cluster(
     context: &Context,
     is_current: bool,
-    groups: Vec<GroupDescription>,
+    groups: Vec<GroupCheck>,
     activity: &[ActivitySample],
 ) -> StatusReport {
     let view = context.cluster.get_view();
@@ -121,6 +128,14 @@ fn describe_cluster(
         .filter(|&count| count > 0)
         .collect();
     let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
+    // The list is truncated, so the volumes that it omits are assumed to lack redundancy.
+    let intact_stuck_volumes = stuck_volumes.iter().filter(|stuck| {
+        view.get_volume(VolumeId(stuck.id))
+            .is_none_or(|volume| volume.is_healthy(topology) || volume.get_stored_length() == 0)
+    });
+    let unrepairable_volume_count = stuck_volume_count
+        .saturating_sub(intact_stuck_volumes.count())
+        .min(unhealthy_volumes.len());
     let findings = describe_findings(&view).findings.into_iter();
     let damaged_volumes = unhealthy_volumes
         .iter()
@@ -143,12 +158,13 @@ fn describe_cluster(
         degraded_volume_count: unavailable_counts.len(),
         stuck_volume_count,
         stuck_volumes,
+        unrepairable_volume_count,
         scrub: describe_scrub(context, &view),
         recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
         repair: describe_repair(context.profile, &view, remaining_seconds),
-        raft_groups: groups.into_iter().map(describe_group).collect(),
+        raft_groups: groups.into_iter().map(Into::into).collect(),
         nodes,
         gateways: view
             .gateways()
@@ -186,11 +202,13 @@ fn describe_gateway(topology: &Topology, record: &GatewayRecord) -> GatewayRepor
     }
 }
 
-fn describe_group(group: GroupDescription) -> RaftGroupReport {
-    RaftGroupReport {
-        name: group.group.to_string(),
-        leader: group.leader,
-        voters: group.voters,
+/// Lists the first few of `names`, or returns `None` if there are none.
+pub(crate) fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<String> {
+    let names = Vec::from_iter(names.into_iter().map(String::as_str));
+    let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
+    match omitted.len() {
+        0 => (!listed.is_empty()).then(|| listed.join(", ")),
+        count => Some(format!("{} and {count} more", listed.join(", "))),
     }
 }
 

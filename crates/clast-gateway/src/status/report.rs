@@ -1,12 +1,13 @@
 //! The JSON documents of the admin API. Scripts depend on the field names: add, but do not rename.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
 use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
-use super::{DurabilityReport, Notice, Verdict};
+use super::{DurabilityReport, Notice, RaftGroupReport, Verdict};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
@@ -44,6 +45,9 @@ pub struct StatusReport {
     pub stuck_volume_count: usize,
     /// Those volumes, at most 100 per gateway.
     pub stuck_volumes: Vec<StuckVolumeReport>,
+    /// The number of stuck volumes that lack redundancy. A stuck drain alone loses none.
+    #[serde(default)]
+    pub unrepairable_volume_count: usize,
     /// The progress of the scrub.
     pub scrub: ScrubReport,
     /// The latest observations of damaged or forged data, newest first.
@@ -66,6 +70,31 @@ impl StatusReport {
         self.raft_groups
             .iter()
             .filter(|group| group.leader.is_none())
+    }
+
+    /// Only a leader proves a quorum: voters that are up may have lost their replicas.
+    pub(super) fn is_metadata_available(&self) -> bool {
+        self.is_current && self.iter_leaderless_groups().next().is_none()
+    }
+
+    /// Among the groups with a leader, returns the one with the lowest quorum margin, and that
+    /// margin, if it is below the profile's tolerance.
+    pub(super) fn find_weakened_group(&self) -> Option<(&RaftGroupReport, i64)> {
+        let groups = self
+            .raft_groups
+            .iter()
+            .filter(|group| group.leader.is_some());
+        groups
+            .filter_map(|group| Some((group, group.quorum_margin?)))
+            .filter(|&(_, margin)| margin < self.profile.tolerance() as i64)
+            .min_by_key(|&(_, margin)| margin)
+    }
+
+    pub(super) fn list_damaged_replica_nodes(&self) -> BTreeSet<&String> {
+        self.raft_groups
+            .iter()
+            .flat_map(|group| group.damaged_replicas.keys())
+            .collect()
     }
 }
 
@@ -92,27 +121,6 @@ pub struct RepairReport {
     pub chain_count: u64,
     /// The number of slots that are being repaired now.
     pub active_transfer_count: usize,
-}
-
-/// The membership of one Raft group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RaftGroupReport {
-    /// `cluster` or `catalog-N`.
-    pub name: String,
-    /// The name of the leader, if one answered.
-    pub leader: Option<String>,
-    /// The names of the voters.
-    pub voters: Vec<String>,
-}
-
-impl RaftGroupReport {
-    /// Returns the number of voters that are up in `nodes`, minus a majority.
-    pub(super) fn compute_quorum_margin(&self, nodes: &[NodeReport]) -> i64 {
-        let live_voters = nodes
-            .iter()
-            .filter(|node| node.is_up && self.voters.contains(&node.name));
-        live_voters.count() as i64 - (self.voters.len() / 2 + 1) as i64
-    }
 }
 
 /// The state of one storage node.

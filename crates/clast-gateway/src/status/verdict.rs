@@ -1,19 +1,21 @@
 //! Whether the data is safe, and what the operator should do. `clast status` and the status page
 //! both show these sentences.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{NodeReport, StatusReport};
+use super::actions::list_actions;
+use super::{StatusReport, format_names};
 
-const MAX_LISTED_NAME_COUNT: usize = 5;
-const MIN_FREE_SPACE_PERCENT: u64 = 10;
+/// A volume or a quorum that has lost redundancy is at risk below this margin.
+pub(super) const MIN_SAFE_MARGIN: i64 = 2;
 
 /// The conclusion of a [`StatusReport`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
-    /// The state of the weakest volume.
+    /// The state of the weakest volume or Raft group.
     pub safety: Safety,
     /// A few words for `safety`.
     pub headline: String,
@@ -23,26 +25,62 @@ pub struct Verdict {
     pub actions: Vec<String>,
 }
 
-/// The state of the weakest volume.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The state of the weakest volume or Raft group, in ascending order of severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Safety {
-    /// Every volume has its full loss margin.
+    /// Every volume and every quorum survives as many losses as the profile tolerates.
     Safe,
     /// Some redundancy is missing.
     Degraded,
-    /// Redundancy is missing, and at most one more loss is proven harmless.
+    /// Redundancy is missing, and at most one more loss is proven harmless or its repair fails.
     AtRisk,
     /// The usable slots cannot decode some chunk.
     Unreadable,
-    /// The `cluster` group did not answer, or a catalog shard has lost its quorum.
+    /// A Raft group has no leader, or fails a query.
     #[default]
     Unknown,
 }
 
+impl Safety {
+    pub(super) const ALL: [Self; 5] = [
+        Self::Safe,
+        Self::Degraded,
+        Self::AtRisk,
+        Self::Unreadable,
+        Self::Unknown,
+    ];
+
+    /// Classifies a `margin` that is below the profile's tolerance.
+    fn from_reduced_margin(margin: i64) -> Self {
+        if margin < MIN_SAFE_MARGIN {
+            Self::AtRisk
+        } else {
+            Self::Degraded
+        }
+    }
+}
+
+impl fmt::Display for Safety {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// One reason for a verdict.
+type Assessment = (Safety, String);
+
 impl Verdict {
     pub(super) fn new(report: &StatusReport, repair_delay: Duration) -> Self {
-        let (safety, explanation) = explain_safety(report);
+        let assessments = [
+            assess_availability(report),
+            Some(assess_volumes(report)),
+            assess_repair(report),
+            assess_quorums(report),
+            assess_replicas(report),
+        ];
+        let (levels, sentences): (Vec<_>, Vec<_>) = assessments.into_iter().flatten().unzip();
+        let safety = levels.into_iter().max().unwrap_or_default();
         let headline = match safety {
             Safety::Safe => "The data is safe",
             Safety::Degraded => "The data is safe, with reduced redundancy",
@@ -50,32 +88,31 @@ impl Verdict {
             Safety::Unreadable => "Some data is unreadable",
             Safety::Unknown => "The state of the data is unknown",
         };
-        let mut actions = Vec::from_iter(advise_on_quorum(report));
-        if matches!(
-            safety,
-            Safety::AtRisk | Safety::Unreadable | Safety::Unknown
-        ) {
-            actions.push("Do not stop, wipe or remove any node, even one that is down.".into());
-        }
-        actions.extend(advise_on_nodes(report, repair_delay));
-        actions.extend(advise_on_repair(report));
-        actions.extend(advise_on_space(report));
-        actions.extend(advise_on_scrub(report));
         Self {
             safety,
             headline: headline.into(),
-            explanation,
-            actions,
+            explanation: sentences.join(" "),
+            actions: list_actions(report, safety, repair_delay),
         }
     }
 }
 
-fn explain_safety(report: &StatusReport) -> (Safety, String) {
-    let (margin, tolerance) = (
-        report.durability.min_loss_margin,
-        report.profile.tolerance(),
-    );
-    let (safety, explanation) = match report.durability.unreadable_volume_count {
+fn assess_availability(report: &StatusReport) -> Option<Assessment> {
+    if !report.is_metadata_available() {
+        let sentence = "The metadata does not answer. Last known state:";
+        return Some((Safety::Unknown, sentence.into()));
+    }
+    let groups = report
+        .raft_groups
+        .iter()
+        .filter(|group| group.query_error.is_some());
+    let names = format_names(groups.map(|group| &group.name))?;
+    Some((Safety::Unknown, format!("Queries of {names} fail.")))
+}
+
+fn assess_volumes(report: &StatusReport) -> Assessment {
+    let margin = report.durability.min_loss_margin;
+    match report.durability.unreadable_volume_count {
         count @ 1.. => (
             Safety::Unreadable,
             format!(
@@ -83,114 +120,47 @@ fn explain_safety(report: &StatusReport) -> (Safety, String) {
                 report.volume_count
             ),
         ),
-        _ if margin == tolerance as i64 => (
+        _ if margin == report.profile.tolerance() as i64 => (
             Safety::Safe,
             format!("Every volume survives the loss of any {margin} of its nodes."),
         ),
         _ if margin > 0 => (
-            if margin > 1 {
-                Safety::Degraded
-            } else {
-                Safety::AtRisk
-            },
+            Safety::from_reduced_margin(margin),
             format!("The weakest volume survives the loss of any {margin} more of its nodes."),
         ),
         _ => (
             Safety::AtRisk,
             "Every volume is readable, but one more node loss may change that.".into(),
         ),
-    };
-    if is_metadata_available(report) {
-        return (safety, explanation);
     }
-    let explanation = format!("The metadata does not answer. Last known state: {explanation}");
-    (Safety::Unknown, explanation)
 }
 
-/// Only a leader proves a quorum: voters that are up may have lost their replicas.
-fn is_metadata_available(report: &StatusReport) -> bool {
-    report.is_current && report.iter_leaderless_groups().next().is_none()
+fn assess_repair(report: &StatusReport) -> Option<Assessment> {
+    let (count, total) = (report.unrepairable_volume_count, report.volume_count);
+    (count > 0).then(|| {
+        (
+            Safety::AtRisk,
+            format!("The repair of {count} of {total} volumes fails."),
+        )
+    })
 }
 
-fn advise_on_quorum(report: &StatusReport) -> Option<String> {
-    let groups = report.iter_leaderless_groups();
-    let names = format_names(groups.map(|group| &group.name))
-        .or_else(|| (!report.is_current).then(|| "cluster".into()))?;
-    Some(format!(
-        "Restore the metadata quorum ({names}): check this gateway's network and restart the \
-         voters. Only if most of them are destroyed, see `clast cluster recover --help`."
-    ))
-}
-
-fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterator<Item = String> {
-    let find_nodes = |predicate: fn(&&NodeReport) -> bool| {
-        format_names(report.nodes.iter().filter(predicate).map(|node| &node.name))
+fn assess_quorums(report: &StatusReport) -> Option<Assessment> {
+    let (group, margin) = report.find_weakened_group()?;
+    let sentence = match margin {
+        1.. => format!("{} can lose only {margin} more of its voters.", group.name),
+        _ => format!("{} cannot lose another voter.", group.name),
     };
-    let stopped_gateways = report.gateways.iter().filter(|gateway| !gateway.is_up);
-    let slot_count = report.profile.slot_count();
-    let missing_count = slot_count.saturating_sub(report.writable_node_count);
-    [
-        find_nodes(|node| !node.is_up && node.slot_count > 0).map(|names| {
-            format!(
-                "Restart {names} if possible. Otherwise repair begins {} after a failure, or \
-                 later in a site outage.",
-                humantime::format_duration(repair_delay)
-            )
-        }),
-        (missing_count > 0).then(|| {
-            format!(
-                "Writes need {slot_count} live nodes with free space: restart or add at least \
-                 {missing_count}."
-            )
-        }),
-        find_nodes(|node| node.is_quarantined).map(|names| {
-            format!("Inspect {names}, in quarantine. `clast integrity findings` says why.")
-        }),
-        find_nodes(|node| !node.is_up && node.slot_count == 0)
-            .filter(|_| is_metadata_available(report))
-            .map(|names| {
-                format!(
-                    "No data depends on {names}. Restart each, or run `clast cluster remove NAME`."
-                )
-            }),
-        format_names(stopped_gateways.map(|gateway| &gateway.name)).map(|names| {
-            format!("Restart {names} if clients still use it, or run `clast cluster remove NAME`.")
-        }),
-    ]
-    .into_iter()
-    .flatten()
-}
-
-fn advise_on_repair(report: &StatusReport) -> Option<String> {
-    let first = report.stuck_volumes.first().filter(|_| report.is_current)?;
-    Some(format!(
-        "Unblock the repair of volume {} ({} blocked in all): {}.",
-        first.id, report.stuck_volume_count, first.reason
+    Some((
+        Safety::from_reduced_margin(margin),
+        format!("The Raft group {sentence}"),
     ))
 }
 
-fn advise_on_scrub(report: &StatusReport) -> Option<String> {
-    let (count, total) = (report.scrub.overdue_volume_count, report.volume_count);
-    (count > 0)
-        .then(|| format!("Run `clast scrub --wait`: it is overdue for {count} of {total} volumes."))
-}
-
-fn advise_on_space(report: &StatusReport) -> Option<String> {
-    let full_nodes = report.nodes.iter().filter(|node| {
-        node.is_up && node.free_bytes < node.capacity_bytes / 100 * MIN_FREE_SPACE_PERCENT
-    });
-    let names = format_names(full_nodes.map(|node| &node.name))?;
-    Some(format!(
-        "Add capacity: less than {MIN_FREE_SPACE_PERCENT}% is free on {names}."
+fn assess_replicas(report: &StatusReport) -> Option<Assessment> {
+    let names = format_names(report.list_damaged_replica_nodes())?;
+    Some((
+        Safety::Degraded,
+        format!("A metadata replica is damaged on {names}."),
     ))
-}
-
-/// Lists the first few of `names`, or returns `None` if there are none.
-pub(crate) fn format_names<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
-    let names = Vec::from_iter(names.map(String::as_str));
-    let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
-    match omitted.len() {
-        0 => (!listed.is_empty()).then(|| listed.join(", ")),
-        count => Some(format!("{} and {count} more", listed.join(", "))),
-    }
 }

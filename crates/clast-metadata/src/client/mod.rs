@@ -2,6 +2,7 @@
 
 mod catalog;
 mod cluster;
+mod health;
 mod integrity;
 mod membership;
 mod publication;

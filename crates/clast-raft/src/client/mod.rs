@@ -1,8 +1,10 @@
 //! The client of the Raft groups: sends requests to leaders and retries through failovers.
 
 mod discovery;
+mod failed_queries;
 pub(crate) mod restore;
 mod running_node;
+pub(crate) mod voters;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -19,6 +21,7 @@ use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Execute, Operation, Refusal};
 use discovery::Discovery;
+use failed_queries::FailedQueries;
 
 /// The largest command that a group accepts, in bytes.
 pub const MAX_COMMAND_LENGTH: usize = 16 << 20;
@@ -74,6 +77,7 @@ pub enum RaftError {
 #[derive(Clone)]
 pub struct RaftClient {
     pub(crate) discovery: Arc<Discovery>,
+    failed_queries: Arc<FailedQueries>,
     catalog_shard_count: u32,
 }
 
@@ -100,6 +104,7 @@ impl RaftClient {
     ) -> Self {
         Self {
             discovery: Arc::new(Discovery::new(peers, peer_cache)),
+            failed_queries: Arc::default(),
             catalog_shard_count: bundle.parameters().catalog_shard_count,
         }
     }
@@ -237,15 +242,19 @@ impl RaftClient {
                 }
             }
         };
-        let call =
-            self.discovery
-                .peers
-                .rpc
-                .call(leader, request, body.into(), deadline - Instant::now());
+        let call = self.discovery.peers.rpc.call(
+            leader,
+            request,
+            body.clone().into(),
+            deadline - Instant::now(),
+        );
         tokio::select! {
             result = call => match result {
                 Ok((applied_index, body)) => Ok(Reply { applied_index, body }),
-                Err(CallError::Remote(refusal)) => Err(refusal),
+                Err(CallError::Remote(refusal)) => {
+                    self.failed_queries.record_refusal(request, &body, &refusal);
+                    Err(refusal)
+                }
                 Err(error) => Err(Refusal::from_transient(error)),
             },
             () = wait_for_other_leader => Err(Refusal::from_transient("another node became the leader")),

@@ -7,6 +7,7 @@ mod membership;
 mod recover;
 mod revoke;
 mod settings;
+mod stop_check;
 
 use clap::Subcommand;
 
@@ -16,6 +17,8 @@ pub enum ClusterCommand {
     Init(init::InitArguments),
     /// Write a credential bundle for each named node or gateway
     Issue(issue::IssueArguments),
+    /// Exit with 0 only if live probes show that these nodes and gateways can be stopped now
+    OkToStop(stop_check::StopCheckArguments),
     /// Move all slots off nodes, which stay in the cluster
     Drain(membership::EvacuationArguments),
     /// Move all slots off nodes, then remove the nodes permanently; or remove stopped gateways
@@ -40,6 +43,7 @@ impl ClusterCommand {
             Self::Init(arguments) => arguments.run(),
             Self::Recover(arguments) => arguments.run().await,
             Self::Issue(arguments) => arguments.run(),
+            Self::OkToStop(arguments) => arguments.run().await,
             Self::Drain(arguments) => arguments.run("nodes/drain").await,
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
             Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,

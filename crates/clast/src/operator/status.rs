@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clast_gateway::status::{StatusReport, Verdict};
+use clast_gateway::status::{RaftGroupReport, StatusReport, Verdict};
 
 use crate::output::{Report, ReportArguments, escape_controls};
 
@@ -71,16 +71,38 @@ impl Report for StatusReport {
             "Scrub\t{} volumes overdue, {} with damage that awaits repair",
             self.scrub.overdue_volume_count, self.damaged_volume_count
         )?;
-        for group in &self.raft_groups {
+        self.raft_groups
+            .iter()
+            .try_for_each(|group| group.write_text(output))
+    }
+}
+
+impl Report for RaftGroupReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let leader = self.leader.as_deref().unwrap_or("unknown");
+        write!(
+            output,
+            "Raft {}\t{} voters, leader {leader}",
+            self.name,
+            self.voters.len()
+        )?;
+        if self.leader.is_none() {
+            return writeln!(output);
+        }
+        if let Some(margin) = self.quorum_margin {
+            write!(output, ", quorum margin {margin}")?;
+        }
+        writeln!(output)?;
+        if let Some(error) = &self.query_error {
+            writeln!(output, "  failing queries\t{}", escape_controls(error))?;
+        }
+        self.damaged_replicas.iter().try_for_each(|(node, cause)| {
             writeln!(
                 output,
-                "Raft {}\t{} voters, leader {}",
-                group.name,
-                group.voters.len(),
-                group.leader.as_deref().unwrap_or("unknown")
-            )?;
-        }
-        Ok(())
+                "  damaged replica\t{node}: {}",
+                escape_controls(cause)
+            )
+        })
     }
 }
 

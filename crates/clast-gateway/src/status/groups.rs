@@ -1,0 +1,83 @@
+//! Live checks of the Raft groups: which voters count, and whether queries succeed.
+
+use std::collections::BTreeMap;
+
+use clast_raft::{GroupId, VoterSurvey};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::REFRESH_TIMEOUT;
+use crate::context::Context;
+
+/// The state of one Raft group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RaftGroupReport {
+    /// `cluster` or `catalog-N`.
+    pub name: String,
+    /// The name of the leader, if one answered.
+    pub leader: Option<String>,
+    /// The names of the voters.
+    pub voters: Vec<String>,
+    /// Those of them that are down, have not rejoined after a restart, or are far behind.
+    pub inactive_voters: Vec<String>,
+    /// The number of further voters that the group can lose. Gateways of 0.2.0 do not report it.
+    pub quorum_margin: Option<i64>,
+    /// The nodes whose replica is damaged and not rebuilt yet, with the cause.
+    pub damaged_replicas: BTreeMap<String, String>,
+    /// The error of a query that the group fails.
+    pub query_error: Option<String>,
+}
+
+/// The result of checking one group.
+pub(super) struct GroupCheck {
+    pub(super) survey: VoterSurvey,
+    pub(super) query_error: Option<String>,
+}
+
+impl From<GroupCheck> for RaftGroupReport {
+    fn from(
+        GroupCheck {
+            survey,
+            query_error,
+        }: GroupCheck,
+    ) -> Self {
+        Self {
+            name: survey.description.group.to_string(),
+            inactive_voters: survey.list_inactive_voters(),
+            quorum_margin: Some(survey.compute_quorum_margin(|_| false)),
+            leader: survey.description.leader,
+            voters: survey.description.voters,
+            damaged_replicas: survey.damaged_replicas,
+            query_error,
+        }
+    }
+}
+
+/// Checks the `cluster` group and every shard concurrently.
+pub(super) async fn check_groups(context: &Context) -> Vec<GroupCheck> {
+    let (raft, view) = (context.metadata.raft(), context.cluster.get_view());
+    let down_nodes = Vec::from_iter(view.topology().nodes().filter(|node| !node.is_up()));
+    let is_down = |name: &str| down_nodes.iter().any(|node| node.name == name);
+    join_all(raft.list_groups().map(|group| async move {
+        let (survey, queries) = tokio::join!(
+            raft.survey_voters(group, is_down),
+            check_queries(context, group)
+        );
+        GroupCheck {
+            survey,
+            query_error: queries.err(),
+        }
+    }))
+    .await
+}
+
+async fn check_queries(context: &Context, group: GroupId) -> Result<(), String> {
+    let queries = async {
+        let result = context.metadata.send_test_query(group).await;
+        result.map_err(|error| error.to_string())?;
+        context.metadata.raft().repeat_failed_queries(group).await
+    };
+    let result = tokio::time::timeout(REFRESH_TIMEOUT, queries).await;
+    result.map_err(|_| format!("a query did not succeed within {REFRESH_TIMEOUT:?}"))?
+}

@@ -1,0 +1,265 @@
+//! Decides, without I/O, what the probes of a stop check mean.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use clast_codec::Profile;
+use clast_planner::placement::place_volume;
+use clast_planner::{
+    Liveness, Membership, Node, NodeId, RangeSet, Slot, SlotFileId, SlotIndex, SlotState,
+    Timestamp, Topology, Volume,
+};
+
+use super::StopFindingKind::{
+    LastGateway, LossMargin, MetadataUnavailable, QuorumMargin, UnavailableNodes, Undecodable,
+    WritesStop,
+};
+use super::{StopFinding, StopReport, StopRequest};
+use crate::status::durability::compute_loss_margin;
+use crate::status::format_names;
+use crate::status::groups::GroupCheck;
+use crate::status::verdict::MIN_SAFE_MARGIN;
+
+/// The lost slot files of a node that serves, or the state of one that does not.
+pub(super) type ProbeResult = Result<HashSet<SlotFileId>, &'static str>;
+
+pub(super) struct Observations {
+    pub(super) profile: Profile,
+    pub(super) request: StopRequest,
+    pub(super) topology: Arc<Topology>,
+    pub(super) probes: HashMap<NodeId, ProbeResult>,
+    pub(super) groups: Vec<GroupCheck>,
+    pub(super) has_other_gateway: bool,
+}
+
+impl Observations {
+    /// Visits every slot, so call it on a blocking thread.
+    pub(super) fn assess_stop<'a>(&self, volumes: impl Iterator<Item = &'a Volume>) -> StopReport {
+        let mut report = StopReport::default();
+        let remaining = self.build_remaining_topology();
+        self.assess_volumes(&remaining, volumes, &mut report);
+        self.assess_groups(&remaining, &mut report);
+        // A gateway holds neither slots nor votes, so its stop lowers no margin.
+        if !self
+            .topology
+            .nodes()
+            .any(|node| self.request.names.contains(&node.name))
+        {
+            report.warnings.append(&mut report.reasons);
+        }
+        if !self.has_other_gateway {
+            let message = "No other gateway is running, so reads, writes and repair would stop.";
+            report
+                .reasons
+                .push(LastGateway.with_message(message.into()));
+        }
+        if let Err(error) =
+            place_volume(self.profile, &remaining, |_| true, |_| 0, &mut rand::rng())
+        {
+            let findings = if self.request.require_writes {
+                &mut report.reasons
+            } else {
+                &mut report.warnings
+            };
+            findings.push(WritesStop.with_message(format!("Writes would stop: {error}.")));
+        }
+        report.warnings.extend(self.describe_unavailable_nodes());
+        report.is_safe = report.reasons.is_empty();
+        report
+    }
+
+    /// With a tolerance below 3, the usual margin would not let any holder stop.
+    fn get_required_margin(&self) -> i64 {
+        MIN_SAFE_MARGIN.min(self.profile.tolerance() as i64 - 1)
+    }
+
+    /// Returns why `node` does not count even if it keeps running.
+    fn find_failure(&self, node: &Node) -> Option<&'static str> {
+        match self.probes.get(&node.id) {
+            Some(Ok(_)) => (!node.is_up()).then_some("down"),
+            Some(&Err(state)) => Some(state),
+            None => Some("new"),
+        }
+    }
+
+    fn build_remaining_topology(&self) -> Topology {
+        let mut remaining = Topology::clone(&self.topology);
+        for node in self.topology.nodes() {
+            if self.request.names.contains(&node.name) || self.find_failure(node).is_some() {
+                let liveness = Liveness::Down {
+                    since: Timestamp(0),
+                };
+                remaining.insert_node(Node {
+                    liveness,
+                    ..node.clone()
+                });
+            }
+        }
+        remaining
+    }
+
+    fn describe_unavailable_nodes(&self) -> impl Iterator<Item = StopFinding> {
+        let mut names_by_state = BTreeMap::<_, Vec<_>>::new();
+        for node in self
+            .topology
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed)
+        {
+            if let Some(state) = self.find_failure(node) {
+                names_by_state.entry(state).or_default().push(&node.name);
+            }
+        }
+        names_by_state.into_iter().filter_map(|(state, names)| {
+            let message = format!(
+                "Nodes that are {state} do not count: {}.",
+                format_names(names)?
+            );
+            Some(UnavailableNodes.with_message(message))
+        })
+    }
+
+    /// Marks the slots as lost whose holders say so, and those that may move to a stopped node
+    /// between this check and the stop.
+    fn apply_probes<'a>(
+        &self,
+        volume: &'a Volume,
+        stopped_nodes: &HashSet<NodeId>,
+    ) -> Cow<'a, Volume> {
+        let reported_slots = volume.iter_slots().filter(|&(index, slot)| {
+            matches!(self.probes.get(&slot.node), Some(Ok(lost)) if lost.contains(&volume.get_slot_file(index)))
+        });
+        let moves = volume
+            .transfers
+            .iter()
+            .filter(|transfer| stopped_nodes.contains(&transfer.node));
+        let mut result = Cow::Borrowed(volume);
+        for index in reported_slots
+            .map(|(index, _)| index)
+            .chain(moves.map(|transfer| transfer.slot))
+        {
+            result.to_mut().slots[index.as_usize()].state = SlotState::Lost;
+        }
+        result
+    }
+
+    fn assess_volumes<'a>(
+        &self,
+        remaining: &Topology,
+        volumes: impl Iterator<Item = &'a Volume>,
+        report: &mut StopReport,
+    ) {
+        let (profile, required_margin) = (self.profile, self.get_required_margin());
+        let stopped_nodes = self
+            .topology
+            .nodes()
+            .filter(|node| self.request.names.contains(&node.name));
+        let stopped_nodes = stopped_nodes.map(|node| node.id).collect();
+        let (mut margins, mut undecodable_ids) = (Vec::new(), Vec::new());
+        // An empty volume that can take appends may have data by the time of the stop.
+        for volume in volumes
+            .filter(|volume| volume.get_stored_length() > 0 || volume.is_healthy(&self.topology))
+        {
+            let undecodable = find_rank_deficient_ranges(profile, volume, |_, slot| {
+                slot.state == SlotState::Active
+            });
+            if !undecodable.is_empty() {
+                undecodable_ids.push(volume.id.to_string());
+                if undecodable.total_length() == volume.get_stored_length() {
+                    continue;
+                }
+            }
+            let volume = self.apply_probes(volume, &stopped_nodes);
+            margins.push((
+                compute_loss_margin(profile, remaining, &volume, &undecodable),
+                volume.id,
+            ));
+        }
+        margins.sort_unstable();
+        let loss_margin = margins
+            .first()
+            .map_or(profile.tolerance() as i64, |&(margin, _)| margin);
+        report.loss_margin = Some(loss_margin);
+
+        let weak_volumes = margins
+            .iter()
+            .take_while(|&&(margin, _)| margin < required_margin);
+        if let Some(ids) = format_names(&Vec::from_iter(weak_volumes.map(|(_, id)| id.to_string())))
+        {
+            report.reasons.push(LossMargin.with_message(format!(
+                "The loss margin would be {loss_margin}, but must be at least {required_margin}. \
+                 These volumes would be below that: {ids}."
+            )));
+        }
+        if let Some(ids) = format_names(&undecodable_ids) {
+            let findings = if self.request.ignore_undecodable {
+                &mut report.warnings
+            } else {
+                &mut report.reasons
+            };
+            findings.push(Undecodable.with_message(format!(
+                "These volumes have a range that their holders cannot decode: {ids}. \
+                 `clast integrity unreadable` lists the files, and --ignore-undecodable leaves \
+                 those ranges out."
+            )));
+        }
+    }
+
+    fn assess_groups(&self, remaining: &Topology, report: &mut StopReport) {
+        let live_nodes = remaining.nodes().filter(|node| node.is_up());
+        let live_names: HashSet<_> = live_nodes.map(|node| node.name.as_str()).collect();
+        let required_margin = self.get_required_margin();
+        for GroupCheck {
+            survey,
+            query_error,
+        } in &self.groups
+        {
+            let group = survey.description.group;
+            let margin = survey.compute_quorum_margin(|name| !live_names.contains(name));
+            report.quorum_margin = Some(margin.min(report.quorum_margin.unwrap_or(margin)));
+            let reason = if survey.description.leader.is_none() {
+                MetadataUnavailable.with_message(format!("The Raft group {group} has no leader."))
+            } else if let Some(error) = query_error {
+                MetadataUnavailable
+                    .with_message(format!("The Raft group {group} fails queries: {error}."))
+            } else if margin < required_margin {
+                let inactive_voters = format_names(&survey.list_inactive_voters())
+                    .map(|names| format!(" These voters are down or have not rejoined: {names}."));
+                QuorumMargin.with_message(format!(
+                    "The quorum margin of {group} would be {margin}, but must be at least {required_margin}.{}",
+                    inactive_voters.unwrap_or_default()
+                ))
+            } else {
+                continue;
+            };
+            report.reasons.push(reason);
+        }
+    }
+}
+
+/// Returns the ranges that the slots which satisfy `is_counted` cannot decode.
+fn find_rank_deficient_ranges(
+    profile: Profile,
+    volume: &Volume,
+    is_counted: impl Fn(SlotIndex, &Slot) -> bool,
+) -> RangeSet {
+    let damaged = volume.slots.iter().flat_map(|slot| slot.damaged.iter());
+    let mut edges = Vec::from_iter(
+        damaged
+            .flat_map(|range| [range.start, range.end])
+            .chain([0, volume.committed_length]),
+    );
+    edges.sort_unstable();
+    let ranges = edges
+        .windows(2)
+        .map(|pair| pair[0]..pair[1])
+        .filter(|range| {
+            let slots = volume
+                .iter_slots()
+                .filter(|&(index, slot)| is_counted(index, slot) && !slot.damaged.overlaps(range));
+            let indices = Vec::from_iter(slots.map(|(index, _)| index.as_usize()));
+            indices.len() + profile.tolerance() < profile.slot_count()
+                && volume.matrix.select_rows(indices).compute_rank() < profile.symbol_count()
+        });
+    ranges.collect()
+}

@@ -1,0 +1,203 @@
+//! Whether some nodes and gateways can be stopped now.
+//!
+//! The failure detector lags by seconds, in which a script can stop many nodes. So a process counts
+//! only if it proves, during the check, that it is serving.
+
+mod assessment;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, MetadataError};
+use clast_node::protocol::Probe;
+use clast_planner::{Membership, Node};
+use clast_rpc::Payload;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use self::assessment::{Observations, ProbeResult};
+use super::groups::check_groups;
+use crate::Gateway;
+use crate::context::{Context, get_peer};
+use crate::health::wait_for_renewal;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Asks whether some processes can be stopped together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StopRequest {
+    /// The names of nodes and gateways.
+    pub names: BTreeSet<String>,
+    /// Whether a stop of writes is a reason to refuse, instead of a warning.
+    #[serde(default)]
+    pub require_writes: bool,
+    /// Whether to leave out the ranges that do not decode even with all their holders running.
+    #[serde(default)]
+    pub ignore_undecodable: bool,
+}
+
+/// The answer to a [`StopRequest`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StopReport {
+    /// Whether `reasons` is empty.
+    pub is_safe: bool,
+    /// Why the processes must keep running.
+    pub reasons: Vec<StopFinding>,
+    /// What else the operator should know.
+    pub warnings: Vec<StopFinding>,
+    /// The lowest loss margin of a volume after the stop, if the metadata answered.
+    pub loss_margin: Option<i64>,
+    /// The lowest quorum margin of a Raft group after the stop, if the metadata answered.
+    pub quorum_margin: Option<i64>,
+}
+
+/// One reason or warning of a [`StopReport`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopFinding {
+    /// The subject.
+    pub kind: StopFindingKind,
+    /// Whole sentences.
+    pub message: String,
+}
+
+/// The subject of a [`StopFinding`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopFindingKind {
+    /// A volume would keep too little margin.
+    LossMargin,
+    /// A volume has a range that does not decode even with all its holders running.
+    Undecodable,
+    /// A Raft group would keep too little margin.
+    QuorumMargin,
+    /// A Raft group has no leader, or fails a query.
+    MetadataUnavailable,
+    /// No gateway would remain.
+    LastGateway,
+    /// Too few nodes would remain to place a volume.
+    WritesStop,
+    /// Other nodes do not count.
+    UnavailableNodes,
+}
+
+impl StopFindingKind {
+    fn with_message(self, message: String) -> StopFinding {
+        StopFinding {
+            kind: self,
+            message,
+        }
+    }
+}
+
+/// A [`StopRequest`] has a name that is not in the cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster has no node or gateway named {0:?}")]
+pub struct UnknownNameError(String);
+
+impl Gateway {
+    /// Probes the cluster, and reports what stopping the processes of `request` would leave.
+    pub async fn check_stop(&self, request: StopRequest) -> Result<StopReport, UnknownNameError> {
+        let context = &self.context;
+        let view = match context.cluster.refresh().await {
+            Ok(view) => view,
+            Err(error) => return Ok(refuse_without_metadata(&error)),
+        };
+        if let Some(name) = request
+            .names
+            .iter()
+            .find(|name| !is_known_name(&view, name))
+        {
+            return Err(UnknownNameError(name.clone()));
+        }
+        let members = view
+            .topology()
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed);
+        let probes = Vec::from_iter(
+            members.map(|node| async move { (node.id, probe_node(context, node).await) }),
+        );
+        let (probes, groups, has_other_gateway) = tokio::join!(
+            join_all(probes),
+            check_groups(context),
+            has_other_gateway(context, &view, &request.names),
+        );
+        // A node forgets a lost slot once the volume table lists it, so that table is read last.
+        let view = match context.cluster.refresh().await {
+            Ok(view) => view,
+            Err(error) => return Ok(refuse_without_metadata(&error)),
+        };
+        let observations = Observations {
+            profile: context.profile,
+            request,
+            topology: view.topology().clone(),
+            probes: probes.into_iter().collect(),
+            groups,
+            has_other_gateway,
+        };
+        let assess = move || observations.assess_stop(view.volumes().map(AsRef::as_ref));
+        Ok(tokio::task::spawn_blocking(assess)
+            .await
+            .expect("the assessment does not panic"))
+    }
+}
+
+fn refuse_without_metadata(error: &MetadataError) -> StopReport {
+    let message = format!("The volume table cannot be read: {error}.");
+    StopReport {
+        reasons: vec![StopFindingKind::MetadataUnavailable.with_message(message)],
+        ..StopReport::default()
+    }
+}
+
+fn is_known_name(view: &ClusterView, name: &str) -> bool {
+    view.topology().find_node(name).is_some() || view.gateways().any(|record| record.name == name)
+}
+
+async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
+    if node.quarantined {
+        return Err("in quarantine");
+    }
+    // Gateways do not read from such a node, whatever it would answer.
+    if !node.is_up() {
+        return Err("down");
+    }
+    match context
+        .rpc
+        .call(&get_peer(node), &Probe, Payload::empty(), PROBE_TIMEOUT)
+        .await
+    {
+        Ok((report, _)) if report.ready => Ok(report.lost_slots.into_iter().collect()),
+        Ok(_) => Err("starting, stopping or without a usable disk"),
+        Err(_) => Err("not answering"),
+    }
+}
+
+/// Returns whether a gateway outside `names` is running: this one, or one that renews its lease.
+async fn has_other_gateway(
+    context: &Context,
+    view: &ClusterView,
+    names: &BTreeSet<String>,
+) -> bool {
+    let others = Vec::from_iter(
+        view.gateways()
+            .filter(|record| !names.contains(&record.name)),
+    );
+    if others
+        .iter()
+        .any(|record| record.session == context.session)
+    {
+        return true;
+    }
+    let renewals = FuturesUnordered::new();
+    for record in others {
+        renewals.push(wait_for_renewal(context, record));
+    }
+    renewals
+        .any(|renewed| async move { renewed.is_some() })
+        .await
+}

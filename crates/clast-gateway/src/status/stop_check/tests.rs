@@ -1,0 +1,154 @@
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use clast_codec::{Profile, draw_certified_matrix};
+use clast_planner::{Generation, NodeId, SiteId, Slot, SlotIndex, Transfer, Volume, VolumeId};
+use clast_raft::{GroupDescription, GroupId, VoterSurvey};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::StopFindingKind::*;
+use super::*;
+use crate::status::groups::GroupCheck;
+
+/// Twenty nodes that the node table lists as up. The first ones hold a volume of 100 bytes, and the
+/// last nine vote.
+struct Fixture {
+    observations: Observations,
+    volume: Volume,
+}
+
+impl Fixture {
+    fn new(profile: Profile) -> Self {
+        let nodes = (0..20).map(|index| Node {
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            ..Node::new(NodeId(index), format!("node-{index}"), SiteId(0))
+        });
+        let voters = Vec::from_iter(nodes.clone().skip(11).map(|node| node.name));
+        let survey = VoterSurvey {
+            voter_sets: vec![voters.iter().map(|name| (name.clone(), true)).collect()],
+            description: GroupDescription {
+                group: GroupId::Cluster,
+                leader: voters.last().cloned(),
+                voters,
+            },
+            damaged_replicas: Default::default(),
+        };
+        let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
+        let slots = nodes
+            .clone()
+            .take(profile.slot_count())
+            .map(|node| Slot::new(node.id, Generation(1)));
+        let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots.collect());
+        volume.committed_length = 100;
+        let observations = Observations {
+            profile,
+            request: StopRequest::default(),
+            probes: nodes
+                .clone()
+                .map(|node| (node.id, Ok(HashSet::new())))
+                .collect(),
+            topology: Arc::new(nodes.collect()),
+            groups: vec![GroupCheck {
+                survey,
+                query_error: None,
+            }],
+            has_other_gateway: true,
+        };
+        Self {
+            observations,
+            volume,
+        }
+    }
+
+    fn list_reasons(&mut self, names: &[&str]) -> Vec<StopFindingKind> {
+        self.observations.request.names = names.iter().map(|&name| name.to_owned()).collect();
+        let report = self.observations.assess_stop([&self.volume].into_iter());
+        assert_eq!(report.is_safe, report.reasons.is_empty());
+        report.reasons.iter().map(|reason| reason.kind).collect()
+    }
+}
+
+#[test]
+fn every_profile_lets_one_holder_stop() {
+    for tolerance in 1..=3 {
+        let mut fixture = Fixture::new(Profile::new(4, 3, 3, tolerance, 1024).unwrap());
+        assert_eq!(fixture.list_reasons(&["node-0"]), []);
+        assert_eq!(fixture.list_reasons(&["node-0", "node-1"]), [LossMargin]);
+    }
+}
+
+#[test]
+fn a_holder_counts_only_as_far_as_its_probe_shows() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    let lost_file = fixture.volume.get_slot_file(SlotIndex(1));
+    for probe in [Err("starting"), Ok([lost_file].into())] {
+        fixture.observations.probes.insert(NodeId(1), probe);
+        assert_eq!(fixture.list_reasons(&["node-0"]), [LossMargin]);
+        assert_eq!(fixture.list_reasons(&["node-1"]), []);
+    }
+    fixture.observations.probes.remove(&NodeId(1));
+    assert_eq!(fixture.list_reasons(&["node-0"]), [LossMargin]);
+}
+
+#[test]
+fn a_damaged_range_counts() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    fixture.volume.slots[1].damaged.insert(10..20);
+    assert_eq!(fixture.list_reasons(&["node-0"]), [LossMargin]);
+    assert_eq!(fixture.list_reasons(&["node-1"]), []);
+}
+
+#[test]
+fn data_that_may_arrive_before_the_stop_counts() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    fixture.volume.committed_length = 0;
+    assert_eq!(fixture.list_reasons(&["node-0", "node-1"]), [LossMargin]);
+    assert_eq!(fixture.list_reasons(&["node-0", "node-9"]), []);
+    fixture.volume.transfers.push(Transfer {
+        slot: SlotIndex(1),
+        node: NodeId(9),
+        generation: Generation(2),
+        row: Vec::new(),
+        audited_length: 0,
+    });
+    assert_eq!(fixture.list_reasons(&["node-0", "node-9"]), [LossMargin]);
+}
+
+#[test]
+fn ignoring_an_undecodable_range_still_protects_the_rest() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    for slot in &mut fixture.volume.slots[3..] {
+        slot.damaged.insert(0..10);
+    }
+    assert_eq!(fixture.list_reasons(&["node-0"]), [Undecodable]);
+    fixture.observations.request.ignore_undecodable = true;
+    assert_eq!(fixture.list_reasons(&["node-0"]), []);
+    fixture.volume.slots[3].damaged.insert(10..20);
+    assert_eq!(fixture.list_reasons(&["node-0"]), [LossMargin]);
+}
+
+#[test]
+fn both_voter_sets_of_a_membership_change_keep_their_margin() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    assert_eq!(fixture.list_reasons(&["node-11", "node-12"]), []);
+    let voter_sets = &mut fixture.observations.groups[0].survey.voter_sets;
+    voter_sets.push(voter_sets[0].clone());
+    voter_sets[0].insert("node-13".into(), false);
+    assert_eq!(
+        fixture.list_reasons(&["node-11", "node-12"]),
+        [QuorumMargin]
+    );
+    assert_eq!(fixture.list_reasons(&["node-11", "node-13"]), []);
+}
+
+#[test]
+fn a_gateway_needs_only_another_gateway() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    fixture.observations.groups[0].query_error = Some("checksum mismatch".into());
+    assert_eq!(fixture.list_reasons(&["node-9"]), [MetadataUnavailable]);
+    assert_eq!(fixture.list_reasons(&["gateway-0"]), []);
+    fixture.observations.has_other_gateway = false;
+    assert_eq!(fixture.list_reasons(&["gateway-0"]), [LastGateway]);
+}

@@ -1,0 +1,168 @@
+//! Asks the voters of a group whether they would count in a quorum now.
+//!
+//! A node that is up is not enough: after a restart it has a seat, but no vote until it has rejoined.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use clast_rpc::Peer;
+use futures::future::join_all;
+use openraft::LogIdOptionExt;
+use tokio::time::{sleep, timeout};
+
+use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient};
+use crate::GroupId;
+use crate::protocol::{NodeReport, ReplicaReport};
+use crate::types::{Member, ReplicaId};
+
+const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A voter that lacks more entries than this may need a snapshot before it can acknowledge one.
+const MAX_VOTER_LAG: u64 = 5000;
+
+/// What the members of a group answered.
+#[derive(Clone, Debug)]
+pub struct VoterSurvey {
+    /// The leader and the voters.
+    pub description: GroupDescription,
+    /// For each voter's name, whether it runs under its seat's ID and follows a leader. A change of
+    /// membership has two sets, and needs a majority of each. Without a leader, no voter counts.
+    pub voter_sets: Vec<BTreeMap<String, bool>>,
+    /// The nodes whose replica is damaged, with the cause.
+    pub damaged_replicas: BTreeMap<String, String>,
+}
+
+impl VoterSurvey {
+    /// Returns how many more voters the group can lose once those that are `is_excluded` are gone.
+    pub fn compute_quorum_margin(&self, is_excluded: impl Fn(&str) -> bool) -> i64 {
+        let compute_margin = |voters: &BTreeMap<String, bool>| {
+            let active_voters = voters
+                .iter()
+                .filter(|&(name, &is_active)| is_active && !is_excluded(name));
+            active_voters.count() as i64 - (voters.len() / 2 + 1) as i64
+        };
+        self.voter_sets
+            .iter()
+            .map(compute_margin)
+            .min()
+            .unwrap_or(-1)
+    }
+
+    /// Returns the voters that do not count, in name order.
+    pub fn list_inactive_voters(&self) -> Vec<String> {
+        let is_inactive = |name: &&String| {
+            self.voter_sets
+                .iter()
+                .any(|voters| voters.get(*name) == Some(&false))
+        };
+        self.description
+            .voters
+            .iter()
+            .filter(is_inactive)
+            .cloned()
+            .collect()
+    }
+}
+
+impl RaftClient {
+    /// Surveys the members of `group`. A node that `is_down` is not asked, and does not count.
+    pub async fn survey_voters(
+        &self,
+        group: GroupId,
+        is_down: impl Fn(&str) -> bool,
+    ) -> VoterSurvey {
+        let leader = timeout(DESCRIBE_TIMEOUT, self.inspect_leader(group))
+            .await
+            .ok();
+        let voters = self.discovery.list_voters(group).into_iter();
+        let description = GroupDescription {
+            group,
+            leader: leader.as_ref().map(|(name, _)| name.clone()),
+            voters: voters.map(|voter| voter.name).collect(),
+        };
+        let Some((_, leader)) = leader else {
+            let voters = description.voters.iter().map(|name| (name.clone(), false));
+            return VoterSurvey {
+                voter_sets: vec![voters.collect()],
+                description,
+                damaged_replicas: BTreeMap::new(),
+            };
+        };
+        let membership = &leader.log.effective;
+        let members = membership.nodes().map(|(_, member)| member.clone());
+        let members = Vec::from_iter(members.filter(|member| !is_down(&member.name)));
+        let reports = self.inspect_members(group, &members).await;
+        let assess_voter = |id: &ReplicaId| {
+            let name = membership
+                .get_node(id)
+                .map_or_else(|| id.to_string(), |member| member.name.clone());
+            let replica = reports
+                .get(&name)
+                .and_then(|report| report.replica.as_ref());
+            (
+                name,
+                replica.is_some_and(|replica| is_active(replica, *id, &leader)),
+            )
+        };
+        let voter_sets = membership.get_joint_config().iter();
+        VoterSurvey {
+            description,
+            voter_sets: voter_sets
+                .map(|ids| ids.iter().map(assess_voter).collect())
+                .collect(),
+            damaged_replicas: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether most of the last known voters of `group` answer, with or without a leader.
+    pub async fn is_majority_reachable(&self, group: GroupId) -> bool {
+        let voters = self.discovery.list_voters(group);
+        self.inspect_members(group, &voters).await.len() > voters.len() / 2
+    }
+
+    /// Waits for a leader, and returns its name and report.
+    async fn inspect_leader(&self, group: GroupId) -> (String, ReplicaReport) {
+        loop {
+            let leader = self.discovery.find_leader(group, Duration::ZERO).await;
+            if let Some(report) = self.inspect_first(group, Vec::from_iter(leader)).await
+                && let Some(replica) = report.replica.filter(ReplicaReport::is_leader)
+            {
+                return (report.member.name, replica);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the answers that arrive within `VOTER_TIMEOUT`, by node name.
+    async fn inspect_members(
+        &self,
+        group: GroupId,
+        members: &[Member],
+    ) -> BTreeMap<String, NodeReport> {
+        let inspections = Vec::from_iter(members.iter().map(|member| {
+            let addresses = self.discovery.peers.resolve_members([member]);
+            timeout(VOTER_TIMEOUT, self.inspect_first(group, addresses))
+        }));
+        let reports = join_all(inspections).await.into_iter().flatten().flatten();
+        reports
+            .map(|report| (report.member.name.clone(), report))
+            .collect()
+    }
+
+    /// Returns the report of the first of `peers` that answers.
+    async fn inspect_first(&self, group: GroupId, peers: Vec<Peer>) -> Option<NodeReport> {
+        for peer in peers {
+            if let Some(report) = self.discovery.peers.inspect_peer(peer, group, &[]).await {
+                return Some(report);
+            }
+        }
+        None
+    }
+}
+
+fn is_active(replica: &ReplicaReport, seat: ReplicaId, leader: &ReplicaReport) -> bool {
+    let get_next_index = |report: &ReplicaReport| report.log.last_log_id.next_index();
+    get_next_index(leader).saturating_sub(get_next_index(replica)) <= MAX_VOTER_LAG
+        && replica.instance.as_ref().is_some_and(|instance| {
+            instance.id == seat && instance.leader.is_some() && !instance.is_behind
+        })
+}
