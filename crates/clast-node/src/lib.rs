@@ -14,6 +14,7 @@ pub mod record;
 mod released;
 mod run;
 mod service;
+mod shutdown;
 mod store;
 mod survey;
 mod validator;

@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::{AddRevocations, ProbeFormats};
 use crate::released::deallocate_periodically;
+use crate::shutdown::announce_shutdown;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const RAFT_DIRECTORY_NAME: &str = "raft";
@@ -108,8 +109,14 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     };
     let machines = create_machines(bundle.parameters().profile);
     let host = RaftHost::start(host_config, &bundle, client, machines, &mut router).await?;
-    let server = clast_rpc::serve(listener, bundle, config.transport, router, shutdown.clone());
-    let _server = AbortOnDropHandle::new(tokio::spawn(server));
+    let server = clast_rpc::serve(
+        listener,
+        bundle,
+        config.transport,
+        router,
+        CancellationToken::new(),
+    );
+    let server = AbortOnDropHandle::new(tokio::spawn(server));
     tracing::info!(%address, "node is listening and waiting for the cluster");
 
     let metadata = MetadataClient::new(host.get_client());
@@ -121,10 +128,14 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         }
     };
     let result = tokio::select! {
-        () = shutdown.cancelled() => Ok(()),
-        error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
-        Err(error) = join_and_deallocate => Err(error.into()),
-    };
+           () = shutdown.cancelled() => {
+    announce_shutdown(&node, &metadata, address).await;
+    Ok(())
+    }
+           error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
+           Err(error) = join_and_deallocate => Err(error.into()),
+       };
+    drop(server);
     host.shut_down().await;
     result
 }

@@ -38,6 +38,7 @@ pub struct StorageNode {
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
     /// Set by each probe.
     pub(crate) was_probed: AtomicBool,
+    pub(crate) is_stopping: AtomicBool,
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
@@ -61,6 +62,7 @@ impl StorageNode {
             traces: TraceTable::default(),
             repair_traffic: Mutex::default(),
             was_probed: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
@@ -214,9 +216,11 @@ impl StorageNode {
         #[cfg(feature = "fault-injection")]
         crate::forgery::lose_slots(&self.store);
         let usage = self.store.get_space_usage();
+        let is_stopping = self.is_stopping.load(Ordering::Acquire);
         NodeReport {
             // Read before `lost_slots`, so that a ready report has the restart check's findings.
-            ready: self.get_store().is_ok_and(Store::has_usable_directory),
+            ready: !is_stopping && self.get_store().is_ok_and(Store::has_usable_directory),
+            is_stopping,
             boot_id: self.boot_id,
             capacity_bytes: usage.capacity,
             free_bytes: usage.free,

@@ -20,6 +20,7 @@ const MIN_USAGE_CHANGE_BYTES: u64 = 16 << 20;
 pub(super) enum ProbeOutcome {
     Ready(NodeUsage),
     NotReady,
+    Stopping,
     Failed,
 }
 
@@ -27,6 +28,8 @@ pub(super) enum ProbeOutcome {
 pub(super) enum Verdict {
     Healthy(NodeUsage),
     Suspect,
+    /// The node says so itself, which needs no majority.
+    Stopping,
 }
 
 /// The recent probes of one node by this gateway.
@@ -48,6 +51,7 @@ impl ProbeHistory {
                 self.failure_count = 0;
                 self.not_ready_count = self.not_ready_count.saturating_add(1);
             }
+            ProbeOutcome::Stopping => return Some(Verdict::Stopping),
             ProbeOutcome::Failed => self.failure_count = self.failure_count.saturating_add(1),
         }
         (self.failure_count >= FAILURE_THRESHOLD || self.not_ready_count >= NOT_READY_THRESHOLD)
@@ -81,12 +85,13 @@ pub(super) fn plan_update(
             update.liveness = (!node.is_up() && votes.len() < majority).then_some(Liveness::Up);
             update.usage = has_usage_changed(node, &usage).then_some(usage);
         }
-        Verdict::Suspect => {
+        Verdict::Suspect | Verdict::Stopping => {
             votes.insert(observer);
+            let is_confirmed = votes.len() >= majority || matches!(verdict, Verdict::Stopping);
             // A failure that a fast clock has dated would postpone repair by that clock's error.
             let is_postdated = matches!(node.liveness, Liveness::Down { since }
                 if since.0 > now.0 + MAX_CLOCK_SKEW_MS);
-            update.liveness = (is_postdated || (node.is_up() && votes.len() >= majority))
+            update.liveness = (is_postdated || (node.is_up() && is_confirmed))
                 .then_some(Liveness::Down { since: now });
         }
     }
@@ -197,6 +202,16 @@ mod tests {
         run_rounds(&mut node, &[false]);
         let probers = [0, 1, 2].map(GatewayId);
         assert!(plan_update(&node, &probers, probers[0], Verdict::Suspect, Timestamp(2)).is_none());
+    }
+
+    #[test]
+    fn one_prober_marks_a_stopping_node_as_down() {
+        let verdict = ProbeHistory::default()
+            .record_outcome(ProbeOutcome::Stopping)
+            .unwrap();
+        let (probers, since) = ([0, 1, 2].map(GatewayId), Timestamp(1));
+        let update = plan_update(&create_node(), &probers, probers[0], verdict, since);
+        assert_eq!(update.unwrap().liveness, Some(Liveness::Down { since }));
     }
 
     #[test]

@@ -104,6 +104,7 @@ async fn probe_node(context: &Context, node: &Node) -> ProbeOutcome {
                 free_bytes: report.free_bytes,
             })
         }
+        Ok((report, _)) if report.is_stopping => ProbeOutcome::Stopping,
         Ok(_) => ProbeOutcome::NotReady,
         Err(error) => {
             tracing::debug!(node = node.name, %error, "a probe failed");

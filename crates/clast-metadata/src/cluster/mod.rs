@@ -14,6 +14,7 @@ mod schema;
 pub(crate) mod scrub;
 pub(crate) mod security;
 pub(crate) mod settings;
+pub(crate) mod shutdown;
 pub(crate) mod slots;
 pub(crate) mod stuck_volumes;
 pub(crate) mod types;
@@ -39,6 +40,7 @@ use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
+use shutdown::AnnounceShutdown;
 use slots::{ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
 use volumes::{
@@ -54,6 +56,7 @@ crate::request::define_machine! {
     ClusterCommand {
         RegisterNode,
         UpdateNodes,
+        AnnounceShutdown,
         RetireNode,
         ReplaceSettings,
         ReportStuckVolumes,

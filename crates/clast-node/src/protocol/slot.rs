@@ -51,8 +51,11 @@ define_method!(Probe => Result<NodeReport, SlotError>,
 /// The answer to a [`Probe`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
-    /// The restart check has finished and at least one data directory works.
+    /// The restart check has finished, a data directory works, and the node is not stopping.
     pub ready: bool,
+    /// The node is about to exit, and waits to be listed as down.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// Random, and different after every restart.
     pub boot_id: u64,
     pub capacity_bytes: u64,

@@ -162,6 +162,7 @@ fn build_router() -> Router {
     router.register(move |_, Probe, _| {
         let report = NodeReport {
             ready: true,
+            is_stopping: false,
             boot_id: 0,
             capacity_bytes: NODE_CAPACITY,
             free_bytes: NODE_CAPACITY / 10,

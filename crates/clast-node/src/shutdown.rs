@@ -1,0 +1,64 @@
+//! A clean shutdown: the node keeps serving until the node table lists it as down, so no report
+//! counts a node that has exited.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use clast_metadata::{MetadataClient, MetadataError};
+use clast_raft::GroupId;
+use clast_rpc::FormatVersion;
+use tokio::time::sleep;
+
+use crate::StorageNode;
+
+/// Covers the election after the leader has stopped too, and two probe intervals.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(6);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns once the node is listed as down, that has become impossible, or the timeout has passed.
+pub(crate) async fn announce_shutdown(
+    node: &StorageNode,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+) {
+    node.is_stopping.store(true, Ordering::Release);
+    let reason = tokio::select! {
+        result = wait_until_listed_as_down(node, metadata, address) => match result {
+            Ok(()) => return tracing::info!("announced the shutdown"),
+            Err(error) => error.to_string(),
+        },
+        () = wait_for_quorum_loss(metadata) => "most voters do not answer".to_owned(),
+        () = sleep(ANNOUNCEMENT_TIMEOUT) => format!("no confirmation within {ANNOUNCEMENT_TIMEOUT:?}"),
+    };
+    tracing::warn!(
+        reason,
+        "stopping unannounced; probes will find this node down"
+    );
+}
+
+async fn wait_until_listed_as_down(
+    node: &StorageNode,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+) -> Result<(), MetadataError> {
+    if node.client.get_active_format() >= FormatVersion::V2 {
+        return metadata.announce_shutdown(address).await;
+    }
+    // In format 1, the first gateway whose probe finds `is_stopping` commits the change.
+    while !metadata.is_listed_as_down().await? {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn wait_for_quorum_loss(metadata: &MetadataClient) {
+    sleep(POLL_INTERVAL).await;
+    while metadata
+        .raft()
+        .is_majority_reachable(GroupId::Cluster)
+        .await
+    {
+        sleep(POLL_INTERVAL).await;
+    }
+}
