@@ -47,6 +47,29 @@ async fn restart_keeps_the_id_and_seals_only_the_nodes_volumes() {
 }
 
 #[tokio::test]
+async fn shutdown_announcement_marks_only_the_registered_process_down() {
+    let fixture = Fixture::start().await;
+    let announce_shutdown = async |port| {
+        let (client, address) = (fixture.connect_node(1), build_registration(port).address);
+        client.announce_shutdown(address).await.unwrap();
+        load_node(&fixture, 1).await
+    };
+    assert!(announce_shutdown(2).await.is_up());
+    assert!(!announce_shutdown(1).await.is_up());
+    fixture.register_node(1).await;
+    fixture.assert_duplicates_change_nothing().await;
+
+    assert!(
+        fixture
+            .client
+            .expire_lease(fixture.session, 0)
+            .await
+            .unwrap()
+    );
+    assert!(announce_shutdown(1).await.is_up());
+}
+
+#[tokio::test]
 async fn stale_failure_report_does_not_mark_a_restarted_node_down() {
     let fixture = Fixture::start().await;
     let update = NodeUpdate {

@@ -91,6 +91,12 @@ pub(super) async fn execute_operation(
             after_index
         }
     };
+    #[cfg(feature = "fault-injection")]
+    if clast_faults::get_fault::<String>("fail_queries_containing")
+        .is_some_and(|text| String::from_utf8_lossy(&body).contains(&text))
+    {
+        return Err(Refusal::from_transient("injected query failure"));
+    }
     read_state(replica, min_index, move |machine, view| {
         machine.query(&caller, &body, view)
     })

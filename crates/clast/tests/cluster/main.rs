@@ -17,6 +17,8 @@ mod repair;
 mod restarts;
 mod simulation;
 mod slot_files;
+#[cfg(feature = "fault-injection")]
+mod status;
 mod writes;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_clast");

@@ -112,6 +112,7 @@ fn data_that_may_arrive_before_the_stop_counts() {
         generation: Generation(2),
         row: Vec::new(),
         audited_length: 0,
+        omitted: Default::default(),
     });
     assert_eq!(fixture.list_reasons(&["node-0", "node-9"]), [LossMargin]);
 }
