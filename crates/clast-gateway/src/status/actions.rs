@@ -21,6 +21,7 @@ pub(super) fn list_actions(
                 .into(),
         );
     }
+    actions.extend(advise_on_unreadable_data(report));
     actions.extend(advise_on_nodes(report, repair_delay));
     actions.extend(advise_on_voters(report));
     actions.extend(advise_on_replicas(report));
@@ -48,6 +49,24 @@ fn advise_on_queries(report: &StatusReport) -> Option<String> {
             group.name
         ))
     })
+}
+
+fn advise_on_unreadable_data(report: &StatusReport) -> impl Iterator<Item = String> {
+    let former_holders = report
+        .nodes
+        .iter()
+        .filter(|node| !node.is_up && node.retained_file_count > 0);
+    [
+        format_names(former_holders.map(|node| &node.name)).map(|names| {
+            format!("Restart {names} with the same disks, which may have fragments that repair could not restore.")
+        }),
+        (report.scrub.undecodable_volume_count > 0).then(|| {
+            "Run `clast integrity unreadable` to list the affected files. Uploading the original bytes \
+             again restores a file.".into()
+        }),
+    ]
+    .into_iter()
+    .flatten()
 }
 
 fn advise_on_voters(report: &StatusReport) -> Option<String> {
@@ -96,7 +115,7 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
         find_nodes(|node| node.is_quarantined).map(|names| {
             format!("Inspect {names}, in quarantine. `clast integrity findings` says why.")
         }),
-        find_nodes(|node| !node.is_up && node.slot_count == 0)
+        find_nodes(|node| !node.is_up && node.slot_count + node.retained_file_count == 0)
             .filter(|_| report.is_metadata_available())
             .map(|names| {
                 format!(

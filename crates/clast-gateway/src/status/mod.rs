@@ -11,14 +11,14 @@ mod stop_check;
 mod verdict;
 mod volume;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::list_active_transfers;
-use clast_planner::{Membership, Node, SiteId, Topology, VolumeId};
+use clast_planner::{Membership, Node, NodeId, SiteId, Topology, VolumeId};
 
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
@@ -119,7 +119,12 @@ fn describe_cluster(
     let members = topology
         .nodes()
         .filter(|node| node.membership != Membership::Removed);
-    let nodes: Vec<_> = members.map(|node| describe_node(&view, node)).collect();
+    let mut retained_file_counts = HashMap::new();
+    for file in view.volumes().flat_map(|volume| &volume.retained_files) {
+        *retained_file_counts.entry(file.node).or_default() += 1;
+    }
+    let nodes =
+        Vec::from_iter(members.map(|node| describe_node(&view, node, &retained_file_counts)));
     let unhealthy_volumes =
         Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
     let unavailable_counts: Vec<_> = unhealthy_volumes
@@ -180,7 +185,11 @@ fn get_site_name(topology: &Topology, site: SiteId) -> String {
     topology.get_site_name(site).unwrap_or_default().to_owned()
 }
 
-fn describe_node(view: &ClusterView, node: &Node) -> NodeReport {
+fn describe_node(
+    view: &ClusterView,
+    node: &Node,
+    retained_file_counts: &HashMap<NodeId, usize>,
+) -> NodeReport {
     NodeReport {
         name: node.name.clone(),
         site: get_site_name(view.topology(), node.site),
@@ -189,6 +198,7 @@ fn describe_node(view: &ClusterView, node: &Node) -> NodeReport {
         is_quarantined: node.quarantined,
         membership: node.membership.to_string(),
         slot_count: view.count_node_volumes(node.id),
+        retained_file_count: retained_file_counts.get(&node.id).copied().unwrap_or(0),
         capacity_bytes: node.capacity_bytes,
         free_bytes: node.free_bytes,
     }

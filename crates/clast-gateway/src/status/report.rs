@@ -140,6 +140,9 @@ pub struct NodeReport {
     pub membership: String,
     /// The number of slots that the node holds or is receiving.
     pub slot_count: usize,
+    /// The number of its superseded files that may have fragments which a volume lacks.
+    #[serde(default)]
+    pub retained_file_count: usize,
     /// The size of the node's file systems.
     pub capacity_bytes: u64,
     /// The last committed free space.

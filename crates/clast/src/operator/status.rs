@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clast_gateway::status::{RaftGroupReport, StatusReport, Verdict};
+use clast_gateway::status::{RaftGroupReport, StatusReport};
 
 use crate::output::{Report, ReportArguments, escape_controls};
 
@@ -16,10 +16,7 @@ pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
 
 impl Report for StatusReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        self.verdict.write_text(output)?;
-        for notice in &self.notices {
-            writeln!(output, "Notice: {}\n", escape_controls(&notice.message))?;
-        }
+        write_verdict(self, output)?;
         writeln!(
             output,
             "Nodes\t{} up, {} down, {} quarantined",
@@ -30,6 +27,9 @@ impl Report for StatusReport {
             "Volumes\t{}, of which {} degraded",
             self.volume_count, self.degraded_volume_count
         )?;
+        if let count @ 1.. = self.scrub.undecodable_volume_count {
+            writeln!(output, "Undecodable ranges\tin {count} of them")?;
+        }
         let repair = &self.repair;
         writeln!(
             output,
@@ -106,18 +106,26 @@ impl Report for RaftGroupReport {
     }
 }
 
-impl Report for Verdict {
-    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        writeln!(output, "{}. {}\n", self.headline, self.explanation)?;
-        let suffix = if self.actions.is_empty() {
-            " nothing."
-        } else {
-            ""
-        };
-        writeln!(output, "What to do:{suffix}")?;
-        for (number, action) in (1..).zip(&self.actions) {
+fn write_verdict(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
+    let StatusReport {
+        verdict, notices, ..
+    } = report;
+    writeln!(
+        output,
+        "{}. {}\n",
+        verdict.headline,
+        escape_controls(&verdict.explanation)
+    )?;
+    if !verdict.actions.is_empty() {
+        writeln!(output, "What to do:")?;
+        for (number, action) in (1..).zip(&verdict.actions) {
             writeln!(output, "  {number}. {}", escape_controls(action))?;
         }
-        writeln!(output)
+        writeln!(output)?;
+    } else if notices.is_empty() {
+        writeln!(output, "What to do: nothing.\n")?;
     }
+    notices
+        .iter()
+        .try_for_each(|notice| writeln!(output, "Notice: {}\n", escape_controls(&notice.message)))
 }
