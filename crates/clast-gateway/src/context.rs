@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
 use clast_planner::{GatewaySession, Node, SlotFileId, rendezvous};
+use clast_raft::BootstrapId;
 use clast_rpc::{Client, Peer};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -73,6 +74,11 @@ impl Context {
         if let Err(error) = self.damage_sender.try_send(report) {
             tracing::debug!(%error, "dropped a damage report");
         }
+    }
+
+    /// Returns the history of the `cluster` group for which this process acts.
+    pub(crate) fn get_history(&self) -> Option<BootstrapId> {
+        self.metadata.raft().get_history()
     }
 
     /// Spawns a background task that is dropped at shutdown.

@@ -132,6 +132,7 @@ impl UnregisteredGateway {
         retry_while_unavailable(|| activate_if_new(&context)).await?;
         retry_while_unavailable(|| install_initial_key(&context)).await?;
         context.session = retry_while_unavailable(|| context.metadata.register_gateway()).await?;
+        context.metadata.raft().pin_histories();
         if let Some(lock) = &self.session_lock {
             lock.record_session(context.session);
         }
@@ -155,6 +156,7 @@ impl UnregisteredGateway {
         crate::integrity::spawn(&context);
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());
+        crate::recovery::spawn_reconciler(&context, reader.clone());
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
         Ok(Arc::new(Gateway {

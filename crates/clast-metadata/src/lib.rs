@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub use catalog::backfill::{BackfillCursor, BackfillPage};
 pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
-pub use catalog::recovery::RestoreOutcome;
+pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};
 pub use catalog::secondary::{Exclusion, ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::types::*;
 pub use catalog::volume_files::FileName;

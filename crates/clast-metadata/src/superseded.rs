@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use clast_planner::{NodeId, SlotFileId};
+use clast_codec::Matrix;
+use clast_planner::{Generation, NodeId, SlotFileId};
 
 use crate::ClusterView;
-use crate::cluster::recovery::get_recovery_epoch;
 
 /// The slot files that were superseded between two views.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -16,29 +16,47 @@ pub struct SupersededFiles {
     pub has_unknown_nodes: bool,
 }
 
+/// Returns the number after which the generations of a cluster start, if it was created in format 2
+/// and drew `template`. It is random, so that two clusters do not issue the same file names.
+pub(crate) fn derive_generation_base(template: &Matrix) -> Generation {
+    let [first, second, third, fourth, ..] = *template.compute_hash().as_bytes();
+    Generation((1 << 32) + (u64::from(u32::from_le_bytes([first, second, third, fourth])) << 7))
+}
+
 impl ClusterView {
+    /// Returns whether this history issued `generation`, or took it over in a recovery.
+    fn has_issued(&self, generation: Generation) -> bool {
+        let next = self.next_generation();
+        let base = self
+            .template_matrix()
+            .map(|matrix| derive_generation_base(matrix));
+        let base = base.filter(|&base| base < next && next.get_recovery_epoch() == 0);
+        Some(generation) > base && generation < next
+    }
+
     /// Returns whether `file` has been issued, and is not a slot, a transfer or a retained file.
     ///
     /// A file of an unknown volume or an unissued generation is not superseded: the metadata was
     /// recovered from an old replica, and the file may be the evidence of what that replica missed.
     pub fn is_superseded(&self, file: SlotFileId) -> bool {
-        file.generation < self.next_generation()
-            && self
-                .get_volume(file.volume)
-                .is_some_and(|volume| volume.iter_files().all(|(current, _)| current != file))
+        self.get_volume(file.volume)
+            .is_some_and(|volume| volume.iter_files().all(|(current, _)| current != file))
+            && self.has_issued(file.generation)
     }
 
     /// Returns whether `file` is superseded and its deletion cannot reduce redundancy.
     ///
     /// A recovery marks a slot as lost if its file was on an unreachable node. That file is kept
-    /// until the slot has been repaired.
+    /// until the slot has been repaired. Every file of an unreconciled volume is kept.
     pub fn is_deletable(&self, file: SlotFileId) -> bool {
+        let Some(volume) = self.get_volume(file.volume) else {
+            return false;
+        };
         let precedes_recovery =
-            get_recovery_epoch(file.generation) < get_recovery_epoch(self.next_generation());
-        let slot = self
-            .get_volume(file.volume)
-            .and_then(|volume| volume.slots.get(file.slot.as_usize()));
+            file.generation.get_recovery_epoch() < self.next_generation().get_recovery_epoch();
+        let slot = volume.slots.get(file.slot.as_usize());
         self.is_superseded(file)
+            && !volume.is_unreconciled()
             && (!precedes_recovery
                 || slot.is_none_or(|slot| slot.is_intact() && slot.is_available(self.topology())))
     }

@@ -8,6 +8,7 @@ mod chain;
 #[cfg(feature = "fault-injection")]
 pub mod forgery;
 pub mod fragment;
+mod history;
 mod metrics;
 pub mod protocol;
 pub mod record;

@@ -3,12 +3,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use clast_metadata::{ExpectedSlot, ExpectedSlotState, MetadataClient};
+use clast_metadata::{ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, Rejection};
+use clast_planner::Generation;
+use clast_raft::BootstrapId;
 
 use crate::StorageNode;
 use crate::protocol::Deallocate;
 
 const PASS_INTERVAL: Duration = Duration::from_hours(24);
+const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// Makes a pass over the node's slots now, and again after each [`PASS_INTERVAL`].
 pub(crate) async fn deallocate_periodically(
@@ -16,25 +19,42 @@ pub(crate) async fn deallocate_periodically(
     metadata: &MetadataClient,
 ) -> Infallible {
     loop {
-        match metadata.get_own_slots().await {
-            Ok(assignment) => {
-                for request in assignment.slots.into_iter().filter_map(build_request) {
-                    if let Err(error) = node.deallocate_ranges(request).await {
-                        tracing::debug!(%error, "cannot deallocate released ranges");
-                    }
-                }
+        let delay = match deallocate_released_ranges(node, metadata).await {
+            Ok(()) => PASS_INTERVAL,
+            Err(error) => {
+                tracing::debug!(%error, "cannot list released ranges");
+                RETRY_DELAY
             }
-            Err(error) => tracing::debug!(%error, "cannot list released ranges"),
-        }
-        tokio::time::sleep(PASS_INTERVAL).await;
+        };
+        tokio::time::sleep(delay).await;
     }
 }
 
-fn build_request(slot: ExpectedSlot) -> Option<Deallocate> {
+async fn deallocate_released_ranges(
+    node: &StorageNode,
+    metadata: &MetadataClient,
+) -> Result<(), MetadataError> {
+    // Read first, so that a recovery during the pass fences the rest of it.
+    let history = metadata.raft().get_history();
+    let assignment = metadata.get_own_slots().await?;
+    if assignment.next_generation == Generation(0) {
+        return Err(Rejection::Recovering.into());
+    }
+    let slots = assignment.slots.into_iter();
+    for request in slots.filter_map(|slot| build_request(slot, history)) {
+        if let Err(error) = node.deallocate_ranges(request).await {
+            tracing::debug!(%error, "cannot deallocate released ranges");
+        }
+    }
+    Ok(())
+}
+
+fn build_request(slot: ExpectedSlot, history: Option<BootstrapId>) -> Option<Deallocate> {
     let &(write_epoch, _) = slot.write_epochs.last()?;
     (slot.state == ExpectedSlotState::Active && !slot.released.is_empty()).then_some(Deallocate {
         slot_file: slot.file,
         write_epoch,
         ranges: slot.released,
+        history,
     })
 }

@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::history::check_data_ownership;
 use crate::protocol::{AddRevocations, ProbeFormats};
 use crate::released::deallocate_periodically;
 use crate::shutdown::announce_shutdown;
@@ -101,6 +102,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         advertised_address: address,
         seeds: config.seeds,
         may_bootstrap: config.may_bootstrap,
+        data: node.describe_data(),
         voter_count: bundle.parameters().profile.voter_count(),
         timing: Timing {
             voter_replacement_delay: config.voter_replacement_delay,
@@ -109,6 +111,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     };
     let machines = create_machines(bundle.parameters().profile);
     let host = RaftHost::start(host_config, &bundle, client, machines, &mut router).await?;
+    node.raft.get_or_init(|| host.get_client());
     let server = clast_rpc::serve(
         listener,
         bundle,
@@ -121,10 +124,10 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
 
     let metadata = MetadataClient::new(host.get_client());
     let join_and_deallocate = async {
-        join_cluster(&node, &metadata, address).await?;
+        join_cluster(&node, &host, &metadata, address).await?;
         tokio::select! {
             _ = deallocate_periodically(&node, &metadata) => Ok(()),
-            result = maintain_registration(&node, &metadata, address) => result,
+            result = maintain_registration(&node, &host, &metadata, address) => result,
         }
     };
     let result = tokio::select! {
@@ -171,6 +174,7 @@ async fn wait_for_fatal_failure(host: &RaftHost, directory_count: usize) -> Host
 /// Fails once the node has been removed.
 async fn maintain_registration(
     node: &Arc<StorageNode>,
+    host: &RaftHost,
     metadata: &MetadataClient,
     address: SocketAddr,
 ) -> Result<(), MetadataError> {
@@ -178,7 +182,7 @@ async fn maintain_registration(
         tokio::time::sleep(RETIREMENT_CHECK_INTERVAL).await;
         let was_probed = node.was_probed.swap(false, Ordering::Relaxed);
         if !was_probed && metadata.needs_registration(address).await == Ok(true) {
-            join_cluster(node, metadata, address).await?;
+            join_cluster(node, host, metadata, address).await?;
         }
     }
 }
@@ -187,6 +191,7 @@ async fn maintain_registration(
 /// nothing that its previous process acknowledged can be committed after the check.
 async fn join_cluster(
     node: &Arc<StorageNode>,
+    host: &RaftHost,
     metadata: &MetadataClient,
     address: SocketAddr,
 ) -> Result<(), MetadataError> {
@@ -198,7 +203,11 @@ async fn join_cluster(
             capacity_bytes: usage.capacity,
             free_bytes: usage.free,
         };
-        match metadata.register_node(registration).await {
+        let attempt = async {
+            check_data_ownership(host, metadata).await?;
+            metadata.register_node(registration).await
+        };
+        match attempt.await {
             Err(error @ MetadataError::Unavailable(..)) => {
                 failure_count += 1;
                 if failure_count.is_power_of_two() {
@@ -209,6 +218,7 @@ async fn join_cluster(
             result => break result?,
         }
     };
+    host.record_membership().await;
     let requirements = assignment.slots.iter().filter_map(get_requirement);
     node.check_slots(requirements.collect()).await;
     let lost_slots = node.store.list_lost_slots();
@@ -228,7 +238,10 @@ async fn join_cluster(
 
 /// Returns `None` for a slot that need not have a file.
 fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
-    if slot.state == ExpectedSlotState::Staged {
+    // The entry of an unreconciled volume may cover records that were never committed.
+    let is_unreconciled = (slot.write_epochs.last())
+        .is_some_and(|&(epoch, start)| epoch.is_reserved() && start == slot.committed_length);
+    if slot.state == ExpectedSlotState::Staged || is_unreconciled {
         return None;
     }
     // A volume that is released in full still needs its files, or it could never be reopened.

@@ -3,13 +3,14 @@
 //! They have no periodic task: they work only while a request is in progress.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_planner::{SlotFileId, Timestamp};
+use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
@@ -33,6 +34,8 @@ pub struct StorageNode {
     pub(crate) bundle: Bundle,
     pub(crate) client: Client,
     pub(crate) store: Store,
+    /// Knows the current history of the `cluster` group.
+    pub(crate) raft: OnceLock<RaftClient>,
     pub(crate) tickets: Mutex<TicketLog>,
     pub(crate) traces: TraceTable,
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
@@ -58,6 +61,7 @@ impl StorageNode {
             store: Store::open(&bundle, data_directories).await?,
             bundle,
             client,
+            raft: OnceLock::new(),
             tickets: Mutex::default(),
             traces: TraceTable::default(),
             repair_traffic: Mutex::default(),
@@ -115,7 +119,9 @@ impl StorageNode {
         self.register_method(router, async |node, _, request: Deallocate, _| {
             add_empty_payload(node.deallocate_ranges(request).await)
         });
-        self.register_method(router, async |node, _, DeleteSlot { slot_file }, _| {
+        self.register_method(router, async |node, _, request: DeleteSlot, _| {
+            let DeleteSlot { slot_file, history } = request;
+            node.check_history(history)?;
             add_empty_payload(run_blocking(move || node.get_store()?.delete_slot(slot_file)).await)
         });
         self.register_method(router, async |node, _, request: Audit, _| {
@@ -231,6 +237,7 @@ impl StorageNode {
     }
 
     async fn open_slot(&self, request: OpenSlot) -> Result<(), SlotError> {
+        self.check_history(request.history)?;
         let slot = match request.length {
             0 => self.get_store()?.get_or_insert_slot(request.slot_file),
             _ => self.get_slot(request.slot_file)?,
@@ -247,6 +254,7 @@ impl StorageNode {
     }
 
     pub(crate) async fn deallocate_ranges(&self, request: Deallocate) -> Result<(), SlotError> {
+        self.check_history(request.history)?;
         let slot = self.get_slot(request.slot_file)?;
         run_blocking(move || slot.deallocate_ranges(&request)).await
     }

@@ -3,6 +3,7 @@
 //! Every decision is a pure function of state, time and a seed, so a simulation runs the same
 //! planner as the cluster.
 
+pub mod epochs;
 mod ids;
 pub mod placement;
 mod range_set;

@@ -19,6 +19,17 @@ pub struct HostConfig {
     pub voter_count: usize,
     /// Delays and log retention.
     pub timing: Timing,
+    /// What the node stores outside `directory`.
+    pub data: NodeData,
+}
+
+/// The data that a node stores for the cluster.
+#[derive(Clone, Debug, Default)]
+pub struct NodeData {
+    /// The directories that hold the data. Each gets a `history` file.
+    pub directories: Vec<PathBuf>,
+    /// The latest recovery epoch that the data showed at start-up, or `None` if there was no data.
+    pub recovery_epoch: Option<u32>,
 }
 
 /// When voters are replaced, groups are cold-started and logs are compacted.

@@ -213,6 +213,9 @@ pub(crate) struct HostReport {
     pub may_vote: bool,
     /// The [`BootstrapId::origin`] of the cluster that the node has found.
     pub origin: Option<u64>,
+    /// The node's [`crate::NodeData::recovery_epoch`].
+    #[serde(default)]
+    pub data_recovery_epoch: Option<u32>,
     pub fences: Vec<FenceTicket>,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
     pub contacts: Vec<Member>,
@@ -240,6 +243,9 @@ pub(crate) struct RestoreGroup {
 pub(crate) struct Execute {
     pub group: GroupId,
     pub operation: Operation,
+    /// A command is refused if the group has been restored since this recovery epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_epoch: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -25,6 +25,12 @@ pub(super) async fn maintain_leases(context: Arc<Context>) {
     let mut tracker = LeaseTracker::default();
     loop {
         tokio::time::sleep(RENEWAL_INTERVAL).await;
+        // A restored group refuses this process's commands, and the next one needs an open `cluster`.
+        if context.metadata.raft().has_superseded_history()
+            && context.cluster.refresh().await.is_ok()
+        {
+            return request_restart(&context, "a recovery");
+        }
         match context.metadata.renew_lease(context.session).await {
             Ok(()) if is_removed(&context) => {
                 return request_restart(&context, "`clast cluster remove`");

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use clast_metadata::MetadataError;
 use clast_node::protocol::SURVEY_WINDOW_LENGTH;
@@ -20,7 +21,7 @@ use tokio::sync::Semaphore;
 use super::manifests::UnindexedManifests;
 use super::objects::get_record_range;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
-use super::volumes::Holes;
+use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use crate::context::Context;
@@ -36,7 +37,7 @@ pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 pub(super) async fn scan_volumes(
     context: &Arc<Context>,
     epochs: &BTreeMap<GroupId, u32>,
-    holes: &mut Holes,
+    holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     for (&group, &epoch) in epochs {
@@ -48,16 +49,7 @@ pub(super) async fn scan_volumes(
                 .extend(uploads.into_iter().map(Into::into));
         }
     }
-    let rebuild = Rebuild {
-        context,
-        epochs,
-        holes: Mutex::new(holes),
-        copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
-        reader: Reader::new(context.clone()),
-        assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
-        unindexed: Mutex::default(),
-        report: Mutex::new(report),
-    };
+    let rebuild = Rebuild::new(context, Reader::new(context.clone()), epochs, holes, report);
     let view = retry_request(|| context.cluster.refresh()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     stream::iter(view.volumes().map(Ok))
@@ -71,7 +63,9 @@ pub(super) async fn scan_volumes(
 pub(super) struct Rebuild<'a> {
     pub context: &'a Context,
     pub epochs: &'a BTreeMap<GroupId, u32>,
-    holes: Mutex<&'a mut Holes>,
+    holes: Mutex<&'a mut HoleTable>,
+    /// The newest tag key of the scanned records.
+    pub max_key_id: AtomicU32,
     pub copy_permits: Semaphore,
     pub reader: Reader,
     pub assembler: Mutex<ManifestAssembler>,
@@ -79,13 +73,33 @@ pub(super) struct Rebuild<'a> {
     pub report: Mutex<&'a mut RecoveryReport>,
 }
 
-impl Rebuild<'_> {
+impl<'a> Rebuild<'a> {
+    pub(super) fn new(
+        context: &'a Context,
+        reader: Reader,
+        epochs: &'a BTreeMap<GroupId, u32>,
+        holes: &'a mut HoleTable,
+        report: &'a mut RecoveryReport,
+    ) -> Self {
+        Self {
+            max_key_id: AtomicU32::new(0),
+            context,
+            epochs,
+            holes: Mutex::new(holes),
+            copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
+            reader,
+            assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
+            unindexed: Mutex::default(),
+            report: Mutex::new(report),
+        }
+    }
+
     fn has_shards(&self) -> bool {
         self.epochs.keys().any(|&group| group != GroupId::Cluster)
     }
 
     /// Scans one slot, and further slots for the ranges that any could not prove.
-    async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
+    pub(super) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = RangeSet::default();
         let mut evidence = ReleaseEvidence::default();
@@ -126,18 +140,25 @@ impl Rebuild<'_> {
             }
         }
         let mut holes = self.holes.lock();
+        let holes = holes.entry(id).or_default();
         if may_lack_releases {
+            for (&slot, absences) in &mut evidence.absences {
+                *absences = absences.difference(&volume.get_omitted_ranges(slot));
+            }
             for range in evidence
                 .find_released_ranges(self.context.profile, &volume.matrix)
                 .iter()
             {
-                holes.entry(id).or_default().insert(range);
+                holes.undecodable.insert(range.clone());
+                holes.releasable.insert(range);
             }
+            holes.absences = evidence.absences;
         }
-        // Copies are never released, so a hole does not hide one.
-        for hole in holes.get(&id).into_iter().flat_map(RangeSet::iter) {
-            scanned.insert(hole);
-        }
+        // Copies are never released, and a hole that no release explains has been reported.
+        holes
+            .undecodable
+            .iter()
+            .for_each(|hole| scanned.insert(hole));
         if self.has_shards() {
             for range in scanned.find_gaps(committed) {
                 self.report.lock().losses.add_range(id, range);
@@ -174,6 +195,7 @@ impl Rebuild<'_> {
                 {
                     copies.push(record);
                 }
+                self.max_key_id.fetch_max(record.key_id, Ordering::Relaxed);
                 let record_range = get_record_range(self.context.profile, record.address);
                 evidence.add_proven_record(record.kind, record_range.clone());
                 scanned.insert(record_range);

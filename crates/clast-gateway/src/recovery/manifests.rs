@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use clast_metadata::{
-    ChunkRef, KeyVersion, Manifest, ManifestInsert, MetadataError, RestoreOutcome, StoredCopy,
+    ChunkRef, KeyVersion, Manifest, ManifestInsert, MetadataError, OPEN_SHARD_EPOCH,
+    RestoreOutcome, StoredCopy,
 };
 use clast_node::record::ChunkIdentity;
 use clast_raft::GroupId;
@@ -15,7 +16,7 @@ use clast_rpc::FormatVersion;
 use futures::{TryFutureExt, TryStreamExt, stream};
 
 use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
-use super::objects::get_record_range;
+use super::objects::{get_record_range, is_readable};
 use super::retry_request;
 use crate::object::ManifestCopy;
 use crate::waveform::{derive_rows, read_directory};
@@ -50,6 +51,16 @@ impl Rebuild<'_> {
         let Some(epoch) = self.find_epoch(&manifest) else {
             return Ok(());
         };
+        if epoch == OPEN_SHARD_EPOCH
+            && self
+                .context
+                .cluster
+                .get_view()
+                .get_bucket(&manifest.bucket)
+                .is_none()
+        {
+            metadata.create_bucket(&manifest.bucket).await?;
+        }
         if let Some(exclusion) = copy.exclusion {
             retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
         }
@@ -67,7 +78,7 @@ impl Rebuild<'_> {
         self.epochs.get(&GroupId::Catalog(shard)).copied()
     }
 
-    async fn restore_manifest(
+    pub(super) async fn restore_manifest(
         &self,
         epoch: u32,
         manifest: Manifest,
@@ -91,7 +102,10 @@ impl Rebuild<'_> {
                 let losses = &mut self.report.lock().losses;
                 losses.conflicting_objects.insert(manifest.into());
             }
-            if !takes_precedence(manifest, &existing, has_copy) {
+            // Clients of an open shard may have seen `existing`, or restored it from the original.
+            let is_permitted = epoch != OPEN_SHARD_EPOCH
+                || (existing.write_id == manifest.write_id && is_readable(self.context, manifest));
+            if !is_permitted || !takes_precedence(manifest, &existing, has_copy) {
                 self.unindexed.lock().remove(&manifest.mac);
                 return Ok(());
             }

@@ -6,18 +6,25 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `volumes` | Lists and audits the slot files, and commits the volume entries |
-//! | `reconcile`, `matrix` | Derive one volume's entry from its files. No I/O |
+//! | `slot_files`, `volumes` | List and audit the slot files, and commit the volume entries |
+//! | `reconcile`, `runs`, `coverage`, `matrix`, `holders` | Derive one volume's entry from its files. No I/O |
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
 //! | `objects` | Checks every manifest against the volume table |
+//! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
 
+mod adoption;
 mod catalog;
+mod coverage;
+mod holders;
 mod manifests;
 mod matrix;
 mod objects;
 mod reconcile;
+mod reconciler;
 mod releases;
 mod report;
+mod runs;
+mod slot_files;
 mod volumes;
 
 use std::collections::BTreeMap;
@@ -26,11 +33,13 @@ use std::time::Duration;
 
 use clast_metadata::{MetadataError, encode_recovery_start};
 use clast_planner::Membership;
+use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
-use clast_rpc::{Client, GatewayKeys};
+use clast_rpc::{Client, FormatVersion, GatewayKeys};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::reconciler::spawn_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
@@ -50,6 +59,14 @@ pub enum RecoveryError {
     /// There is nothing to recover.
     #[error("every Raft group still has a quorum of voters, so there is nothing to recover")]
     HasQuorum,
+    /// The open `cluster` group cannot record which volumes must be scanned again.
+    #[error(
+        "the keys in unreadable volumes could not return before format 2 is active; see `clast cluster format --help`"
+    )]
+    InactiveFormat,
+    /// No range of write epochs is left.
+    #[error("the cluster has used all {MAX_RECOVERY_EPOCH} recovery epochs")]
+    EpochsExhausted,
     /// A group did not become usable.
     #[error("group {0} did not get a leader and its voters within {GROUP_TIMEOUT:?}")]
     Timeout(GroupId),
@@ -69,8 +86,8 @@ pub struct RecoveryOptions {
     /// Opens the groups even if data is missing.
     pub accept_data_loss: bool,
     /// Saves reading one slot of every volume if only `cluster` is restored. Off by default, because
-    /// a missed release blocks the repair of its volume; use it if the survivor is known to be
-    /// current. See journal/disaster-recovery.md.
+    /// a missed release shows as undecodable data for a while; use it if the survivor is known to
+    /// be current. See journal/disaster-recovery.md.
     pub skip_release_scan: bool,
 }
 
@@ -90,7 +107,8 @@ impl Recovery {
         let keys = get_gateway_keys(&config.bundle)?.clone();
         let rpc = Client::new(&config.bundle, config.transport);
         let raft = RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None);
-        let survey = raft.survey_cluster(Vec::new()).await;
+        let tolerance = config.bundle.parameters().profile.tolerance();
+        let survey = raft.survey_cluster(Vec::new(), tolerance).await;
         if !survey.has_cluster() {
             return Err(RecoveryError::NoCluster);
         }
@@ -167,7 +185,7 @@ impl Recovery {
             catalog::scan_volumes(&context, &epochs, &mut holes, &mut report).await?;
         }
         report_step("checking every object against the volume table");
-        objects::check_objects(&context, &holes, &mut report).await?;
+        objects::check_objects(&context, &mut holes, &mut report).await?;
         let view = retry_request(|| context.cluster.refresh()).await?;
         report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {
@@ -175,8 +193,16 @@ impl Recovery {
         }
 
         report_step("waiting for the new voters, then opening the groups");
+        let unread_ranges = report.losses.unreadable_ranges.iter();
+        (report.unreconciled_volumes).extend(unread_ranges.map(|range| range.volume));
         if let Some(epoch) = cluster_epoch {
-            volumes::finalize_volumes(&context, epoch, holes).await?;
+            volumes::finalize_volumes(&context, epoch, &holes, &report).await?;
+        } else if context.rpc.get_active_format() >= FormatVersion::V2 {
+            for &volume in &report.unreconciled_volumes {
+                retry_request(|| metadata.mark_volume_unreconciled(volume)).await?;
+            }
+        } else if !report.unreconciled_volumes.is_empty() {
+            return Err(RecoveryError::InactiveFormat);
         }
         for (&group, &epoch) in &epochs {
             let voters = timeout(GROUP_TIMEOUT, self.wait_for_voters(&context, group));
@@ -203,7 +229,10 @@ impl Recovery {
     async fn restore_groups(
         &mut self,
     ) -> Result<(Arc<Context>, BTreeMap<GroupId, u32>), RecoveryError> {
-        let next_epoch = self.survey.get_next_epoch();
+        let next_epoch = self.survey.get_next_epoch()?;
+        if next_epoch > MAX_RECOVERY_EPOCH {
+            return Err(RecoveryError::EpochsExhausted);
+        }
         self.restore_if_lost(GroupId::Cluster, next_epoch).await?;
         // The node table may lead to survivors of a shard that the seeds did not.
         let context = self.connect_to_cluster().await?;
@@ -239,7 +268,7 @@ impl Recovery {
             (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
         self.survey = self
             .raft
-            .survey_cluster(members.map(get_peer).collect())
+            .survey_cluster(members.map(get_peer).collect(), context.profile.tolerance())
             .await;
         Ok(self.context.insert(Arc::new(context)).clone())
     }

@@ -1,15 +1,15 @@
 //! Checks every manifest of every shard against the volume table, to name what is lost.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use clast_codec::Profile;
-use clast_metadata::{ClusterView, Manifest, MetadataError};
+use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
 use clast_node::record::get_record_length;
 use clast_planner::{ChunkAddress, VolumeId};
 
-use super::reconcile::has_full_rank;
-use super::volumes::Holes;
+use super::coverage::has_full_rank;
+use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
 use crate::context::Context;
 
@@ -17,10 +17,11 @@ pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range
     address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
 }
 
-/// Reports the objects that cannot be decoded, and creates the buckets that are missing.
+/// Reports the objects that cannot be decoded, keeps what survives of them from being released,
+/// and creates the buckets that are missing.
 pub(super) async fn check_objects(
     context: &Context,
-    holes: &Holes,
+    holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let metadata = &context.metadata;
@@ -40,7 +41,7 @@ pub(super) async fn check_objects(
 async fn check_page(
     context: &Context,
     page: &[Manifest],
-    holes: &Holes,
+    holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let view = retry_request(|| context.cluster.refresh()).await?;
@@ -56,33 +57,60 @@ async fn check_page(
         if view.get_bucket(bucket).is_none() && report.added_buckets.insert(bucket.clone()) {
             retry_request(|| context.metadata.create_bucket(bucket)).await?;
         }
-        if !manifest
-            .chunks
-            .iter()
-            .all(|chunk| checker.is_decodable(chunk.address))
+        if !checker
+            .retain_undecodable_chunks(&manifest.chunks)
+            .is_empty()
         {
             report.losses.unreadable_objects.insert(manifest.into());
         }
-        let mut attachment_chunks = manifest
-            .attachments
-            .iter()
-            .flat_map(|attachment| attachment.chunks.iter());
-        if !attachment_chunks.all(|chunk| checker.is_decodable(chunk.address)) {
-            report.losses.unindexed_objects.insert(manifest.into());
+        for attachment in &manifest.attachments {
+            for volume in checker.retain_undecodable_chunks(&attachment.chunks) {
+                // The scan has listed the object if it could not restore its rows of the index.
+                if !report.losses.unindexed_objects.insert(manifest.into()) {
+                    report.unreconciled_volumes.insert(volume);
+                }
+            }
         }
     }
     Ok(())
 }
 
+/// Returns whether the volume table shows every chunk of `manifest` as decodable.
+pub(super) fn is_readable(context: &Context, manifest: &Manifest) -> bool {
+    let mut checker = ChunkChecker {
+        profile: context.profile,
+        view: &context.cluster.get_view(),
+        holes: &mut HoleTable::new(),
+        verdicts: HashMap::new(),
+    };
+    (manifest.iter_chunks()).all(|chunk| checker.is_decodable(chunk.address))
+}
+
 struct ChunkChecker<'a> {
     profile: Profile,
     view: &'a ClusterView,
-    holes: &'a Holes,
+    holes: &'a mut HoleTable,
     /// Whether a set of slots of a volume has full rank.
     verdicts: HashMap<(VolumeId, Vec<usize>), bool>,
 }
 
 impl ChunkChecker<'_> {
+    /// Makes the undecodable `chunks` unreleasable, and returns their volumes.
+    fn retain_undecodable_chunks(&mut self, chunks: &[ChunkRef]) -> BTreeSet<VolumeId> {
+        let mut volumes = BTreeSet::new();
+        for &ChunkRef { address, .. } in chunks {
+            if !self.is_decodable(address) {
+                volumes.insert(address.volume);
+                if let Some(holes) = self.holes.get_mut(&address.volume) {
+                    holes
+                        .releasable
+                        .remove(get_record_range(self.profile, address));
+                }
+            }
+        }
+        volumes
+    }
+
     fn is_decodable(&mut self, address: ChunkAddress) -> bool {
         let range = get_record_range(self.profile, address);
         let Some(volume) = self.view.get_volume(address.volume) else {
@@ -94,14 +122,19 @@ impl ChunkChecker<'_> {
         if range.start < committed.start
             || range.end > committed.end
             || volume.released.overlaps(&range)
-            || (self.holes.get(&volume.id)).is_some_and(|holes| holes.overlaps(&range))
+            || (self.holes.get(&volume.id)).is_some_and(|holes| holes.undecodable.overlaps(&range))
         {
             return false;
         }
         let usable_slots = (volume.iter_slots())
-            .filter(|(_, slot)| {
-                slot.is_available(self.view.topology()) && !slot.damaged.overlaps(&range)
-            })
+            .filter(
+                |&(index, slot)| match volume.locate_record(index, range.start) {
+                    (file, node) if file.generation != slot.generation => {
+                        self.view.topology().is_readable(node)
+                    }
+                    _ => slot.is_available(self.view.topology()) && !slot.damaged.overlaps(&range),
+                },
+            )
             .map(|(index, _)| index.as_usize());
         let verdict = self.verdicts.entry((volume.id, usable_slots.collect()));
         *verdict.or_insert_with_key(|(_, slots)| {

@@ -3,21 +3,25 @@
 //! A committed record was on every active slot (I2), so the entry covers every record that the
 //! files can decode. That can include an uncommitted tail, which nothing refers to. A file counts
 //! only for the ranges that it has proven, whatever its generation (I5).
+//!
+//! The entry also covers undecodable records that most files have. It is provisional for as long as
+//! files that are unreachable could make more of the volume decodable.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_codec::{Matrix, Profile, RankTracker};
+use clast_codec::{Matrix, Profile};
 use clast_planner::{
-    Generation, NodeId, RangeSet, Slot, SlotFileId, SlotState, Volume, VolumeId, WriteEpoch,
+    Generation, NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Volume,
+    VolumeId, WriteEpoch,
 };
+use clast_rpc::FormatVersion;
 
+use super::coverage::{Coverage, SlotCoverage};
 use super::matrix::complete_matrix;
-
-/// Consecutive records of one write epoch.
-pub(super) type Run = (WriteEpoch, Range<u64>);
+use super::runs::{Run, clip_runs, compute_epoch_extents, list_committed_runs};
 
 /// The valid records of one slot file.
 #[derive(Clone, Debug)]
@@ -26,13 +30,18 @@ pub(super) struct VerifiedFile {
     pub id: SlotFileId,
     pub row: Vec<u8>,
     pub runs: Vec<Run>,
+    /// The length of the file, unless a repair created it while the volume was unreconciled. Such
+    /// a file lacks whatever was undecodable then, so it is no evidence against any record.
+    pub witnessed_length: Option<u64>,
     /// The key of the records, if they were audited.
     pub tag_key_id: Option<u32>,
 }
 
 /// What is known about one volume.
+#[derive(Clone)]
 pub(super) struct Evidence {
     pub profile: Profile,
+    pub format: FormatVersion,
     pub id: VolumeId,
     pub entry: Option<Arc<Volume>>,
     pub template_matrix: Option<Arc<Matrix>>,
@@ -43,10 +52,23 @@ pub(super) struct Evidence {
 
 pub(super) struct Reconciled {
     pub volume: Volume,
-    /// Committed ranges that cannot be decoded, as a release in the lost history leaves them.
-    pub holes: RangeSet,
-    /// An undecodable tail that is missing from so few files that it may have been committed.
-    pub doubtful_tail: Option<Range<u64>>,
+    pub holes: Holes,
+    /// The holes that no release explains.
+    pub unexplained_holes: RangeSet,
+    /// Whether any record can be decoded.
+    pub is_decodable: bool,
+    /// Whether unreachable files could make more records decodable.
+    pub is_provisional: bool,
+}
+
+/// The committed ranges of a volume that cannot be decoded.
+#[derive(Default)]
+pub(super) struct Holes {
+    pub undecodable: RangeSet,
+    /// Those that no returning file can make decodable, as a release in the lost history leaves them.
+    pub releasable: RangeSet,
+    /// The ranges that slots lack although the entry does not list them as damaged.
+    pub absences: BTreeMap<SlotIndex, RangeSet>,
 }
 
 /// A file chosen for a slot, and the ranges in which its records have the final write epoch.
@@ -55,26 +77,8 @@ struct Choice<'a> {
     valid: RangeSet,
 }
 
-pub(super) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
-    let get_run =
-        |&(epoch, _): &(WriteEpoch, u64)| Some((epoch, volume.get_committed_range(epoch)?));
-    let runs = volume.write_epochs.iter().filter_map(get_run);
-    runs.filter(|(_, range)| !range.is_empty()).collect()
-}
-
-pub(super) fn has_full_rank<'a>(profile: Profile, rows: impl Iterator<Item = &'a [u8]>) -> bool {
-    let mut tracker = RankTracker::new(profile.symbol_count());
-    rows.filter(|row| tracker.insert(row)).count() == profile.symbol_count()
-}
-
-/// Whether a record that `missing_count` of `file_count` files lack may have been committed. By I2,
-/// all of those files would have to be stale or forged.
-pub(super) fn may_be_committed(profile: Profile, missing_count: usize, file_count: usize) -> bool {
-    missing_count <= profile.tolerance() && 2 * missing_count < file_count
-}
-
 impl Evidence {
-    /// Returns `None` if the files do not have the rank to decode anything.
+    /// Returns `None` if there is no entry, and no record that was probably committed.
     pub(super) fn reconcile_volume(&self) -> Option<Reconciled> {
         let entry_runs = self
             .entry
@@ -84,26 +88,48 @@ impl Evidence {
         let file_runs = self.files.iter().flat_map(|file| &file.runs);
         let extents = compute_epoch_extents(file_runs.chain(&entry_runs));
         let mut choices = self.choose_files(&extents);
-        let matrix = self.certify_choices(&mut choices)?;
+        let matrix = self.certify_choices(&mut choices);
+        let coverage = Coverage::new(
+            self.profile,
+            &matrix,
+            &self.cover_slots(&matrix, &choices, &extents),
+        );
 
-        let (decodable, doubtful_end) = self.find_decodable_ranges(&choices);
         let get_end = |ranges: &RangeSet| ranges.iter().next_back().map_or(0, |range| range.end);
-        let length = get_end(&decodable).max(get_end(&clip_runs(&entry_runs, &extents)));
+        let entry_length = get_end(&clip_runs(&entry_runs, &extents));
+        let length = (entry_length.max(get_end(&coverage.decodable))).max(coverage.probable_length);
         let mut volume = Volume::new(self.id, matrix, Vec::new());
         volume.committed_length = length;
         volume.write_epochs =
             Vec::from_iter(extents.iter().map(|(&epoch, extent)| (epoch, extent.start)));
         volume.write_epochs.retain(|&(_, start)| start < length);
-        if let Some(entry) = &self.entry {
-            volume.released = entry.released.clone();
-            volume.released.remove(length..u64::MAX);
+        match &self.entry {
+            Some(entry) => volume.released = entry.released.clone(),
+            None if length == 0 => return None,
+            None => {}
         }
+        volume.released.remove(entry_length..u64::MAX);
         volume.slots = self.build_slots(&volume, &choices);
+        volume.retained_files = self.list_retained_files(&volume, &extents);
+
+        let undecodable = find_missing_ranges(&volume, &coverage.decodable);
+        let releasable = undecodable.intersection(&coverage.irrecoverable);
         Some(Reconciled {
-            holes: find_missing_ranges(&volume, &decodable),
-            doubtful_tail: (doubtful_end > length).then_some(length..doubtful_end),
             volume,
+            unexplained_holes: undecodable.intersection(&coverage.unexplained),
+            is_decodable: !coverage.decodable.is_empty(),
+            is_provisional: coverage.possible_length > length || releasable != undecodable,
+            holes: Holes {
+                undecodable,
+                releasable,
+                absences: BTreeMap::new(),
+            },
         })
+    }
+
+    fn is_current_file(&self, file: &VerifiedFile) -> bool {
+        let slot = (self.entry.as_ref()).and_then(|entry| entry.slots.get(file.id.slot.as_usize()));
+        slot.is_some_and(|slot| (slot.node, slot.generation) == (file.node, file.id.generation))
     }
 
     /// Gives each slot its most complete file, the latest among equals, on distinct nodes (I3).
@@ -132,8 +158,8 @@ impl Evidence {
     }
 
     /// Rows of different times were never certified together. While they fail, this drops the
-    /// oldest file whose row is not that of the known matrix.
-    fn certify_choices(&self, choices: &mut [Option<Choice<'_>>]) -> Option<Arc<Matrix>> {
+    /// shortest file, or among equals the oldest whose row is not that of the known matrix.
+    fn certify_choices(&self, choices: &mut [Option<Choice<'_>>]) -> Arc<Matrix> {
         let base =
             (self.entry.as_ref().map(|entry| &entry.matrix)).or(self.template_matrix.as_ref());
         loop {
@@ -142,38 +168,107 @@ impl Evidence {
                     .iter()
                     .map(|choice| Some(&choice.as_ref()?.file.row[..])),
             );
-            if !has_full_rank(self.profile, rows.iter().flatten().copied()) {
-                return None;
-            }
             if let Some(matrix) = complete_matrix(self.profile, base, &rows) {
-                return Some(matrix);
+                return matrix;
             }
-            let files = choices.iter().flatten().map(|choice| choice.file);
-            let dropped = files.min_by_key(|file| {
-                let is_unchanged =
-                    base.is_some_and(|base| base.row(file.id.slot.as_usize()) == file.row);
-                (is_unchanged, file.id.generation)
-            })?;
-            choices[dropped.id.slot.as_usize()] = None;
+            let dropped = choices
+                .iter()
+                .flatten()
+                .min_by_key(|Choice { file, valid }| {
+                    let is_unchanged =
+                        base.is_some_and(|base| base.row(file.id.slot.as_usize()) == file.row);
+                    let end = valid.iter().next_back().map(|range| range.end);
+                    (end, is_unchanged, file.id.generation)
+                });
+            if let Some(slot) = dropped.map(|choice| choice.file.id.slot) {
+                choices[slot.as_usize()] = None;
+            }
         }
     }
 
-    /// Also returns the end of the last undecodable range that may have been committed.
-    fn find_decodable_ranges(&self, choices: &[Option<Choice<'_>>]) -> (RangeSet, u64) {
-        let choices = Vec::from_iter(choices.iter().flatten());
-        let ranges = choices.iter().flat_map(|choice| choice.valid.iter());
-        let boundaries = BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]));
-        let (mut decodable, mut doubtful_end) = (RangeSet::default(), 0);
-        for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
-            let holders = choices.iter().filter(|choice| choice.valid.contains(start));
-            let missing_count = choices.len() - holders.clone().count();
-            if has_full_rank(self.profile, holders.map(|choice| &choice.file.row[..])) {
-                decodable.insert(start..end);
-            } else if may_be_committed(self.profile, missing_count, choices.len()) {
-                doubtful_end = end;
+    fn cover_slots(
+        &self,
+        matrix: &Matrix,
+        choices: &[Option<Choice<'_>>],
+        extents: &BTreeMap<WriteEpoch, Range<u64>>,
+    ) -> Vec<SlotCoverage> {
+        let mut slots = vec![SlotCoverage::default(); choices.len()];
+        for Choice { file, valid } in choices.iter().flatten() {
+            slots[file.id.slot.as_usize()].chosen = valid.clone();
+        }
+        for file in &self.files {
+            let Some(slot) = slots.get_mut(file.id.slot.as_usize()) else {
+                continue;
+            };
+            let valid = clip_runs(&file.runs, extents);
+            slot.present.extend(valid.iter());
+            if self.can_retain_file(matrix, file) {
+                slot.chosen.extend(valid.iter());
+            }
+            // Any other short file may be superseded, or an unfinished transfer.
+            let witnessed_length = match (file.witnessed_length, &self.entry) {
+                (Some(length), Some(entry)) if self.is_current_file(file) => {
+                    Some(length.max(entry.committed_length))
+                }
+                (length, _) => length,
+            };
+            slot.witnessed_length = slot.witnessed_length.max(witnessed_length);
+        }
+        for file in self.iter_unreachable_retained_files() {
+            slots[file.slot.as_usize()]
+                .retained
+                .extend(file.ranges.iter());
+        }
+        slots
+    }
+
+    fn can_retain_file(&self, matrix: &Matrix, file: &VerifiedFile) -> bool {
+        self.format >= FormatVersion::V2 && matrix.row(file.id.slot.as_usize()) == file.row
+    }
+
+    fn iter_unreachable_retained_files(&self) -> impl Iterator<Item = &RetainedFile> {
+        let retained_files = self.entry.iter().flat_map(|entry| &entry.retained_files);
+        retained_files.filter(|retained| {
+            self.files
+                .iter()
+                .all(|file| file.id != retained.get_id(self.id))
+        })
+    }
+
+    /// Returns the other files that have, or may have, records which the slots of `volume` lack.
+    fn list_retained_files(
+        &self,
+        volume: &Volume,
+        extents: &BTreeMap<WriteEpoch, Range<u64>>,
+    ) -> Vec<RetainedFile> {
+        let mut retained_files = Vec::new();
+        for (index, slot) in volume
+            .iter_slots()
+            .filter(|(_, slot)| !slot.damaged.is_empty())
+        {
+            let verified_files = (self.files.iter())
+                .filter(|file| file.id.slot == index && self.can_retain_file(&volume.matrix, file))
+                .map(|file| RetainedFile {
+                    slot: index,
+                    node: file.node,
+                    generation: file.id.generation,
+                    ranges: clip_runs(&file.runs, extents),
+                });
+            let row = volume.matrix.row(index.as_usize());
+            let has_same_row = self
+                .entry
+                .iter()
+                .any(|entry| entry.matrix.row(index.as_usize()) == row);
+            let unreachable_files = (self.iter_unreachable_retained_files())
+                .filter(|file| file.slot == index && has_same_row);
+            let mut missing = slot.damaged.clone();
+            for mut file in verified_files.chain(unreachable_files.cloned()) {
+                file.ranges = file.ranges.intersection(&missing);
+                missing = missing.difference(&file.ranges);
+                retained_files.extend((!file.ranges.is_empty()).then_some(file));
             }
         }
-        (decodable, doubtful_end)
+        retained_files
     }
 
     fn build_slots(&self, volume: &Volume, choices: &[Option<Choice<'_>>]) -> Vec<Slot> {
@@ -193,12 +288,20 @@ impl Evidence {
         choices.iter().enumerate().map(build_slot).collect()
     }
 
-    /// Returns the entry's slot `index`, for which no file was found. It stays active only if its
-    /// holder is unreachable and the file would still be complete on its return.
+    /// Returns the entry's slot `index`, for which no record was found. It stays active only if its
+    /// file needs none, or if its holder is unreachable and the file would be complete on its return.
     fn retain_slot(&self, volume: &Volume, index: usize) -> Option<Slot> {
         let entry = self.entry.as_ref()?;
         let mut slot = entry.slots[index].clone();
-        if self.listed_nodes.contains(&slot.node)
+        let has_only_holes = self.files.iter().any(|file| {
+            file.id.slot.as_usize() == index
+                && self.is_current_file(file)
+                && file.runs.is_empty()
+                && file.witnessed_length >= Some(volume.committed_length)
+        });
+        if has_only_holes || volume.committed_length == 0 {
+            slot.damaged = find_missing_ranges(volume, &RangeSet::default());
+        } else if self.listed_nodes.contains(&slot.node)
             || list_committed_runs(entry) != list_committed_runs(volume)
             || entry.matrix.row(index) != volume.matrix.row(index)
         {
@@ -206,36 +309,6 @@ impl Evidence {
         }
         Some(slot)
     }
-}
-
-/// Returns the offsets at which each write epoch is final. A later epoch's first record shows a
-/// reopen at or before it, which discarded the tails of the earlier ones.
-fn compute_epoch_extents<'a>(
-    runs: impl Iterator<Item = &'a Run>,
-) -> BTreeMap<WriteEpoch, Range<u64>> {
-    let mut starts = BTreeMap::new();
-    for (epoch, range) in runs {
-        let start = starts.entry(*epoch).or_insert(range.start);
-        *start = range.start.min(*start);
-    }
-    let (mut extents, mut end) = (BTreeMap::new(), u64::MAX);
-    for (epoch, start) in starts.into_iter().rev() {
-        if start < end {
-            extents.insert(epoch, start..end);
-            end = start;
-        }
-    }
-    extents
-}
-
-fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
-    let mut ranges = RangeSet::default();
-    for (epoch, range) in runs {
-        if let Some(extent) = extents.get(epoch) {
-            ranges.insert(range.start..range.end.min(extent.end));
-        }
-    }
-    ranges
 }
 
 /// Returns the committed, unreleased ranges of `volume` that are not in `present`.

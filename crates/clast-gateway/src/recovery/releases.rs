@@ -15,7 +15,7 @@ use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::join_all;
 
-use super::reconcile::has_full_rank;
+use super::coverage::has_full_rank;
 use crate::context::{Context, get_peer};
 
 /// Short, because one stalled holder delays the scan of each of its volumes by this much.
@@ -55,7 +55,7 @@ pub(super) async fn sort_by_hole_bytes(
 #[derive(Default)]
 pub(super) struct ReleaseEvidence {
     /// The ranges in which each slot claims to have no valid record.
-    absences: BTreeMap<SlotIndex, RangeSet>,
+    pub absences: BTreeMap<SlotIndex, RangeSet>,
     /// The records that one slot has proven and another lacks. Further slots are audited on these
     /// and not on `absences`, because honest nodes would confirm a claim that splits a record.
     disputed: RangeSet,

@@ -50,6 +50,9 @@ pub struct RecoveryReport {
     pub updated_volumes: BTreeSet<VolumeId>,
     /// Volumes that the volume table lacked.
     pub added_volumes: BTreeSet<VolumeId>,
+    /// Volumes of which unreachable slot files may hold more. They are kept as they are, and
+    /// gateways reconcile them when those files return.
+    pub unreconciled_volumes: BTreeSet<VolumeId>,
     /// Buckets that the `cluster` group lacked. They allow no anonymous reads.
     pub added_buckets: BTreeSet<String>,
     /// The manifests that the restored shards lacked.

@@ -80,8 +80,15 @@ async fn release_chunks(
         tracing::warn!(volume = %id, chunk_count = addresses.len(), "keeping unreferenced chunks, because the volume has {MAX_RELEASED_RANGE_COUNT} released ranges");
         return Ok(());
     }
+    if volume.is_unreconciled() {
+        tracing::warn!(volume = %id, chunk_count = addresses.len(), "keeping unreferenced chunks, because a recovery could not read all of the volume");
+        return Ok(());
+    }
     let ranges = find_record_ranges(context.profile, volume, addresses);
-    context.metadata.release_ranges(id, ranges.clone()).await?;
+    context
+        .metadata
+        .release_ranges(volume, ranges.clone())
+        .await?;
     let view = context.cluster.refresh().await?;
     if let Some(volume) = view.get_volume(id) {
         deallocate_ranges(context, &view, volume, &ranges).await;
@@ -136,6 +143,7 @@ async fn deallocate_ranges(
             slot_file: volume.get_slot_file(index),
             write_epoch: volume.current_write_epoch(),
             ranges: merged.clone(),
+            history: context.get_history(),
         };
         calls.push(async move {
             let result = context

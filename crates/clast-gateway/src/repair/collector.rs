@@ -103,7 +103,10 @@ async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError
             .rpc
             .call(
                 &peer,
-                &DeleteSlot { slot_file },
+                &DeleteSlot {
+                    slot_file,
+                    history: context.get_history(),
+                },
                 Payload::empty(),
                 REQUEST_TIMEOUT,
             )

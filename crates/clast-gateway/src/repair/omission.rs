@@ -28,6 +28,7 @@ pub(super) async fn deallocate_omitted_ranges(
         return;
     };
     let request = Deallocate {
+        history: context.get_history(),
         slot_file: volume.get_transfer_file(transfer),
         write_epoch: volume.current_write_epoch(),
         ranges,

@@ -169,6 +169,9 @@ pub struct VolumeReport {
     pub epoch: u64,
     /// The committed length of each slot file in bytes.
     pub committed_length: u64,
+    /// Whether a recovery could not read all that the volume may hold, so that it is kept as it is.
+    #[serde(default)]
+    pub is_unreconciled: bool,
     /// The ranges that no file refers to, and that holders deallocate.
     pub released: Vec<Range<u64>>,
     /// The name of the gateway that appends to the volume, or `None` if it is sealed.

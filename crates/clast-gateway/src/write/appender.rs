@@ -105,6 +105,7 @@ impl Appender {
             slot_file,
             write_epoch,
             length,
+            history: appender.context.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];
         appender.call_holders(build_request, payloads).await?;
@@ -137,6 +138,7 @@ impl Appender {
                 slot_file: self.volume.get_slot_file(slot),
                 write_epoch: self.volume.current_write_epoch(),
                 ranges: ranges.clone(),
+                history: self.context.get_history(),
             };
             let (rpc, peer) = (&self.context.rpc, &self.peers[slot.as_usize()]);
             async move {

@@ -255,6 +255,7 @@ impl Opener {
             .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
             .filter(|volume| {
                 view.security().has_current_tag_key(volume.id)
+                    && !volume.is_unreconciled()
                     && !self.full_volumes.lock().contains_key(&volume.id)
             })
     }

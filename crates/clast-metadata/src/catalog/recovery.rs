@@ -9,7 +9,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::manifests::store_manifest;
-use super::publication::record_copy;
+use super::publication::{check_not_pending, record_copy};
 use super::schema::{
     BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
     PENDING_CHANGES, UNREFERENCED_CHUNKS,
@@ -17,7 +17,7 @@ use super::schema::{
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::uploads::close_upload;
 use crate::error::Outcome;
-use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
+use crate::recovery::{RECOVERY_EPOCH, check_availability, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::{StringPrefix, Table};
 use crate::{
@@ -28,6 +28,20 @@ use crate::{
 const CONFIRMED_MANIFESTS: Table<u32> = Table::new(201);
 /// The uploads that a recovery aborted, by its epoch and the upload.
 const ABORTED_UPLOADS: Table<UploadRef> = Table::new(202);
+
+/// Stands for the recovery epoch when a copy from a volume that returned later is restored to an open
+/// shard. It never replaces another write of its key, which clients may have seen.
+pub const OPEN_SHARD_EPOCH: u32 = 0;
+
+/// Rejects a restore of the key `name` that belongs to another recovery, or that would overtake a
+/// pending change in an open shard.
+fn check_restore(view: &ReadView, epoch: u32, name: &FileName) -> Outcome<()> {
+    if epoch == OPEN_SHARD_EPOCH && view.get_format_version() >= FormatVersion::V2 {
+        check_availability(view, false)?;
+        return check_not_pending(view, name);
+    }
+    check_recovery_epoch(view, epoch)
+}
 
 /// What a shard did with a manifest copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,8 +119,8 @@ impl Command for RestoreManifest {
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<RestoreOutcome> {
-        check_recovery_epoch(transaction, self.recovery_epoch)?;
         let (manifest, name) = (&self.insert.manifest, &self.insert.manifest.get_name());
+        check_restore(transaction, self.recovery_epoch, name)?;
         let outcome = match (MANIFESTS.get(transaction, name)?, self.replaced) {
             (None, _) => RestoreOutcome::Inserted,
             (Some(existing), _) if existing == *manifest => RestoreOutcome::Present,
@@ -147,17 +161,17 @@ impl Command for RestoreExclusion {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
-        check_recovery_epoch(transaction, self.recovery_epoch)?;
         let SetExclusion {
             bucket,
             key,
             exclusion,
         } = self.change;
-        let current = get_exclusion(transaction, &bucket, &key)?;
+        let name = FileName { bucket, key };
+        check_restore(transaction, self.recovery_epoch, &name)?;
+        let current = get_exclusion(transaction, &name.bucket, &name.key)?;
         if current.revision > exclusion.revision || current == exclusion {
             return Ok(());
         }
-        let name = FileName { bucket, key };
         forget_copy(transaction, &name)?;
         EXCLUSIONS.put(transaction, name, &exclusion)
     }

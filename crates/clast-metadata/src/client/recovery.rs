@@ -1,7 +1,7 @@
 //! The calls of `clast cluster recover`.
 
 use bytes::Bytes;
-use clast_planner::{Timestamp, Volume};
+use clast_planner::{Timestamp, Volume, VolumeEpoch, VolumeId};
 use clast_raft::{GroupId, SurveyedNode};
 
 use super::{MetadataClient, Result, Transport, encode_request};
@@ -12,6 +12,7 @@ use crate::catalog::recovery::{
 use crate::catalog::secondary::SetExclusion;
 use crate::cluster::ClusterCommand;
 use crate::cluster::access::{SuspendAccess, SuspendedAccess};
+use crate::cluster::reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef};
@@ -82,6 +83,8 @@ impl<T: Transport> MetadataClient<T> {
     /// Stores `volume`, sealed and with a new write epoch, and returns the entry. The default node
     /// ID or generation in a slot means that it is unknown. The caller has certified the matrix.
     /// `tag_key_id` is the key of its records, if any were audited.
+    ///
+    /// The new write epoch follows the current one of `volume`, which can so make it a reserved one.
     pub async fn restore_volume(
         &self,
         recovery_epoch: u32,
@@ -92,6 +95,29 @@ impl<T: Transport> MetadataClient<T> {
             recovery_epoch,
             volume,
             tag_key_id,
+        })
+        .await
+    }
+
+    /// Seals `volume` and makes it [unreconciled](Volume::is_unreconciled), while `cluster` is open.
+    pub async fn mark_volume_unreconciled(&self, volume: VolumeId) -> Result<()> {
+        self.propose_to_cluster(MarkVolumeUnreconciled { volume })
+            .await
+    }
+
+    /// Does what [`Self::restore_volume`] does while `cluster` is open, if the entry is unreconciled
+    /// and has `expected_epoch`, or if both are absent.
+    pub async fn reconcile_volume(
+        &self,
+        expected_epoch: Option<VolumeEpoch>,
+        volume: Volume,
+        is_unreconciled: bool,
+    ) -> Result<Volume> {
+        self.propose_to_cluster(ReconcileVolume {
+            request: UniqueId::generate(),
+            expected_epoch,
+            volume,
+            is_unreconciled,
         })
         .await
     }

@@ -9,6 +9,7 @@ use clast_planner::{
     GatewaySession, Generation, NodeId, RangeSet, SlotFileId, Volume, VolumeEpoch, VolumeId,
     WriteEpoch,
 };
+use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
@@ -86,9 +87,19 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Releases committed ranges that no manifest does or ever can refer to.
-    pub async fn release_ranges(&self, volume: VolumeId, ranges: RangeSet) -> Result<()> {
-        self.propose_to_cluster(ReleaseRanges { volume, ranges })
-            .await
+    ///
+    /// Fails with a conflict if the volume is unreconciled, or has left the write epoch of `volume`.
+    pub async fn release_ranges(&self, volume: &Volume, ranges: RangeSet) -> Result<()> {
+        if volume.is_unreconciled() {
+            return Err(Rejection::Conflict.into());
+        }
+        let is_fenced = self.transport.get_active_format() >= FormatVersion::V2;
+        self.propose_to_cluster(ReleaseRanges {
+            volume: volume.id,
+            ranges,
+            write_epoch: is_fenced.then(|| volume.current_write_epoch()),
+        })
+        .await
     }
 
     /// Returns a volume's entry.

@@ -6,6 +6,7 @@ pub(crate) mod findings;
 pub(crate) mod gateways;
 pub(crate) mod nodes;
 mod placement;
+pub(crate) mod reconciliation;
 pub(crate) mod recovery;
 pub(crate) mod registration;
 pub(crate) mod repair;
@@ -31,6 +32,7 @@ use clast_raft::{Candidate, MachineError, ReadView};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use nodes::{GetNode, RegisterNode, UpdateNodes};
+use reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use recovery::{
     BeginClusterRecovery, EndSessions, ListUnreconciledChanges, RestoreNodes, RestoreVolume,
 };
@@ -67,6 +69,8 @@ crate::request::define_machine! {
         EndSessions,
         RestoreNodes,
         RestoreVolume,
+        MarkVolumeUnreconciled,
+        ReconcileVolume,
         FinishRecovery,
         SetTemplateMatrix,
         CreateVolume,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use clast_codec::Profile;
 use clast_planner::{Node, NodeId, SiteId, get_site_slot_limit};
 use clast_raft::ReadView;
+use clast_rpc::FormatVersion;
 
 use super::nodes::load_node;
 use super::schema::{RETIRED_NODES, SITES};
@@ -45,7 +46,12 @@ pub(super) fn check_placement(
 fn count_slots_by_site(view: &ReadView, holders: &[NodeId]) -> Outcome<BTreeMap<SiteId, usize>> {
     let mut counts = BTreeMap::new();
     for &holder in holders {
-        *counts.entry(load_node(view, holder)?.site).or_default() += 1;
+        // In format 1, a second recovery could name a retired placeholder as a holder.
+        let is_retired = view.get_format_version() >= FormatVersion::V2
+            && RETIRED_NODES.contains(view, holder)?;
+        if !is_retired {
+            *counts.entry(load_node(view, holder)?.site).or_default() += 1;
+        }
     }
     Ok(counts)
 }

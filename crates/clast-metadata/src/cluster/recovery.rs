@@ -1,49 +1,44 @@
 //! The commands that reconcile a restored `cluster` group with the nodes and their slot files.
 //!
-//! The lost history issued numbers that nobody can list any more. Each recovery epoch therefore has
-//! its own range of every kind of number, above all earlier ranges.
+//! Each recovery epoch has its own range of every kind of number: see [`clast_planner::epochs`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use clast_codec::Profile;
+use clast_planner::epochs::{
+    COUNTER_VALUES_PER_EPOCH, VOLUME_IDS_PER_EPOCH, WRITE_EPOCHS_PER_EPOCH,
+};
 use clast_planner::{
     Generation, Liveness, Membership, Node, NodeId, Timestamp, Volume, VolumeEpoch, WriteEpoch,
 };
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{ChangePage, ListChanges};
 use super::gateways::{seal_gateway_volumes, store_gateway};
 use super::nodes::{RegisterNode, load_node, store_node};
 use super::registration::{CallerDescription, RegistrationClaim};
+use super::retirement::take_retired_node;
 use super::schema::{
     GATEWAYS, NODE_REGISTRATIONS, NODES, RETIRED_NODES, Registration, SITES, Sequence, VOLUMES,
     issue_generation,
 };
 use super::security::restore_rotation;
 use super::volume_store::{release_matrix, retain_matrix, store_volume};
-use super::volumes::check_matrix_shape;
+use super::volumes::{check_matrix_shape, start_write_epoch};
 use crate::error::{Outcome, ensure_argument};
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::Table;
 use crate::{NodeRegistration, Rejection, UniqueId};
 
-/// The sizes of each recovery epoch's ranges.
+/// The number of node IDs, and of gateway IDs, in each recovery epoch.
 const PROCESS_IDS_PER_EPOCH: u64 = 1_000_000;
-const VOLUME_IDS_PER_EPOCH: u64 = 1_000_000_000;
-const WRITE_EPOCHS_PER_EPOCH: u32 = 1 << 22;
-const COUNTER_VALUES_PER_EPOCH: u64 = 1 << 40;
 
 /// One row: gateway sessions with a lower number were ended by a recovery.
 const MIN_SESSION_NUMBER: Table<u64> = Table::new(201);
-
-/// Returns the recovery epoch in which `generation` was issued.
-pub(crate) fn get_recovery_epoch(generation: Generation) -> u64 {
-    generation.0 / COUNTER_VALUES_PER_EPOCH
-}
 
 pub(super) fn get_min_session_number(view: &ReadView) -> Outcome<u64> {
     Ok(MIN_SESSION_NUMBER.get(view, ())?.unwrap_or(0))
@@ -168,68 +163,95 @@ impl Command for RestoreVolume {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
-        let (recovery_epoch, mut volume) = (self.recovery_epoch, self.volume);
-        check_recovery_epoch(transaction, recovery_epoch)?;
-        check_matrix_shape(&volume.matrix, profile)?;
-        let slot_count = volume.slots.len();
-        ensure_argument!(
-            slot_count == profile.slot_count(),
-            "the volume has {slot_count} slots"
-        );
-        fill_unknown_slots(transaction, profile, &mut volume)?;
+        check_recovery_epoch(transaction, self.recovery_epoch)?;
+        let last = find_last_write_epoch(transaction, &self.volume, self.recovery_epoch)?;
+        let write_epoch = (last.0.checked_add(1))
+            .ok_or_else(|| Rejection::InvalidArgument("write epochs are exhausted".to_owned()))?;
+        let volume = complete_slots(transaction, profile, self.volume)?;
         if let Some(key_id) = self.tag_key_id {
             restore_rotation(transaction, volume.id, key_id)?;
         }
-
-        let previous = VOLUMES.get(transaction, volume.id)?;
-        let (epoch, write_epoch) = (previous.as_ref())
-            .map(|previous| (previous.epoch, previous.current_write_epoch()))
-            .unwrap_or_default();
-        let min_epoch = u64::from(recovery_epoch) * COUNTER_VALUES_PER_EPOCH;
-        let write_epoch = (recovery_epoch.checked_mul(WRITE_EPOCHS_PER_EPOCH))
-            .map(|minimum| {
-                minimum
-                    .max(write_epoch.0)
-                    .max(volume.current_write_epoch().0)
-            })
-            .and_then(|last| last.checked_add(1))
-            .ok_or_else(|| Rejection::InvalidArgument("write epochs are exhausted".to_owned()))?;
-        let length = volume.committed_length;
-        volume.write_epochs.retain(|&(_, start)| start < length);
-        volume.write_epochs.push((WriteEpoch(write_epoch), length));
-        volume.epoch = VolumeEpoch(epoch.0.max(min_epoch) + 1);
-        volume.owner = None;
-        volume.transfers.clear();
-
-        let matrix = retain_matrix(transaction, &volume.matrix)?;
-        let previous_nodes = BTreeSet::from_iter(previous.iter().flat_map(Volume::iter_nodes));
-        store_volume(
+        replace_volume(
             transaction,
-            &volume.clone().with_matrix(matrix),
-            &previous_nodes,
-        )?;
-        if let Some(previous) = previous {
-            release_matrix(transaction, previous.matrix)?;
-        }
-        Ok(volume)
+            volume,
+            WriteEpoch(write_epoch),
+            self.recovery_epoch,
+        )
     }
 }
 
-/// Gives each slot without a holder or a generation a removed node and a generation without a file.
-fn fill_unknown_slots(
+/// Returns the write epoch that the next one of `volume` in `recovery_epoch` must exceed.
+pub(super) fn find_last_write_epoch(
+    view: &ReadView,
+    volume: &Volume,
+    recovery_epoch: u32,
+) -> Outcome<WriteEpoch> {
+    let stored = VOLUMES
+        .get(view, volume.id)?
+        .map(|stored| stored.current_write_epoch());
+    let minimum = WriteEpoch(recovery_epoch.saturating_mul(WRITE_EPOCHS_PER_EPOCH));
+    Ok((stored.unwrap_or_default().max(minimum)).max(volume.current_write_epoch()))
+}
+
+/// Stores `volume`, sealed and with the empty `write_epoch`.
+pub(super) fn replace_volume(
+    transaction: &mut Transaction,
+    mut volume: Volume,
+    write_epoch: WriteEpoch,
+    recovery_epoch: u32,
+) -> Outcome<Volume> {
+    let previous = VOLUMES.get(transaction, volume.id)?;
+    let epoch = previous.as_ref().map_or(0, |previous| previous.epoch.0);
+    let min_epoch = u64::from(recovery_epoch) * COUNTER_VALUES_PER_EPOCH;
+    start_write_epoch(&mut volume, write_epoch);
+    volume.epoch = VolumeEpoch(epoch.max(min_epoch) + 1);
+    volume.owner = None;
+    volume.transfers.clear();
+
+    let matrix = retain_matrix(transaction, &volume.matrix)?;
+    let previous_nodes = BTreeSet::from_iter(previous.iter().flat_map(Volume::iter_nodes));
+    store_volume(
+        transaction,
+        &volume.clone().with_matrix(matrix),
+        &previous_nodes,
+    )?;
+    if let Some(previous) = previous {
+        release_matrix(transaction, previous.matrix)?;
+    }
+    Ok(volume)
+}
+
+/// Checks the shape of `volume`, and gives each slot without a holder or a generation a removed node
+/// and a generation without a file.
+pub(super) fn complete_slots(
     transaction: &mut Transaction,
     profile: Profile,
-    volume: &mut Volume,
-) -> Outcome<()> {
-    for index in 0..volume.slots.len() {
+    mut volume: Volume,
+) -> Outcome<Volume> {
+    check_matrix_shape(&volume.matrix, profile)?;
+    let slot_count = volume.slots.len();
+    ensure_argument!(
+        slot_count == profile.slot_count(),
+        "the volume has {slot_count} slots"
+    );
+    for index in 0..slot_count {
         if volume.slots[index].node == NodeId::default() {
-            volume.slots[index].node = register_placeholder(transaction, profile, volume, index)?;
+            volume.slots[index].node = register_placeholder(transaction, profile, &volume, index)?;
+        }
+        // A placeholder is retired once its slots are repaired, and a holder must be in the table.
+        if transaction.get_format_version() >= FormatVersion::V2
+            && let Some(node) = take_retired_node(transaction, volume.slots[index].node)?
+        {
+            if node.membership != Membership::Removed {
+                return Err(Rejection::Conflict.into());
+            }
+            store_node(transaction, node)?;
         }
         if volume.slots[index].generation == Generation::default() {
             volume.slots[index].generation = issue_generation(transaction)?;
         }
     }
-    Ok(())
+    Ok(volume)
 }
 
 /// Returns the removed node that stands for the unknown holder of slot `index`. It is in the site of

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use clast_codec::{Matrix, Profile};
 use clast_planner::{GatewaySession, NodeId, RangeSet, Slot, Volume, VolumeId, WriteEpoch};
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -23,6 +23,7 @@ use super::volume_store::{
 };
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
+use crate::superseded::derive_generation_base;
 use crate::{LengthAdvance, Rejection, UniqueId};
 
 /// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
@@ -34,6 +35,19 @@ pub(super) fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<(
         "the matrix has shape {shape:?}, expected {expected:?}"
     );
     Ok(())
+}
+
+/// Returns the write epoch that follows `last` and is reserved or not, as `is_reserved` says.
+pub(super) fn issue_write_epoch(last: WriteEpoch, is_reserved: bool) -> Outcome<WriteEpoch> {
+    let describe_failure = || Rejection::InvalidArgument(format!("no write epoch follows {last}"));
+    Ok(last.get_next(is_reserved).ok_or_else(describe_failure)?)
+}
+
+/// Makes `write_epoch` current from the committed length on, in place of any empty one.
+pub(super) fn start_write_epoch<M>(volume: &mut Volume<M>, write_epoch: WriteEpoch) {
+    let length = volume.committed_length;
+    volume.write_epochs.retain(|&(_, start)| start < length);
+    volume.write_epochs.push((write_epoch, length));
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +63,12 @@ impl Command for SetTemplateMatrix {
             return Ok(existing);
         }
         check_matrix_shape(&self.matrix, profile)?;
+        if transaction.get_format_version() >= FormatVersion::V2
+            && Sequence::Generation.peek_number(transaction)? == 1
+        {
+            Sequence::Generation
+                .skip_numbers(transaction, derive_generation_base(&self.matrix).0)?;
+        }
         TEMPLATE_MATRIX.put(transaction, (), &self.matrix)?;
         record_change(transaction, Entity::TemplateMatrix)?;
         Ok(self.matrix)
@@ -123,14 +143,13 @@ impl Command for ReopenVolume {
                 return Err(Rejection::Conflict.into());
             }
             check_recipients(transaction, volume.iter_nodes(), is_in_service)?;
-            let write_epoch = volume
-                .current_write_epoch()
-                .0
-                .checked_add(1)
-                .ok_or(Rejection::Conflict)?;
-            let length = volume.committed_length;
-            volume.write_epochs.retain(|&(_, start)| start < length);
-            volume.write_epochs.push((WriteEpoch(write_epoch), length));
+            let last = volume.current_write_epoch();
+            let write_epoch = match transaction.get_format_version() {
+                FormatVersion::V1 => WriteEpoch(last.0.checked_add(1).ok_or(Rejection::Conflict)?),
+                _ if volume.is_unreconciled() => return Err(Rejection::Conflict.into()),
+                _ => issue_write_epoch(last, false)?,
+            };
+            start_write_epoch(volume, write_epoch);
             volume.owner = Some(self.session);
             Ok(())
         })
@@ -205,13 +224,27 @@ fn advance_length(
 pub(crate) struct ReleaseRanges {
     pub volume: VolumeId,
     pub ranges: RangeSet,
+    /// The volume's current write epoch in the entry by which the offsets were chosen. After a
+    /// recovery they may belong to other records. Format 1 has no such fence.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_epoch: Option<WriteEpoch>,
 }
 
 impl Command for ReleaseRanges {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.write_epoch
+            .map_or(FormatVersion::V1, |_| FormatVersion::V2)
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         modify_volume(transaction, self.volume, |volume| {
+            if let Some(write_epoch) = self.write_epoch
+                && (write_epoch != volume.current_write_epoch() || volume.is_unreconciled())
+            {
+                return Err(Rejection::Conflict.into());
+            }
             let length = volume.committed_length;
             for range in self.ranges.iter() {
                 ensure_argument!(

@@ -45,12 +45,12 @@ async fn record_workload(fixture: &Fixture) -> Vec<Proposal> {
         .mark_own_slots_lost(vec![file])
         .await
         .unwrap();
-    fixture
+    let volume = fixture
         .reopen_volume(&commit_repair(fixture, &staged).await.unwrap())
         .await
         .unwrap();
     client
-        .release_ranges(volume.id, vec![(0, 512)].into())
+        .release_ranges(&volume, vec![(0, 512)].into())
         .await
         .unwrap();
     client

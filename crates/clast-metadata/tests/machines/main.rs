@@ -8,6 +8,7 @@ mod listing;
 mod manifests;
 mod membership;
 mod publication;
+mod recovery;
 mod repair;
 mod retained_files;
 mod secondary;

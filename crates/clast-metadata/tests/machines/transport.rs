@@ -27,6 +27,8 @@ pub struct LocalGroups {
     /// Proposals that were not rolled back.
     pub history: Mutex<Vec<Proposal>>,
     applied_index: watch::Sender<u64>,
+    /// Set for a restore of a volume, whose retry issues another write epoch.
+    pub skips_retries: Mutex<bool>,
     _directory: TempDir,
 }
 
@@ -59,6 +61,7 @@ impl LocalGroups {
             machines: (0..=SHARD_COUNT).map(open_machine).collect(),
             history: Mutex::default(),
             applied_index: watch::Sender::new(0),
+            skips_retries: Mutex::default(),
             _directory: directory,
         }
     }
@@ -119,6 +122,9 @@ impl Transport for LocalTransport {
             command,
         };
         let first = self.groups.apply_proposal(&proposal)?;
+        if *self.groups.skips_retries.lock() {
+            return Ok(first);
+        }
         let retry = self.groups.apply_proposal(&proposal)?;
         assert_eq!(first.body, retry.body, "a retry got a different response");
         if encoding::decode::<Result<IgnoredAny, Rejection>>(&first.body)

@@ -144,7 +144,7 @@ async fn only_committed_ranges_are_released() {
     let fixture = Fixture::start().await;
     let volume = fixture.create_volume(2048).await;
     let release_ranges =
-        |bounds: Vec<(u64, u64)>| fixture.client.release_ranges(volume.id, bounds.into());
+        |bounds: Vec<(u64, u64)>| fixture.client.release_ranges(&volume, bounds.into());
     expect_rejection(release_ranges(vec![(0, 512), (1536, 2560)]).await);
     release_ranges(vec![(512, 1024)]).await.unwrap();
     let slots = fixture.connect_node(1).get_own_slots().await.unwrap().slots;

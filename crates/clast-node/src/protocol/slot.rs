@@ -4,6 +4,7 @@ use std::ops::{AddAssign, Range};
 
 use clast_codec::AuditSeed;
 use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
+use clast_raft::BootstrapId;
 use serde::{Deserialize, Serialize};
 
 use crate::record::ChunkIdentity;
@@ -26,6 +27,8 @@ pub enum SlotError {
     NotFound,
     #[error("slot file is fenced at write epoch {current}")]
     StaleWriteEpoch { current: WriteEpoch },
+    #[error("the request is from another cluster, or precedes a recovery of this one")]
+    ForeignHistory,
     #[error("slot file is not open for this write epoch or transfer")]
     NotOpen,
     #[error("range exceeds the slot file's length of {length} bytes")]
@@ -94,6 +97,9 @@ pub struct OpenSlot {
     pub slot_file: SlotFileId,
     pub write_epoch: WriteEpoch,
     pub length: u64,
+    /// The history of the `cluster` group for which the sender acts.
+    #[serde(default)]
+    pub history: Option<BootstrapId>,
 }
 define_method!(OpenSlot => Result<(), SlotError>,
     id: 301, lane: Control, caller: Gateway, cancellable: false);
@@ -143,6 +149,9 @@ pub struct Deallocate {
     /// The volume's latest write epoch. It fences a delayed request, as it does a truncation (I9).
     pub write_epoch: WriteEpoch,
     pub ranges: RangeSet,
+    /// The history of the `cluster` group for which the sender acts.
+    #[serde(default)]
+    pub history: Option<BootstrapId>,
 }
 define_method!(Deallocate => Result<(), SlotError>,
     id: 307, lane: Control, caller: Gateway, cancellable: false);
@@ -151,6 +160,9 @@ define_method!(Deallocate => Result<(), SlotError>,
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DeleteSlot {
     pub slot_file: SlotFileId,
+    /// The history of the `cluster` group for which the sender acts.
+    #[serde(default)]
+    pub history: Option<BootstrapId>,
 }
 define_method!(DeleteSlot => Result<(), SlotError>,
     id: 305, lane: Control, caller: Gateway, cancellable: false);

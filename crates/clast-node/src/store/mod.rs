@@ -192,6 +192,19 @@ impl Store {
         lost_slots.map(|slot| slot.id()).collect()
     }
 
+    /// Returns the latest recovery epoch that a slot file shows, lost ones included. Blocks.
+    pub fn find_latest_recovery_epoch(&self) -> Option<u32> {
+        let get_epoch = |slot: &Arc<SlotFile>| slot.id().get_recovery_epoch(slot.get_write_epoch());
+        self.slots.read().values().map(get_epoch).max()
+    }
+
+    pub fn list_directories(&self) -> Vec<PathBuf> {
+        let directories = self.directories.iter();
+        directories
+            .map(|directory| directory.path().to_owned())
+            .collect()
+    }
+
     pub fn find_subdirectory(&self, name: &str) -> PathBuf {
         let get_path = |directory: &Arc<DataDirectory>| directory.path().join(name);
         let existing = self

@@ -110,7 +110,12 @@ async fn deletion_removes_only_the_named_generation() {
     node.fill_slot(current, &volume).await;
 
     for _ in 0..2 {
-        node.call(DeleteSlot { slot_file: old }).await.unwrap();
+        node.call(DeleteSlot {
+            slot_file: old,
+            history: None,
+        })
+        .await
+        .unwrap();
     }
     assert!(!node.get_slot_path(old).exists());
     assert_eq!(node.read_range(old, 0..1).await, Err(SlotError::NotFound));

@@ -316,7 +316,10 @@ async fn errors_name_the_hop_and_range_at_fault() {
     );
 
     chain.helpers[0]
-        .call(DeleteSlot { slot_file })
+        .call(DeleteSlot {
+            slot_file,
+            history: None,
+        })
         .await
         .unwrap();
     let error = SlotError::NotFound;

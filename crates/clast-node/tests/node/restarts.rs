@@ -121,7 +121,12 @@ async fn restart_check_finds_each_kind_of_outdated_file_before_serving() {
             node.read_range(slot_file, 0..1).await,
             Err(SlotError::NotFound)
         );
-        node.call(DeleteSlot { slot_file }).await.unwrap();
+        node.call(DeleteSlot {
+            slot_file,
+            history: None,
+        })
+        .await
+        .unwrap();
     }
     assert_eq!(get_lost_slots(&node).await, BTreeSet::new());
 }

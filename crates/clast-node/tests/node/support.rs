@@ -260,6 +260,7 @@ impl TestNode {
     ) -> Result<(), SlotError> {
         let write_epoch = WriteEpoch(write_epoch);
         self.call(OpenSlot {
+            history: None,
             slot_file,
             write_epoch,
             length,

@@ -6,7 +6,8 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use clast_rpc::Peer;
@@ -21,7 +22,7 @@ use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::ReplicaReport;
 use crate::storage::{read_file, write_file};
-use crate::types::{Member, collect_voters};
+use crate::types::{BootstrapId, Member, collect_voters, continues_origin};
 
 /// How long a search waits for one node before it also asks the next.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -44,6 +45,8 @@ struct PeerCache {
 #[derive(Default)]
 struct Route {
     leader: Option<Peer>,
+    /// The history of the last leader found or, once that is pinned, of the first.
+    history: Option<BootstrapId>,
     voters: Vec<Member>,
     searched_at: Option<Instant>,
     leaderless_since: Option<Instant>,
@@ -73,7 +76,9 @@ pub(crate) struct Discovery {
     pub peers: Arc<Peers>,
     cache_path: Option<PathBuf>,
     /// The first cluster found. Replicas of any other bootstrap are ignored.
-    origin: OnceLock<u64>,
+    origin: Mutex<Option<u64>>,
+    foreign_leader_warning: Once,
+    pub(super) is_pinned: AtomicBool,
     routes: Mutex<HashMap<GroupId, Route>>,
 }
 
@@ -82,7 +87,9 @@ impl Discovery {
         let discovery = Self {
             peers,
             cache_path,
-            origin: OnceLock::new(),
+            origin: Mutex::default(),
+            foreign_leader_warning: Once::new(),
+            is_pinned: AtomicBool::new(false),
             routes: Mutex::default(),
         };
         match discovery
@@ -92,7 +99,7 @@ impl Discovery {
         {
             Ok(None) => return discovery,
             Ok(Some(cache)) => {
-                discovery.origin.get_or_init(|| cache.origin);
+                discovery.set_origin(cache.origin);
                 discovery.lock_route(GroupId::Cluster).voters = cache.voters;
             }
             Err(error) => tracing::warn!(%error, "ignoring the unreadable peer cache"),
@@ -142,7 +149,21 @@ impl Discovery {
     }
 
     pub(crate) fn get_origin(&self) -> Option<u64> {
-        self.origin.get().copied()
+        *self.origin.lock()
+    }
+
+    pub(crate) fn set_origin(&self, origin: u64) {
+        *self.origin.lock() = Some(origin);
+    }
+
+    pub(super) fn get_history(&self, group: GroupId) -> Option<BootstrapId> {
+        self.lock_route(group).history
+    }
+
+    /// Returns whether `history` is of this process's cluster, and no recovery has ended it.
+    pub(super) fn is_current(&self, group: GroupId, history: BootstrapId) -> bool {
+        (self.get_origin()).is_none_or(|origin| continues_origin(history.origin, origin))
+            && !self.peers.fences.is_superseded(group, history)
     }
 
     pub(super) fn forget_leader(&self, group: GroupId, leader: &Peer) {
@@ -176,12 +197,18 @@ impl Discovery {
             .filter(|_| is_same_outage)
             .unwrap_or(started_at);
         route.leaderless_since = found.is_none().then_some(outage_start);
+        if let Some((_, report)) = &found
+            && (route.history.is_none() || !self.is_pinned.load(Ordering::Acquire))
+        {
+            route.history = Some(report.bootstrap_id);
+        }
         route.leader = found.map(|(leader, _)| Peer::new(leader.name, leader.address));
         route.searched_at = Some(Instant::now());
     }
 
     async fn record_voters(&self, group: GroupId, report: &ReplicaReport) {
-        let origin = *self.origin.get_or_init(|| report.bootstrap_id.origin);
+        let origin = report.bootstrap_id.origin;
+        let previous_origin = self.origin.lock().replace(origin);
         let voters = collect_voters(&report.log.effective)
             .into_values()
             .sorted_by(|left, right| left.name.cmp(&right.name))
@@ -189,7 +216,7 @@ impl Discovery {
             .collect_vec();
         let previous_voters = std::mem::replace(&mut self.lock_route(group).voters, voters.clone());
         if group == GroupId::Cluster
-            && previous_voters != voters
+            && (previous_voters != voters || previous_origin != Some(origin))
             && let Some(path) = &self.cache_path
             && let Err(error) = write_file(path, &PeerCache { origin, voters }).await
         {
@@ -240,11 +267,19 @@ impl Discovery {
                     .collect();
                 continue;
             };
-            if self
-                .get_origin()
-                .is_some_and(|origin| origin != replica.bootstrap_id.origin)
-                || self.peers.fences.is_superseded(group, replica.bootstrap_id)
-            {
+            if !self.is_current(group, replica.bootstrap_id) {
+                if replica.log.last_log_id.is_some()
+                    && !self.peers.fences.is_superseded(group, replica.bootstrap_id)
+                {
+                    self.foreign_leader_warning.call_once(|| {
+                        tracing::error!(
+                            leader = report.member.name,
+                            "ignoring a second cluster with the same credentials; stop its \
+                             processes and empty their directories, then run `clast cluster \
+                             recover` if the first cluster has no quorum"
+                        );
+                    });
+                }
                 continue;
             }
             if replica.is_leader() {

@@ -56,6 +56,7 @@ impl RaftClient {
             let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await;
             let leader = leader.ok_or("no leader with a quorum was found")?;
             let request = Execute {
+                recovery_epoch: None,
                 group,
                 operation: Operation::Query,
             };

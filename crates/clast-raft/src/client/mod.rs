@@ -2,6 +2,8 @@
 
 mod discovery;
 mod failed_queries;
+mod history;
+mod lineage;
 pub(crate) mod restore;
 mod running_node;
 pub(crate) mod voters;
@@ -188,7 +190,11 @@ impl RaftClient {
             Operation::Watch { wait, .. } => wait,
             _ => Duration::ZERO,
         };
-        let request = Execute { group, operation };
+        let mut request = Execute {
+            group,
+            operation,
+            recovery_epoch: None,
+        };
         let start = Instant::now();
         let deadline = start + REQUEST_TIMEOUT;
         let mut last_error = None;
@@ -196,6 +202,8 @@ impl RaftClient {
             timeout_at(deadline, self.discovery.find_leader(group, MAX_ROUTE_AGE)).await
         {
             if let Some(leader) = leader {
+                let history = self.discovery.get_history(group);
+                request.recovery_epoch = history.map(|history| history.recovery_epoch);
                 match self
                     .call_leader(&leader, &request, body.clone(), deadline + wait)
                     .await

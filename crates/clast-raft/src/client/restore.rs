@@ -15,13 +15,14 @@ use itertools::Itertools;
 use openraft::LogIdOptionExt;
 use serde::Serialize;
 
+use super::lineage::{UNRECORDED_EPOCH_COUNT, choose_origin, find_latest_epoch};
 use super::{RaftClient, RaftError};
 use crate::GroupId;
 use crate::fences::FenceClaims;
 use crate::plan::cold_start::{Reports, has_running_quorum, plan_cold_start};
 use crate::protocol::{DescribeHost, FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
 use crate::replica::LEADER_LEASE;
-use crate::types::{BootstrapId, Member, collect_voters};
+use crate::types::{BootstrapId, Member, collect_voters, continues_origin};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(15);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -70,8 +71,9 @@ pub struct GroupAssessment {
 pub struct ClusterSurvey {
     client: RaftClient,
     hosts: BTreeMap<String, HostReport>,
-    /// The bootstrap that most nodes belong to.
+    /// The bootstrap that most nodes belong to, if any node knows its own.
     origin: Option<u64>,
+    tolerance: usize,
 }
 
 impl RaftClient {
@@ -80,8 +82,9 @@ impl RaftClient {
         std::iter::once(GroupId::Cluster).chain(self.list_catalog_groups())
     }
 
-    /// Asks the seeds, `known_nodes`, and every node that an answer names. Changes nothing.
-    pub async fn survey_cluster(&self, known_nodes: Vec<Peer>) -> ClusterSurvey {
+    /// Asks the seeds, `known_nodes`, and every node that an answer names. Changes nothing. Up to
+    /// `tolerance` nodes may lie.
+    pub async fn survey_cluster(&self, known_nodes: Vec<Peer>, tolerance: usize) -> ClusterSurvey {
         let peers = &self.discovery.peers;
         let mut targets = [peers.list_seeds(), known_nodes].concat();
         let (mut visited, mut hosts) = (HashSet::new(), BTreeMap::new());
@@ -99,7 +102,7 @@ impl RaftClient {
                 hosts.insert(report.member.name.clone(), report);
             }
         }
-        ClusterSurvey::new(self.clone(), hosts)
+        ClusterSurvey::new(self.clone(), hosts, tolerance)
     }
 
     /// A node whose certificate does not allow voting is not believed about replicas.
@@ -117,26 +120,29 @@ impl RaftClient {
 }
 
 impl ClusterSurvey {
-    fn new(client: RaftClient, mut hosts: BTreeMap<String, HostReport>) -> Self {
+    /// Omits the nodes of any other cluster, whose slot files would have the same names.
+    fn new(client: RaftClient, mut hosts: BTreeMap<String, HostReport>, tolerance: usize) -> Self {
         let origins = hosts.values().filter_map(|host| {
             let replica = host.replicas.values().next();
             (host.origin).or(replica.map(|replica| replica.bootstrap_id.origin))
         });
-        let counts = origins.counts().into_iter();
-        let origin = counts.max_by_key(|(_, count)| *count).map(|(id, _)| id);
-        for host in hosts.values_mut() {
+        let origin = choose_origin(origins, tolerance);
+        hosts.retain(|_, host| {
             (host.replicas).retain(|_, replica| Some(replica.bootstrap_id.origin) == origin);
-        }
+            (origin.zip(host.origin)).is_none_or(|(origin, own)| continues_origin(origin, own))
+        });
         Self {
             client,
             hosts,
             origin,
+            tolerance,
         }
     }
 
     /// Whether any node that answered has been part of a cluster.
     pub fn has_cluster(&self) -> bool {
-        self.origin.is_some()
+        let mut hosts = self.hosts.values();
+        self.origin.is_some() || hosts.any(|host| host.data_recovery_epoch.is_some())
     }
 
     /// Lists the nodes that answered, in name order.
@@ -150,14 +156,25 @@ impl ClusterSurvey {
         self.hosts.values().map(describe_host).collect()
     }
 
-    /// Returns a recovery epoch that no group has had.
-    pub fn get_next_epoch(&self) -> u32 {
+    /// Returns a recovery epoch that no fence, replica or slot file shows.
+    pub fn get_next_epoch(&self) -> Result<u32, RaftError> {
         let fences = &self.client.discovery.peers.fences;
-        let epochs = self
-            .client
-            .list_groups()
-            .map(|group| fences.get_epoch(group));
-        epochs.max().unwrap_or(0) + 1
+        let groups = self.client.list_groups();
+        let fenced_epoch = groups
+            .map(|group| fences.get_epoch(group))
+            .fold(0, u32::max);
+        let claims = self.hosts.iter().filter_map(|(name, host)| {
+            let replicas = host.replicas.values();
+            let epochs = replicas.map(|replica| replica.bootstrap_id.recovery_epoch);
+            Some((epochs.chain(host.data_recovery_epoch).max()?, name.as_str()))
+        });
+        let latest_epoch = find_latest_epoch(fenced_epoch, claims.collect(), self.tolerance)
+            .map_err(RaftError::Rejected)?;
+        let skipped_count = match (self.origin, fenced_epoch) {
+            (None, 0) => UNRECORDED_EPOCH_COUNT,
+            _ => 0,
+        };
+        Ok(latest_epoch.saturating_add(skipped_count + 1))
     }
 
     /// Decides whether `group` has a quorum, and names the source of a restore.
@@ -207,8 +224,11 @@ impl ClusterSurvey {
     ) -> Result<(), RaftError> {
         let is_lost = !self.has_lasting_leader(group).await
             && self.assess_group(group).quorum == QuorumState::Lost;
-        let origin = (self.origin.filter(|_| is_lost))
-            .ok_or_else(|| RaftError::Rejected(format!("group {group} has not lost its quorum")))?;
+        if !is_lost {
+            return Err(RaftError::Rejected(format!(
+                "group {group} has not lost its quorum"
+            )));
+        }
         let ticket = keys.sign_ticket(&FenceClaims {
             group,
             recovery_epoch,
@@ -228,7 +248,7 @@ impl ClusterSurvey {
         let request = RestoreGroup {
             group,
             bootstrap_id: BootstrapId {
-                origin,
+                origin: self.origin.unwrap_or(BootstrapId::REBUILT_ORIGIN),
                 recovery_epoch,
             },
             command,

@@ -2,7 +2,8 @@
 //!
 //! Only the voting seed with the smallest name creates a cluster, when every seed and enough
 //! nodes to hold a volume have answered that they have never seen one. A single process that has
-//! seen a cluster vetoes this, and a running cluster announces itself to its seeds.
+//! seen a cluster, or has a slot file or any other trace of one, vetoes this. A running cluster also
+//! announces itself to its seeds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,9 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a seed listens for an announcement before it may create a cluster.
 const MIN_UPTIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(3);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a node that knows of a cluster searches for its voters before the first warning.
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(2);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// The range of seconds after which a node refreshes its peer cache.
 const REFRESH_SECONDS: std::ops::Range<u64> = 120..240;
 
@@ -33,6 +37,7 @@ const PLAN_FILE: &str = "bootstrap";
 pub(super) async fn join_cluster(host: Arc<Host>) {
     let started_at = Instant::now();
     let discovery = &host.client.discovery;
+    let mut warning_time = started_at + FIRST_WARNING_DELAY;
     while discovery
         .find_leader(GroupId::Cluster, SEARCH_INTERVAL)
         .await
@@ -44,13 +49,33 @@ pub(super) async fn join_cluster(host: Arc<Host>) {
         {
             tracing::warn!(%error, "bootstrap failed");
         }
+        if !has_lost_cluster(&host) {
+            warning_time = Instant::now() + FIRST_WARNING_DELAY;
+        } else if Instant::now() >= warning_time {
+            warning_time += WARNING_INTERVAL;
+            tracing::warn!(
+                has_slot_files = host.config.data.recovery_epoch.is_some(),
+                "not creating a new cluster: slot files or other traces of an earlier one exist, but \
+                 its metadata was not found; start its voters or, if their raft directories are \
+                 lost, start every node and run `clast cluster recover`; to discard all data \
+                 instead, stop every process and empty every data directory and peer cache"
+            );
+        }
         sleep(SEARCH_INTERVAL).await;
     }
     loop {
         let interval = Duration::from_secs(rand::random_range(REFRESH_SECONDS));
         sleep(interval).await;
         discovery.find_leader(GroupId::Cluster, interval).await;
+        host.store_history().await;
     }
+}
+
+/// Returns whether a cluster has existed, and this node knows neither a replica nor a voter of it.
+fn has_lost_cluster(host: &Host) -> bool {
+    host.peers.has_seen_cluster()
+        && host.get_stored_replica(GroupId::Cluster).is_none()
+        && (host.client.discovery.list_voters(GroupId::Cluster)).is_empty()
 }
 
 /// Runs on the cluster group's leader.
@@ -122,7 +147,9 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
     let enlister = Enlister::new(
         host,
         GroupId::Cluster,
-        BootstrapId::from_origin(rand::random()),
+        BootstrapId::from_origin(rand::random_range(
+            BootstrapId::REBUILT_ORIGIN + 1..=u64::MAX,
+        )),
     );
     let voters = enlister
         .enlist_first_voters(&CandidateTable {

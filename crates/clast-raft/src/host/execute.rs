@@ -36,7 +36,7 @@ pub(super) async fn execute_operation(
     request: Execute,
     body: Bytes,
 ) -> Response {
-    let Execute { group, operation } = request;
+    let (group, operation) = (request.group, request.operation);
     if group != GroupId::Cluster && caller.role != Role::Gateway {
         return Err(Refusal::Rejected(format!(
             "only gateways may use group {group}"
@@ -52,6 +52,10 @@ pub(super) async fn execute_operation(
     }
     let min_index = match operation {
         Operation::Propose => {
+            let current_epoch = replica.bootstrap_id.recovery_epoch;
+            if (request.recovery_epoch).is_some_and(|epoch| epoch < current_epoch) {
+                return Err(Refusal::from_transient("the command precedes a recovery"));
+            }
             check_command_length(&body).map_err(Refusal::Rejected)?;
             // The copy returns the transport's buffer, which the log's tail would otherwise hold.
             let authorize = move || {

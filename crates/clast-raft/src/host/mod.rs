@@ -5,6 +5,7 @@ mod catalogs;
 mod enlistment;
 mod execute;
 mod handlers;
+mod history;
 mod leader;
 mod recovery;
 mod restore;
@@ -36,6 +37,9 @@ pub enum HostError {
     /// The directory or a replica in it cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// Two data directories were written by different clusters.
+    #[error("{} and {} name different clusters; remove one of their directories", .0.display(), .1.display())]
+    MixedHistories(PathBuf, PathBuf),
     /// The directory was created with another node's or cluster's bundle.
     #[error("{} belongs to node {name} of cluster {cluster_id}", directory.display())]
     ForeignDirectory {
@@ -94,11 +98,13 @@ impl RaftHost {
             config,
             peers,
             machines,
+            history: history::StoredHistory::default(),
             replicas: RwLock::default(),
             replica_set_lock: Mutex::default(),
             failure: SetOnce::new(),
             shutdown: CancellationToken::new(),
         }));
+        host.0.load_history().await?;
         host.0.open_replicas().await?;
         handlers::register_methods(&host.0, router);
         host.0.spawn_task(bootstrap::join_cluster(host.0.clone()));
@@ -157,6 +163,7 @@ struct Host {
     slot_count: usize,
     peers: Arc<Peers>,
     client: RaftClient,
+    history: history::StoredHistory,
     machines: Machines,
     replicas_directory: PathBuf,
     replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,

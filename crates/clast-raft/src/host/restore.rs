@@ -29,6 +29,7 @@ impl Host {
             member: self.member.clone(),
             may_vote: self.may_vote,
             origin: self.client.discovery.get_origin(),
+            data_recovery_epoch: self.config.data.recovery_epoch,
             fences: self.peers.fences.list_tickets(),
             replicas,
             contacts: self.peers.list_contacts(),
@@ -49,6 +50,7 @@ impl Host {
                 request.group
             )));
         }
+        self.store_history().await;
         if let Some(voter) = request.first_voter {
             self.client.discovery.add_voter(request.group, voter);
         }

@@ -190,6 +190,7 @@ impl Cluster {
             advertised_address: node.reservation.local_addr().unwrap(),
             seeds: self.seeds.clone(),
             may_bootstrap: true,
+            data: Default::default(),
             voter_count: VOTER_COUNT,
             timing: self.timing,
         };

@@ -174,8 +174,9 @@ pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
     measure_latency("Change of a volume and refresh", 200, async || {
         let id = ids[rand::random_range(..ids.len())];
         let offset = u64::from(rand::random::<u32>());
+        let volume = view.get_volume(id).expect("the ID is from this view");
         client
-            .release_ranges(id, RangeSet::from(vec![(offset, offset + 1)]))
+            .release_ranges(volume, RangeSet::from(vec![(offset, offset + 1)]))
             .await?;
         let view = watcher.refresh().await?;
         ensure!(

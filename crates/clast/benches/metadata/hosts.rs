@@ -75,6 +75,7 @@ impl Cluster {
                     advertised_address: address,
                     seeds: vec![seed],
                     may_bootstrap: true,
+                    data: Default::default(),
                     voter_count: options.voters.into(),
                     timing: Timing {
                         retained_entry_count: RETAINED_ENTRY_COUNT,

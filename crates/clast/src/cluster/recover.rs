@@ -29,7 +29,7 @@ pub struct RecoverArguments {
     /// Carry out the recovery. Without this option, the command only shows what it would do
     #[arg(long)]
     apply: bool,
-    /// Resume service even if some data cannot be recovered from the reachable nodes
+    /// Resume service even if some data cannot be recovered from the reachable nodes. Nothing of it is deleted, and it becomes readable if its holders return
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
     /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state
@@ -170,6 +170,12 @@ impl Report for RecoveryReport {
             writeln!(
                 output,
                 "Unreadable range\tvolume {volume}, offsets {start}..{end}; it may hold manifests"
+            )?;
+        }
+        for volume in &self.unreconciled_volumes {
+            writeln!(
+                output,
+                "Unreconciled volume\t{volume}; it is kept as it is until its holders return"
             )?;
         }
         if losses.is_empty() {

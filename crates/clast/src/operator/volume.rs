@@ -96,6 +96,12 @@ impl Report for Vec<VolumeReport> {
 impl Report for VolumeReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         write_summaries(output, std::slice::from_ref(self))?;
+        if self.is_unreconciled {
+            writeln!(
+                output,
+                "\nUnreconciled: kept as it is until the files that a recovery could not reach return."
+            )?;
+        }
         writeln!(output, "\nSLOT\tGROUP\tSITE\tNODE\tSTATE\tCOEFFICIENTS")?;
         for (index, slot) in self.slots.iter().enumerate() {
             writeln!(

@@ -1,6 +1,8 @@
 //! `clast cluster recover`, after most voters of a group have lost their replicas.
 
 mod bucket_names;
+mod histories;
+mod returning_holders;
 
 use std::collections::BTreeSet;
 use std::fs;

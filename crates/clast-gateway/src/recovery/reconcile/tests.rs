@@ -19,6 +19,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     let files = entry.iter_slots().map(|(index, slot)| VerifiedFile {
         node: slot.node,
         tag_key_id: None,
+        witnessed_length: Some(runs.last().map_or(0, |(_, range)| range.end)),
         id: entry.get_slot_file(index),
         row: entry.matrix.row(index.as_usize()).to_vec(),
         runs: Vec::from_iter(
@@ -28,6 +29,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     });
     Evidence {
         profile: PROFILE,
+        format: FormatVersion::LATEST,
         id: entry.id,
         template_matrix: None,
         files: files.collect(),
@@ -58,21 +60,37 @@ fn old_disk_neither_shortens_the_volume_nor_keeps_its_overwritten_tail() {
 }
 
 #[test]
-fn undecodable_tail_is_doubtful_only_if_most_files_have_it() {
+fn undecodable_tail_is_kept_if_absent_files_can_complete_it_and_reported_if_most_have_it() {
     let mut evidence = create_evidence(&[(1, 0..200)]);
     for index in [0, 1, 3] {
         evidence.files[index].runs[0].1.end = 250;
     }
-    let reconciled = evidence.reconcile_volume().unwrap();
-    assert_eq!(
-        (reconciled.volume.committed_length, reconciled.doubtful_tail),
-        (200, None)
-    );
-    evidence.files.truncate(5);
-    assert_eq!(
-        evidence.reconcile_volume().unwrap().doubtful_tail,
-        Some(200..250)
-    );
+    for (file_count, length, is_provisional, unexplained) in [
+        (9, 200, false, vec![]),
+        (7, 200, true, vec![]),
+        (5, 250, true, vec![(200, 250)]),
+    ] {
+        evidence.files.truncate(file_count);
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(reconciled.volume.committed_length, length);
+        assert_eq!(reconciled.is_provisional, is_provisional);
+        assert_eq!(list_bounds(&reconciled.unexplained_holes), unexplained);
+    }
+}
+
+#[test]
+fn volume_is_empty_only_if_more_files_than_the_tolerance_witness_it() {
+    let mut evidence = create_evidence(&[]);
+    Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
+    for witness_count in (0..PROFILE.slot_count()).rev() {
+        evidence.files[witness_count].witnessed_length = None;
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(
+            reconciled.is_provisional,
+            witness_count <= PROFILE.tolerance()
+        );
+        assert!(reconciled.volume.slots.iter().all(Slot::is_intact));
+    }
 }
 
 #[test]
@@ -104,18 +122,22 @@ fn unreachable_holder_stays_active_only_if_the_volume_has_not_grown() {
 }
 
 #[test]
-fn range_that_no_file_has_is_a_hole() {
-    let reconciled = create_evidence(&[(1, 0..150), (1, 200..300)])
-        .reconcile_volume()
-        .unwrap();
-    assert_eq!(list_bounds(&reconciled.holes), [(150, 200)]);
-    assert!(reconciled.volume.released.is_empty());
+fn hole_is_releasable_only_if_absent_files_cannot_fill_it() {
+    let mut evidence = create_evidence(&[(1, 0..150), (1, 200..300)]);
+    for (file_count, releasable) in [(9, vec![(150, 200)]), (6, vec![(150, 200)]), (4, vec![])] {
+        evidence.files.truncate(file_count);
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert!(reconciled.holes.undecodable.covers(&(150..200)));
+        assert_eq!(reconciled.is_provisional, releasable.is_empty());
+        assert_eq!(list_bounds(&reconciled.holes.releasable), releasable);
+        assert!(reconciled.volume.released.is_empty());
+    }
 }
 
 #[test]
-fn unknown_volume_is_recovered_exactly_if_its_files_have_full_rank() {
+fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
     let complete = create_evidence(&[(1, 0..100)]);
-    for mask in 0..1_u32 << PROFILE.slot_count() {
+    for mask in 1..1_u32 << PROFILE.slot_count() {
         let has_file = |SlotIndex(slot)| mask & (1 << slot) != 0;
         let mut files = complete.files.clone();
         files.retain(|file| has_file(file.id.slot));
@@ -127,15 +149,42 @@ fn unknown_volume_is_recovered_exactly_if_its_files_have_full_rank() {
             listed_nodes: Arc::default(),
             ..complete
         };
-        let reconciled = evidence.reconcile_volume();
-        assert_eq!(reconciled.is_some(), rank == 4, "files {mask:#b}");
-        if let Some(Reconciled { volume, .. }) = reconciled {
-            certify(PROFILE, &volume.matrix).unwrap();
-            assert!(
-                volume
-                    .iter_slots()
-                    .all(|(index, slot)| slot.is_intact() == has_file(index))
-            );
-        }
+        let Reconciled {
+            volume,
+            is_decodable,
+            is_provisional,
+            ..
+        } = evidence.reconcile_volume().unwrap();
+        assert_eq!(
+            (is_decodable, is_provisional),
+            (rank == 4, rank < 4),
+            "files {mask:#b}"
+        );
+        certify(PROFILE, &volume.matrix).unwrap();
+        assert!(
+            volume
+                .iter_slots()
+                .all(|(index, slot)| slot.is_intact() == has_file(index))
+        );
+    }
+}
+
+#[test]
+fn superseded_files_that_fill_a_hole_are_retained_whether_reachable_or_not() {
+    let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
+    for index in [0, 1, 3, 6] {
+        let mut superseded = evidence.files[index].clone();
+        superseded.id.generation.0 += 20;
+        superseded.runs = vec![(WriteEpoch(1), 0..70)];
+        evidence.files.push(superseded);
+    }
+    for (file_count, undecodable) in [(13, vec![]), (9, vec![(40, 60)])] {
+        evidence.files.truncate(file_count);
+        let Reconciled { volume, holes, .. } = evidence.reconcile_volume().unwrap();
+        assert_eq!(list_bounds(&holes.undecodable), undecodable);
+        assert!(holes.releasable.is_empty());
+        assert_eq!(volume.retained_files.len(), 4);
+        assert_eq!(list_bounds(&volume.retained_files[0].ranges), [(40, 60)]);
+        evidence.entry = Some(Arc::new(volume));
     }
 }

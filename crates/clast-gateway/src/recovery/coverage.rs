@@ -1,0 +1,100 @@
+//! Classifies the offsets of a volume by the slots that have them and those that are known not to.
+//!
+//! A slot without a reachable file may have any record, so nothing is given up on its account.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use clast_codec::{Matrix, Profile, RankTracker};
+use clast_planner::RangeSet;
+
+/// What the reachable files of one slot show.
+#[derive(Clone, Default)]
+pub(super) struct SlotCoverage {
+    /// The records of the file that becomes the slot, and of those that are retained with it.
+    pub chosen: RangeSet,
+    /// The records of any of its files.
+    pub present: RangeSet,
+    /// The ranges for which the entry retains a file that is unreachable.
+    pub retained: RangeSet,
+    /// Below this offset, no unreachable file of the slot has any other record.
+    /// `None` if no file bears witness to the volume's length.
+    pub witnessed_length: Option<u64>,
+}
+
+/// The offsets of a volume, by what can be done with them.
+#[derive(Default)]
+pub(super) struct Coverage {
+    pub decodable: RangeSet,
+    /// Undecodable, and missing from so few slots that no release explains it.
+    pub unexplained: RangeSet,
+    /// Undecodable, even if every unreachable file returns.
+    pub irrecoverable: RangeSet,
+    /// The end of the last undecodable record that most files have.
+    pub probable_length: u64,
+    /// The end of the last record that may have been committed and may become decodable.
+    pub possible_length: u64,
+}
+
+pub(super) fn has_full_rank<'a>(profile: Profile, rows: impl Iterator<Item = &'a [u8]>) -> bool {
+    let mut tracker = RankTracker::new(profile.symbol_count());
+    rows.filter(|row| tracker.insert(row)).count() == profile.symbol_count()
+}
+
+/// Whether a record that `missing_count` of `file_count` files lack was probably committed. By I2,
+/// all of those files would have to be stale or forged.
+pub(super) fn may_be_committed(profile: Profile, missing_count: usize, file_count: usize) -> bool {
+    missing_count <= profile.tolerance() && 2 * missing_count < file_count
+}
+
+impl Coverage {
+    pub(super) fn new(profile: Profile, matrix: &Matrix, slots: &[SlotCoverage]) -> Self {
+        let ranges = (slots.iter())
+            .flat_map(|slot| [&slot.chosen, &slot.present, &slot.retained])
+            .flat_map(RangeSet::iter);
+        let mut boundaries = BTreeSet::from([0, u64::MAX]);
+        boundaries.extend(ranges.flat_map(|range| [range.start, range.end]));
+        boundaries.extend(slots.iter().filter_map(|slot| slot.witnessed_length));
+        let mut coverage = Self::default();
+        for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
+            coverage.add_range(profile, matrix, slots, start..end);
+        }
+        coverage
+    }
+
+    /// No slot changes within `range`.
+    fn add_range(
+        &mut self,
+        profile: Profile,
+        matrix: &Matrix,
+        slots: &[SlotCoverage],
+        range: Range<u64>,
+    ) {
+        let Range { start, end } = range;
+        let can_decode = |is_usable: &dyn Fn(&SlotCoverage) -> bool| {
+            let usable = (0..slots.len()).filter(|&index| is_usable(&slots[index]));
+            has_full_rank(profile, usable.map(|index| matrix.row(index)))
+        };
+        if can_decode(&|slot| slot.chosen.contains(start)) {
+            return self.decodable.insert(range);
+        }
+        let is_present = |slot: &SlotCoverage| slot.present.contains(start);
+        let is_missing = |slot: &SlotCoverage| {
+            !is_present(slot) && !slot.retained.contains(start) && slot.witnessed_length.is_some()
+        };
+        let present_count = slots.iter().filter(|slot| is_present(slot)).count();
+        let missing_count = slots.iter().filter(|slot| is_missing(slot)).count();
+        let is_unexplained = missing_count <= profile.tolerance();
+        if may_be_committed(profile, missing_count, missing_count + present_count) {
+            self.probable_length = end;
+        }
+        if is_unexplained || (present_count > 0 && can_decode(&|slot| !is_missing(slot))) {
+            self.possible_length = end;
+        }
+        if is_unexplained {
+            self.unexplained.insert(range);
+        } else if !can_decode(&|slot| !is_missing(slot) || slot.witnessed_length < Some(end)) {
+            self.irrecoverable.insert(range);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Finds the volumes that a recovery could not read in full, and notices when their files return.
+//!
+//! It runs in every serving gateway, and covers unreconciled volumes and those of a lost history that
+//! the volume table lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::ClusterView;
+use clast_node::protocol::SlotHeader;
+use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
+use clast_rpc::FormatVersion;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::time::{Instant, sleep};
+
+use super::adoption::adopt_files;
+use super::slot_files::{collect_evidence, get_witnessed_length, iter_live_nodes, list_slot_files};
+use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
+use crate::context::{Context, is_assigned};
+use crate::read::Reader;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A volume is tried again although no file has returned, because an audit or a read may have
+/// failed. The delay starts at the minimum and doubles.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_hours(7 * 24);
+
+/// Starts the background task.
+pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader) {
+    let mut reconciler = Reconciler {
+        context: context.clone(),
+        reader,
+        view: Arc::default(),
+        node_revisions: BTreeMap::new(),
+        candidates: BTreeMap::new(),
+    };
+    context.spawn(async move {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if reconciler.context.rpc.get_active_format() >= FormatVersion::V2 {
+                reconciler.update_view();
+                reconciler.find_returned_files().await;
+                reconciler.reconcile_due_volumes().await;
+            }
+        }
+    });
+}
+
+struct Reconciler {
+    context: Arc<Context>,
+    reader: Reader,
+    view: Arc<ClusterView>,
+    /// The revision of each node's entry when its files were last listed. A restart raises it.
+    node_revisions: BTreeMap<NodeId, u64>,
+    candidates: BTreeMap<VolumeId, Candidate>,
+}
+
+/// A volume of this gateway that awaits reconciliation.
+#[derive(Default)]
+struct Candidate {
+    seen_files: BTreeSet<(NodeId, SlotFileId, Option<u64>)>,
+    /// The time and the delay of the next attempt, or `None` if it is due.
+    retry: Option<(Instant, Duration)>,
+}
+
+fn is_candidate(context: &Context, view: &ClusterView, id: VolumeId) -> bool {
+    let is_of_lost_history = id.get_recovery_epoch() < view.next_generation().get_recovery_epoch();
+    (view.get_volume(id)).map_or(is_of_lost_history, |volume| volume.is_unreconciled())
+        && is_assigned(context, view, id.0)
+}
+
+impl Reconciler {
+    fn update_view(&mut self) {
+        let (context, view) = (&self.context, self.context.cluster.get_view());
+        if !view.live_gateways().eq(self.view.live_gateways()) {
+            self.view = Arc::default();
+            self.node_revisions.clear();
+        }
+        self.candidates
+            .retain(|&id, _| is_candidate(context, &view, id));
+        for id in view.diff_volumes(&self.view) {
+            if is_candidate(context, &view, id) {
+                self.candidates.entry(id).or_default();
+            }
+        }
+        self.view = view;
+    }
+
+    async fn find_returned_files(&mut self) {
+        let (context, view) = (self.context.clone(), self.view.clone());
+        if self.candidates.is_empty() && view.next_generation().get_recovery_epoch() == 0 {
+            return;
+        }
+        (self.node_revisions).retain(|&id, revision| {
+            (view.topology().get_node(id)).is_some_and(|node| node.revision == *revision)
+        });
+        let mut nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+        nodes.retain(|node| !self.node_revisions.contains_key(&node.id));
+        let is_selected = |id| is_candidate(&context, &view, id);
+        let listing = list_slot_files(&context, nodes.clone(), &is_selected).await;
+        nodes.retain(|node| listing.nodes.contains(&node.id));
+        (self.node_revisions).extend(nodes.iter().map(|node| (node.id, node.revision)));
+        for (id, headers) in listing.headers {
+            self.candidates.entry(id).or_default().add_files(&headers);
+        }
+    }
+
+    async fn reconcile_due_volumes(&mut self) {
+        let (context, reader, view) = (&self.context, &self.reader, &self.view);
+        let due_ids = BTreeSet::from_iter(self.candidates.iter().filter_map(|(&id, candidate)| {
+            (candidate
+                .retry
+                .is_none_or(|(time, _)| time <= Instant::now()))
+            .then_some(id)
+        }));
+        if due_ids.is_empty() {
+            return;
+        }
+        let nodes = iter_live_nodes(view.topology()).collect();
+        let mut listing = list_slot_files(context, nodes, &|id| due_ids.contains(&id)).await;
+        let (listed_nodes, mut attempts) = (&Arc::new(listing.nodes), Vec::new());
+        for (&id, candidate) in &mut self.candidates {
+            if due_ids.contains(&id) {
+                let headers = listing.headers.remove(&id).unwrap_or_default();
+                let attempt = async move {
+                    candidate.add_files(&headers);
+                    let evidence =
+                        collect_evidence(context, view, id, &headers, listed_nodes).await;
+                    if let Err(error) = adopt_files(context, reader, &evidence).await {
+                        tracing::warn!(volume = %id, %error, "reconciliation will be retried");
+                    }
+                    candidate.schedule_retry();
+                };
+                attempts.push(attempt.boxed());
+            }
+        }
+        (stream::iter(attempts).buffer_unordered(MAX_CONCURRENT_VOLUME_COUNT))
+            .count()
+            .await;
+    }
+}
+
+impl Candidate {
+    /// Makes the volume due if one of `headers` is new and is not the work of a repair.
+    fn add_files(&mut self, headers: &[(&Node, SlotHeader)]) {
+        for (node, header) in headers {
+            let length = get_witnessed_length(header);
+            if length.is_some() && self.seen_files.insert((node.id, header.slot_file, length)) {
+                self.retry = None;
+            }
+        }
+    }
+
+    fn schedule_retry(&mut self) {
+        let delay =
+            (self.retry).map_or(MIN_RETRY_DELAY, |(_, delay)| MAX_RETRY_DELAY.min(2 * delay));
+        self.retry = Some((Instant::now() + delay, delay));
+    }
+}

@@ -1,0 +1,46 @@
+//! Decides which write epoch owns each offset of a volume. No I/O.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use clast_planner::{RangeSet, Volume, WriteEpoch};
+
+/// Consecutive records of one write epoch.
+pub(super) type Run = (WriteEpoch, Range<u64>);
+
+pub(super) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
+    let get_run =
+        |&(epoch, _): &(WriteEpoch, u64)| Some((epoch, volume.get_committed_range(epoch)?));
+    let runs = volume.write_epochs.iter().filter_map(get_run);
+    runs.filter(|(_, range)| !range.is_empty()).collect()
+}
+
+/// Returns the offsets at which each write epoch is final. A later epoch's first record shows a
+/// reopen at or before it, which discarded the tails of the earlier ones.
+pub(super) fn compute_epoch_extents<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+) -> BTreeMap<WriteEpoch, Range<u64>> {
+    let mut starts = BTreeMap::new();
+    for (epoch, range) in runs {
+        let start = starts.entry(*epoch).or_insert(range.start);
+        *start = range.start.min(*start);
+    }
+    let (mut extents, mut end) = (BTreeMap::new(), u64::MAX);
+    for (epoch, start) in starts.into_iter().rev() {
+        if start < end {
+            extents.insert(epoch, start..end);
+            end = start;
+        }
+    }
+    extents
+}
+
+pub(super) fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
+    let mut ranges = RangeSet::default();
+    for (epoch, range) in runs {
+        if let Some(extent) = extents.get(epoch) {
+            ranges.insert(range.start..range.end.min(extent.end));
+        }
+    }
+    ranges
+}

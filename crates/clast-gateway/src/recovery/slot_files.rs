@@ -1,0 +1,202 @@
+//! Lists the slot files of nodes, and establishes which records each one holds.
+//!
+//! A file that has exactly the generation, length and write epoch of an intact slot is taken as it
+//! is, as after a restart. Every other file is scanned and audited, so the work grows with what the
+//! volume table missed and not with the size of the archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_codec::Matrix;
+use clast_metadata::ClusterView;
+use clast_node::protocol::{
+    ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
+};
+use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId};
+use clast_rpc::{CallError, Payload};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::RETRY_DELAY;
+use super::reconcile::{Evidence, VerifiedFile};
+use super::runs::list_committed_runs;
+use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
+use crate::context::{Context, get_peer};
+
+pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the requests that a node can cause by claiming a long file.
+const MAX_SLOT_LENGTH: u64 = 1 << 42;
+
+/// The slot files that the live nodes claim to have.
+#[derive(Default)]
+pub(super) struct Listing<'a> {
+    pub headers: BTreeMap<VolumeId, Vec<(&'a Node, SlotHeader)>>,
+    /// The nodes that answered.
+    pub nodes: BTreeSet<NodeId>,
+}
+
+pub(super) fn iter_live_nodes(topology: &Topology) -> impl Iterator<Item = &Node> {
+    (topology.nodes()).filter(|node| node.is_up() && node.membership != Membership::Removed)
+}
+
+/// Lists the files of `nodes` that belong to a volume which `is_selected`.
+pub(super) async fn list_slot_files<'a>(
+    context: &Context,
+    nodes: Vec<&'a Node>,
+    is_selected: &(dyn Fn(VolumeId) -> bool + Sync),
+) -> Listing<'a> {
+    let mut calls = Vec::new();
+    for node in nodes {
+        calls.push(async move {
+            let mut headers = list_headers(context, node).await?;
+            headers.retain(|header| is_selected(header.slot_file.volume));
+            headers.shrink_to_fit();
+            Some((node, headers))
+        });
+    }
+    let mut listing = Listing::default();
+    for (node, headers) in join_all(calls).await.into_iter().flatten() {
+        listing.nodes.insert(node.id);
+        for header in headers {
+            let files = listing.headers.entry(header.slot_file.volume).or_default();
+            files.push((node, header));
+        }
+    }
+    listing
+}
+
+/// Waits for a node that started during the outage to register and finish its restart check.
+async fn list_headers(context: &Context, node: &Node) -> Option<Vec<SlotHeader>> {
+    let (peer, deadline) = (get_peer(node), Instant::now() + NODE_TIMEOUT);
+    loop {
+        match context
+            .rpc
+            .call(&peer, &ListSlotHeaders, Payload::empty(), NODE_TIMEOUT)
+            .await
+        {
+            Err(CallError::Remote(SlotError::NotReady)) if Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            result => return result.ok().map(|(headers, _)| headers),
+        }
+    }
+}
+
+/// Returns the entry of volume `id`, and its files among `headers` that match it or pass an audit.
+pub(super) async fn collect_evidence(
+    context: &Context,
+    view: &ClusterView,
+    id: VolumeId,
+    headers: &[(&Node, SlotHeader)],
+    listed_nodes: &Arc<BTreeSet<NodeId>>,
+) -> Evidence {
+    let entry = view.get_volume(id);
+    let (mut files, mut audits) = (Vec::new(), Vec::new());
+    for (node, header) in headers {
+        match entry.and_then(|entry| match_entry(entry, node.id, header)) {
+            Some(file) => files.push(file),
+            None => audits.push(audit_file(context, node, header)),
+        }
+    }
+    files.extend(join_all(audits).await.into_iter().flatten());
+    // A volume has one key, so records of an older one were forged after that key had leaked.
+    let tag_key_id = files.iter().filter_map(|file| file.tag_key_id).max();
+    files.retain(|file| file.tag_key_id.is_none() || file.tag_key_id == tag_key_id);
+    Evidence {
+        profile: context.profile,
+        format: context.rpc.get_active_format(),
+        id,
+        entry: entry.cloned(),
+        template_matrix: view.template_matrix().cloned(),
+        files,
+        listed_nodes: listed_nodes.clone(),
+    }
+}
+
+pub(super) fn get_witnessed_length(header: &SlotHeader) -> Option<u64> {
+    (!header.write_epoch.is_reserved()).then_some(header.length)
+}
+
+/// Returns what `entry` says of a file that is exactly as `entry` expects.
+fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<VerifiedFile> {
+    let id = header.slot_file;
+    let slot = entry.slots.get(id.slot.as_usize())?;
+    let is_expected = header.length > 0
+        && slot.is_intact()
+        && (slot.node, slot.generation) == (node, id.generation)
+        && header.length == entry.committed_length
+        && entry.get_write_epoch_at(header.length - 1) <= Some(header.write_epoch)
+        && header.write_epoch <= entry.current_write_epoch();
+    is_expected.then(|| VerifiedFile {
+        node,
+        id,
+        row: entry.matrix.row(id.slot.as_usize()).to_vec(),
+        runs: list_committed_runs(entry),
+        witnessed_length: get_witnessed_length(header),
+        tag_key_id: None,
+    })
+}
+
+/// Asks `node` what a file holds and makes it prove that. Returns `None` if it fails to.
+async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Option<VerifiedFile> {
+    let (peer, slot_file) = (get_peer(node), header.slot_file);
+    let mut file = VerifiedFile {
+        node: node.id,
+        id: slot_file,
+        row: Vec::new(),
+        runs: Vec::new(),
+        witnessed_length: get_witnessed_length(header),
+        tag_key_id: None,
+    };
+    let mut volume = Volume::new(slot_file.volume, Arc::new(Matrix::zero(0, 0)), Vec::new());
+    let mut offset = 0;
+    while offset < header.length.min(MAX_SLOT_LENGTH) {
+        let request = SurveySlot { slot_file, offset };
+        let call = context
+            .rpc
+            .call(&peer, &request, Payload::empty(), NODE_TIMEOUT);
+        let (survey, _) = call.await.ok()?;
+        offset = survey.end.max(offset + SURVEY_WINDOW_LENGTH);
+        if file.row.is_empty() {
+            file.row = survey.row;
+        }
+        for (write_epoch, range) in survey.runs {
+            if file.row.len() != context.profile.symbol_count()
+                || file.row.iter().all(|&weight| weight == 0)
+            {
+                // Zero payloads and tags are valid for the zero row, so its audit proves nothing.
+                return None;
+            }
+            volume.write_epochs = vec![(write_epoch, 0)];
+            let subject = AuditSubject {
+                peer: peer.clone(),
+                slot_file,
+                row: &file.row,
+                volume: &volume,
+            };
+            let (mut start, mut valid) = (range.start, RangeSet::default());
+            while start < range.end {
+                let audit = audit_batch(
+                    context,
+                    &subject,
+                    start..range.end,
+                    SURVEY_WINDOW_LENGTH,
+                    AUDIT_TIMEOUT,
+                );
+                let (outcome, _) = audit.await.ok()?;
+                let key_id = outcome.records.first().map(|record| record.key_id);
+                file.tag_key_id = file.tag_key_id.into_iter().chain(key_id).min();
+                valid.insert(start..outcome.end);
+                outcome
+                    .damaged
+                    .into_iter()
+                    .for_each(|damaged| valid.remove(damaged));
+                start = outcome.end;
+            }
+            file.runs
+                .extend(valid.iter().map(|range| (write_epoch, range)));
+        }
+    }
+    Some(file)
+}

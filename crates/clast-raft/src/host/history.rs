@@ -1,0 +1,117 @@
+//! The `history` file of each data directory: which cluster wrote the data, and the fences of its
+//! recoveries.
+//!
+//! It is outside the Raft directory so that it lasts as long as the data. It vetoes a bootstrap,
+//! keeps the node out of any other cluster, and lets a recovery choose an epoch that is unused.
+
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Host, HostError, RaftHost};
+use crate::fences::FenceTicket;
+use crate::storage::{read_file, write_file};
+use crate::types::{BootstrapId, continues_origin};
+
+const HISTORY_FILE: &str = "history";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct HistoryRecord {
+    /// The [`BootstrapId::origin`] of the cluster that the node has joined, twice, so that damage
+    /// cannot turn it into that of another cluster.
+    origins: Option<(u64, u64)>,
+    fences: Vec<FenceTicket>,
+}
+
+/// What the `history` files of a node hold.
+#[derive(Default)]
+pub(super) struct StoredHistory {
+    origin: Mutex<Option<u64>>,
+    /// The record that this process last wrote to every file.
+    written_record: tokio::sync::Mutex<Option<HistoryRecord>>,
+}
+
+impl StoredHistory {
+    pub(super) fn get_origin(&self) -> Option<u64> {
+        *self.origin.lock()
+    }
+}
+
+impl RaftHost {
+    /// Returns whether the node's data is known to belong to the cluster that the client has found:
+    /// there is none, a `history` file says so, or a recovery has taken it over.
+    pub fn is_data_of_cluster(&self) -> bool {
+        let host = &self.0;
+        host.config.data.recovery_epoch.is_none()
+            || host.history.get_origin().is_some()
+            || (host.client.get_history()).is_some_and(|history| history.recovery_epoch > 0)
+    }
+
+    /// Records that the node's data belongs to the cluster that the client has found.
+    pub async fn record_membership(&self) {
+        *self.0.history.origin.lock() = self.0.client.discovery.get_origin();
+        self.0.store_history().await;
+    }
+}
+
+impl Host {
+    fn list_history_paths(&self) -> Vec<PathBuf> {
+        let directories = self.config.data.directories.iter();
+        directories.map(|path| path.join(HISTORY_FILE)).collect()
+    }
+
+    /// Reads the `history` files. Their origin overrides that of the peer cache.
+    pub(super) async fn load_history(&self) -> Result<(), HostError> {
+        let mut origins = Vec::new();
+        for path in self.list_history_paths() {
+            match read_file::<HistoryRecord>(&path) {
+                Ok(None) => continue,
+                Ok(Some(record)) => {
+                    self.peers.fences.receive_tickets(record.fences).await;
+                    let intact = record.origins.filter(|(first, second)| first == second);
+                    origins.extend(intact.map(|(origin, _)| (origin, path)));
+                }
+                Err(error) => tracing::warn!(%error, "ignoring an unreadable history file"),
+            }
+            self.peers.mark_cluster_seen();
+        }
+        if self.config.data.recovery_epoch.is_some()
+            || !self.peers.fences.list_tickets().is_empty()
+            || !self.tombstones.read().is_empty()
+        {
+            self.peers.mark_cluster_seen();
+        }
+        origins.sort_by_key(|&(origin, _)| origin == BootstrapId::REBUILT_ORIGIN);
+        let Some((origin, path)) = origins.pop() else {
+            return Ok(());
+        };
+        origins.retain(|&(earlier, _)| !continues_origin(origin, earlier));
+        if let Some((_, other_path)) = origins.pop() {
+            return Err(HostError::MixedHistories(path, other_path));
+        }
+        *self.history.origin.lock() = Some(origin);
+        self.client.discovery.set_origin(origin);
+        Ok(())
+    }
+
+    /// Brings the `history` files up to date. The next call repeats a write that fails.
+    pub(super) async fn store_history(&self) {
+        let mut written_record = self.history.written_record.lock().await;
+        let record = HistoryRecord {
+            origins: self.history.get_origin().map(|origin| (origin, origin)),
+            fences: self.peers.fences.list_tickets(),
+        };
+        if written_record.as_ref() == Some(&record) {
+            return;
+        }
+        let mut is_complete = true;
+        for path in self.list_history_paths() {
+            if let Err(error) = write_file(&path, &record).await {
+                tracing::warn!(%error, "cannot write a history file");
+                is_complete = false;
+            }
+        }
+        *written_record = is_complete.then_some(record);
+    }
+}

@@ -1,0 +1,159 @@
+//! Data that `--accept-data-loss` gave up becomes readable when its holders return.
+
+use clast_gateway::status::VolumeReport;
+
+use super::histories::{RaftBackup, lose_metadata};
+use super::*;
+use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
+
+const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
+
+async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
+    cluster.run_dev("start", nodes);
+    wait_for_nodes(cluster).await;
+    run_recovery(cluster, &["--apply", "--accept-data-loss"])
+}
+
+/// Waits until `bucket` lists exactly the objects `indices` and every volume is whole again.
+async fn wait_until_adopted(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
+    let client = cluster.create_client(0);
+    wait_until(
+        "every key is listed and every volume is reconciled",
+        async || {
+            let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+            let listing = client.list_objects(bucket, "").await;
+            listing.is_ok_and(|objects| objects.len() == indices.clone().count())
+                && (volumes.iter())
+                    .all(|volume| !volume.is_unreconciled || volume.committed_length == 0)
+        },
+    )
+    .await;
+    verify_objects(cluster, bucket, indices).await;
+    cluster.wait_until_repaired().await;
+}
+
+#[tokio::test]
+async fn unreadable_volumes_return_with_their_keys_after_a_recovery_from_a_stale_survivor() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let nodes = list_running_nodes(&cluster);
+    let backup = RaftBackup::create(&cluster, "node-0");
+    put_objects(&cluster, BUCKET, 4..30).await;
+    backup.restore_as_only_survivor(&cluster, "");
+    let report = accept_data_loss(&cluster, &nodes[..3]).await;
+    assert!(report["object_count"].as_u64() <= Some(4), "{report}");
+    assert!(
+        report["losses"]["unreadable_volumes"][2].is_u64(),
+        "{report}"
+    );
+
+    cluster.run_dev("start", &nodes[3..]);
+    put_objects(&cluster, BUCKET, 30..34).await;
+    wait_until_adopted(&cluster, BUCKET, 0..34).await;
+}
+
+#[tokio::test]
+async fn keys_return_after_a_recovery_of_their_shard_alone() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let nodes = list_running_nodes(&cluster);
+    cluster.run_dev("kill", &nodes);
+    delete_replicas(&cluster, &nodes, "catalog");
+    rename_directories(&cluster, &nodes[3..], "volumes", "unmounted");
+    assert_eq!(accept_data_loss(&cluster, &nodes).await["object_count"], 0);
+
+    remount_volumes(&cluster, &nodes[3..]);
+    wait_until_adopted(&cluster, BUCKET, 0..4).await;
+}
+
+#[tokio::test]
+async fn volumes_that_no_reachable_node_knew_return_without_replacing_a_later_write() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let (nodes, client) = (list_running_nodes(&cluster), cluster.create_client(0));
+    cluster.run_command(&["cluster", "rotate-tag-key"]);
+    client.create_bucket("late").await.unwrap();
+    put_objects(&cluster, "late", 4..8).await;
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    rename_directories(&cluster, &nodes, "volumes", "unmounted");
+    assert_eq!(accept_data_loss(&cluster, &nodes).await["object_count"], 0);
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_until("key 0 is written again", async || {
+        client.create_bucket(BUCKET).await.ok();
+        client.put_object(BUCKET, "0", "other".into()).await.is_ok()
+    })
+    .await;
+
+    remount_volumes(&cluster, &nodes);
+    wait_until("the old keys are listed", async || {
+        (client.list_objects(BUCKET, "").await).is_ok_and(|objects| objects.len() == 4)
+    })
+    .await;
+    wait_until_adopted(&cluster, "late", 4..8).await;
+    assert_eq!(client.get_object(BUCKET, "0").await.unwrap(), "other");
+
+    // The volume of the later write has an older tag key than the volumes before it.
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    let report = accept_data_loss(&cluster, &nodes).await;
+    assert_eq!(
+        report["losses"]["unreadable_volumes"],
+        json!([]),
+        "{report}"
+    );
+    cluster.run_dev("start", &["gateway-0"]);
+    put_objects(&cluster, "late", 8..12).await;
+    wait_until_adopted(&cluster, "late", 4..12).await;
+    verify_objects(&cluster, BUCKET, 1..4).await;
+    assert_eq!(client.get_object(BUCKET, "0").await.unwrap(), "other");
+    cluster.run_command(&["scrub", "--wait"]);
+}
+
+#[tokio::test]
+async fn undecodable_range_is_not_released_while_its_holders_can_return() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let nodes = list_running_nodes(&cluster);
+    let stat: Value = cluster
+        .get_report("stat", &[("bucket", BUCKET), ("key", "0")])
+        .await;
+    let volume: VolumeReport = cluster
+        .get_report(&format!("volumes/{}", stat["volumes"][0]), &[])
+        .await;
+    cluster.run_dev("kill", &nodes);
+    delete_replicas(&cluster, &nodes, "cluster");
+    for index in (0..9).filter(|&index| nodes[..3].contains(&volume.slots[index].node)) {
+        let path = get_slot_path(&cluster, &volume, index);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[SLOT_HEADER_LENGTH + 1000] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let report = accept_data_loss(&cluster, &nodes[..6]).await;
+    assert_eq!(
+        report["losses"]["unreadable_objects"],
+        json!([{"bucket": BUCKET, "key": "0"}])
+    );
+    verify_objects(&cluster, BUCKET, 1..4).await;
+
+    cluster.run_dev("start", &nodes[6..]);
+    wait_until_adopted(&cluster, BUCKET, 0..4).await;
+}
+
+fn rename_directories(cluster: &TestCluster, nodes: &[String], old_name: &str, new_name: &str) {
+    for directory in nodes.iter().map(|node| cluster.get_data_directory(node)) {
+        fs::rename(directory.join(old_name), directory.join(new_name)).unwrap();
+    }
+}
+
+/// Restarts `nodes` with the slot files in their directories `unmounted`, and with any newer ones.
+fn remount_volumes(cluster: &TestCluster, nodes: &[String]) {
+    cluster.run_dev("kill", nodes);
+    for directory in nodes.iter().map(|node| cluster.get_data_directory(node)) {
+        for file in fs::read_dir(directory.join("unmounted"))
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            fs::rename(
+                file.path(),
+                directory.join("volumes").join(file.file_name()),
+            )
+            .unwrap();
+        }
+    }
+    cluster.run_dev("start", nodes);
+}
