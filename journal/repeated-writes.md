@@ -31,6 +31,7 @@ give P1 while holders are down, so degraded chunks get new addresses in a *revis
   boundaries agree would save one write of a rare operation.
 - The time index cannot be cut again, because it depends on the part boundaries and on the indexer. A revision takes the
   new write's index. The old rows cannot be deleted without the lost index, so they are hidden by `attachment_revision`.
+  At first a server-side copy could then not be restored, because no chunk had the hash of its index. It is now indexed again.
 - Invalidating manifest caches by broadcast misses a paused gateway, and retrying a failed request misses a download in
   progress. Instead a failed fetch asks the catalog for another address with the same chunk hash. That one fallback covers
   cached manifests, open downloads, time queries and server-side copies.

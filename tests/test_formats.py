@@ -20,6 +20,7 @@ from support.cluster import (
     start_cluster,
     wait_until,
 )
+from support.records import MANIFEST_COPY, list_records
 from support.s3 import MIB, expect_error, generate_bytes, read_object
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
@@ -101,6 +102,14 @@ def test_existing_buckets_stay_marked_and_status_asks_for_a_review(cluster, clie
     assert list_review_requests() == []
     client.create_bucket(Bucket="later")
     assert not cluster.get_report("bucket", "waveforms", "later")["waveforms"]
+
+
+def test_every_key_gets_a_recorded_manifest_copy(cluster, expected):
+    def count_copies() -> int:
+        return sum(record.kind == MANIFEST_COPY for record in list_records(cluster))
+
+    key_count = len(expected["file_digests"])
+    wait_until(lambda: count_copies() >= 2 * key_count, "the backfill has copied each key again")
 
 
 def test_scrub_accepts_every_original_slot_file(cluster, fixture_directory):

@@ -85,6 +85,9 @@ def test_upload_restores_an_unreadable_key_and_its_copy(cluster, client, archive
     assert_readable()
     assert rebuild_catalog(cluster)["is_complete"]
     assert_readable()
+    archive.get_report("waveform", "include", f"s3://{bucket}/copy")
+    archive.get_report("waveform", "exclude", f"s3://{bucket}/key")
+    assert_readable()
 
 
 def test_repeated_write_replaces_a_lost_manifest_copy(cluster, client, bucket, data):

@@ -49,19 +49,27 @@ impl Objects {
         let chunks = [&page[..], copy_chunks.as_deref().unwrap_or_default()].concat();
         let degraded = self.find_degraded_chunks(chunks, Evidence::None).await?;
         page.retain(|chunk| degraded.contains(&chunk.address));
-        let reads = stream::iter(page)
-            .map(|chunk| self.reader.check_chunk(chunk, access_key))
-            .buffer_unordered(MAX_CONCURRENT_READS);
-        let read_error = match reads.try_collect::<()>().await {
-            Ok(()) => None,
-            Err(ReadError::Unavailable(cause)) => Some(cause),
-            Err(error) => return Err(error.into()),
-        };
         Ok(InspectionReport {
             durable: degraded.is_empty() && copy_chunks.is_some(),
-            read_error,
+            read_error: self.find_read_error(page, access_key).await?,
             next_chunk,
         })
+    }
+
+    /// Reads `chunks` without the cache, and returns the cause if one is unreadable.
+    pub(super) async fn find_read_error(
+        &self,
+        chunks: Vec<ChunkRef>,
+        access_key: &str,
+    ) -> Result<Option<String>, ObjectError> {
+        let reads = stream::iter(chunks)
+            .map(|chunk| self.reader.check_chunk(chunk, access_key))
+            .buffer_unordered(MAX_CONCURRENT_READS);
+        match reads.try_collect::<()>().await {
+            Ok(()) => Ok(None),
+            Err(ReadError::Unavailable(cause)) => Ok(Some(cause)),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the chunks of the key's copy, or `None` if it has none and none can be stored now.

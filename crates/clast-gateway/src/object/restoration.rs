@@ -12,6 +12,8 @@ use clast_planner::{ChunkAddress, Timestamp};
 use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
+use crate::admission::INTERNAL_ACCESS_KEY;
+use crate::waveform::ingest::{get_index_version, index_range, store_index};
 use crate::waveform::{derive_rows, read_directory};
 
 impl Objects {
@@ -68,18 +70,32 @@ impl Objects {
     ) -> Result<Proposal, ObjectError> {
         // The time also orders this revision after one that a recovery discarded while it was pending.
         manifest.revision = Timestamp::now().0.max(manifest.revision + 1);
-        let has_degraded_attachment = (manifest.iter_chunks().skip(manifest.chunks.len()))
-            .any(|chunk| degraded.contains(&chunk.address));
-        if let Some(source) = source.filter(|_| has_degraded_attachment) {
-            // An index depends on the part boundaries, so the bytes of the lost one are unknown.
+        let degraded_index_chunks = Vec::from_iter(
+            (manifest.iter_chunks().skip(manifest.chunks.len()))
+                .filter(|chunk| degraded.contains(&chunk.address)),
+        );
+        let mut owned_chunks = Vec::new();
+        // An index depends on the part boundaries, so a lost one cannot be reproduced exactly.
+        if let Some(source) = source.filter(|_| !degraded_index_chunks.is_empty()) {
             manifest.attachments.clone_from(&source.attachments);
             manifest.attachment_revision = manifest.revision;
             // The chunks of `source` are released with its request.
             let borrowed_chunks = source.iter_chunks().skip(source.chunks.len());
             degraded.extend(borrowed_chunks.map(|chunk| chunk.address));
+        } else if (self
+            .find_read_error(degraded_index_chunks, INTERNAL_ACCESS_KEY)
+            .await?)
+            .is_some()
+        {
+            let (chunks, size) = (Arc::clone(&manifest.chunks), manifest.size);
+            let version = get_index_version(&self.context);
+            let index = index_range(&self.reader, chunks, 0..size, version, INTERNAL_ACCESS_KEY);
+            let index = store_index(&self.writer, index.await?, size).await?;
+            (manifest.attachments, owned_chunks) = (index.attachments, index.pending_chunks);
+            manifest.attachment_revision = manifest.revision;
         }
         let relocation = self.relocate_chunks(&mut manifest, &degraded, source);
-        let owned_chunks = relocation.await?;
+        owned_chunks.extend(relocation.await?);
         let directory = read_directory(&self.reader, &manifest).await?;
         Ok(Proposal {
             manifest,
