@@ -207,6 +207,7 @@ def run_directory(timer: Timer, arguments: argparse.Namespace) -> None:
 def run_waveforms(timer: Timer, arguments: argparse.Namespace) -> None:
     size = arguments.waveform_size
     timer.time_command(f"bucket anonymous-read {BUCKET} on")
+    timer.time_command(f"bucket waveforms {BUCKET} on")
     for layout in [Layout("AA", 3, size), Layout("BB", 9000, size), Layout("CC", 9000, size, True)]:
         print(layout)
         network, url = layout.network, f"s3://{BUCKET}/{layout.network}"
