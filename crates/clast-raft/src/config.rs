@@ -32,7 +32,7 @@ pub struct NodeData {
     pub recovery_epoch: Option<u32>,
 }
 
-/// When voters are replaced, groups are cold-started and logs are compacted.
+/// When voters are replaced, groups are cold-started, logs are compacted and replicas are verified.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// How long a voter must be unreachable before the leader replaces it.
@@ -41,6 +41,8 @@ pub struct Timing {
     pub cold_start_grace_period: Duration,
     /// The number of applied entries that log compaction keeps.
     pub retained_entry_count: u64,
+    /// The pause between two scrubs, or two comparisons, of a small replica.
+    pub min_verification_interval: Duration,
 }
 
 impl Default for Timing {
@@ -49,6 +51,7 @@ impl Default for Timing {
             voter_replacement_delay: Duration::from_secs(60),
             cold_start_grace_period: Duration::from_secs(5),
             retained_entry_count: 5_000,
+            min_verification_interval: Duration::from_secs(60),
         }
     }
 }

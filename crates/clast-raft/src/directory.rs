@@ -30,6 +30,12 @@ pub(crate) struct CandidateTable {
     pub groups: Vec<GroupRecord>,
 }
 
+impl CandidateTable {
+    pub(crate) fn find_record(&self, group: GroupId) -> Option<&GroupRecord> {
+        self.groups.iter().find(|record| record.group == group)
+    }
+}
+
 pub(crate) fn get_group(
     view: &ReadView,
     group: GroupId,

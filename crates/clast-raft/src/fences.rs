@@ -12,21 +12,24 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{read_file, write_file};
-use crate::types::BootstrapId;
+use crate::types::{BootstrapId, Member};
 use crate::{GroupId, StoreError};
 
 /// Supersedes the replicas of `group` whose recovery epoch is lower.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FenceClaims {
     pub group: GroupId,
     pub recovery_epoch: u32,
     /// Distinguishes concurrent recoveries that chose the same epoch.
     pub nonce: u64,
+    /// The only voter of the restored group, which has no follower to confirm that it leads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_voter: Option<Member>,
 }
 
 pub(crate) type FenceTicket = Ticket<FenceClaims>;
 
-type FenceTable = BTreeMap<GroupId, (u32, FenceTicket)>;
+type FenceTable = BTreeMap<GroupId, (FenceClaims, FenceTicket)>;
 
 /// The latest fence of each group that this process knows of.
 pub(crate) struct Fences {
@@ -56,7 +59,15 @@ impl Fences {
 
     /// Returns the lowest recovery epoch in which a replica of `group` may run.
     pub(crate) fn get_epoch(&self, group: GroupId) -> u32 {
-        self.table.read().get(&group).map_or(0, |(epoch, _)| *epoch)
+        self.table
+            .read()
+            .get(&group)
+            .map_or(0, |(claims, _)| claims.recovery_epoch)
+    }
+
+    /// Returns the first voter of the last recovery of `group`.
+    pub(crate) fn get_first_voter(&self, group: GroupId) -> Option<Member> {
+        self.table.read().get(&group)?.0.first_voter.clone()
     }
 
     pub(crate) fn is_superseded(&self, group: GroupId, bootstrap_id: BootstrapId) -> bool {
@@ -99,8 +110,10 @@ impl Fences {
             };
             let mut table = self.table.write();
             let current = table.get(&claims.group);
-            if current.is_none_or(|(epoch, _)| *epoch < claims.recovery_epoch) {
-                table.insert(claims.group, (claims.recovery_epoch, ticket));
+            let get_version =
+                |claims: &FenceClaims| (claims.recovery_epoch, claims.first_voter.is_some());
+            if current.is_none_or(|(current, _)| get_version(current) < get_version(&claims)) {
+                table.insert(claims.group, (claims, ticket));
             }
         }
     }

@@ -6,6 +6,10 @@
 //! restarted voters safely (invariant I7) and replaces dead ones; `docs/consensus.md` gives the
 //! rules and their limits.
 
+// Lets unit tests share the cluster of the integration tests.
+#[cfg(test)]
+extern crate self as clast_raft;
+
 mod client;
 mod config;
 mod directory;

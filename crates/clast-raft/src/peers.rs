@@ -3,19 +3,20 @@
 //! A reported address is only a hint: the transport checks the certified name of whoever answers.
 //! A node whose certificate does not allow voting is believed only about addresses.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use clast_rpc::{CallError, Client, Method, Payload, Peer, TransportError};
+use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::GroupId;
 use crate::fences::Fences;
-use crate::protocol::{Inspect, NodeReport};
-use crate::types::Member;
+use crate::protocol::{Inspect, NodeReport, ReplicaReport};
+use crate::types::{Member, Members, ReplicaId};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the contacts of a process that outlives many nodes.
@@ -145,6 +146,21 @@ impl Peers {
             .await
     }
 
+    /// Returns the reports of those `members` of `group` that answer and run under their ID.
+    pub(crate) async fn inspect_instances(
+        &self,
+        group: GroupId,
+        members: &Members,
+    ) -> BTreeMap<ReplicaId, ReplicaReport> {
+        let request = &self.build_inspection(group, &[]);
+        let calls = members.iter().map(|(&id, member)| async move {
+            let report = self.call_member(member, request, INSPECT_TIMEOUT).await;
+            let report = report.ok()?.replica?;
+            (report.instance.as_ref()?.id == id).then_some((id, report))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
     /// Tells `peer` that this node leads the cluster group.
     pub(crate) async fn announce_leadership(&self, peer: Peer) -> Option<NodeReport> {
         let request = Inspect {
@@ -189,4 +205,4 @@ impl Peers {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::GroupId;
 use crate::directory::GroupRecord;
 use crate::fences::FenceTicket;
+use crate::storage::RangeDigest;
 use crate::types::{
     BootstrapId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
     Vote,
@@ -72,6 +73,21 @@ pub(crate) struct InstallSnapshot {
     pub meta: SnapshotMeta,
 }
 
+/// Asks a replica to hash the range of the comparison step at log index `index`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ComputeDigest {
+    pub index: u64,
+}
+
+/// Tells a replica whether its rows from `start_key` to `end_key` differ from the majority's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RangeVerdict {
+    pub start_key: Bytes,
+    /// `None` is the end of the state.
+    pub end_key: Option<Bytes>,
+    pub is_divergent: bool,
+}
+
 /// Asks a node what it knows about a group, and tells it about the caller.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Inspect {
@@ -96,6 +112,9 @@ pub(crate) struct NodeReport {
     pub has_seen_cluster: bool,
     pub replica: Option<ReplicaReport>,
     pub tombstone: Option<Tombstone>,
+    /// Why the node's replica is damaged, from the detection until a rebuilt one votes.
+    #[serde(default)]
+    pub damage: Option<String>,
     /// The nodes that `Inspect::names` listed or, if it was empty, the nodes to ask next.
     pub referrals: Vec<Member>,
     pub fences: Vec<FenceTicket>,
@@ -118,9 +137,33 @@ pub(crate) struct ReplicaReport {
     pub log: LogSummary,
     /// `None` for a replica that has not run since its process started.
     pub instance: Option<InstanceReport>,
+    /// Whether the state is damaged. The log is not, or there would be no report.
+    #[serde(default)]
+    pub is_damaged: bool,
+    /// Whether the state can be compared with the others, and has never been in full.
+    #[serde(default)]
+    pub needs_comparison: bool,
+    /// Set if the replica replaces a damaged one under the same IDs, which acknowledged no later entry.
+    #[serde(default)]
+    pub lost_log_id: Option<LogId>,
 }
 
 impl ReplicaReport {
+    /// Whether the log has not yet regained the entries of the damaged replica that this one replaces.
+    pub(crate) fn lacks_lost_entries(&self) -> bool {
+        self.log.last_log_id < self.lost_log_id
+    }
+
+    /// Whether the replica is undamaged, and runs as a voter of its own membership.
+    pub(crate) fn is_intact_voter(&self) -> bool {
+        let is_voter = |instance: &InstanceReport| {
+            (self.log.effective.voter_ids()).any(|id| id == instance.id)
+        };
+        !self.is_damaged
+            && !self.lacks_lost_entries()
+            && self.instance.as_ref().is_some_and(is_voter)
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.instance
             .as_ref()
@@ -138,6 +181,12 @@ pub(crate) struct LogSummary {
 }
 
 impl LogSummary {
+    /// Lists the voters and learners of the effective and of the committed membership.
+    pub(crate) fn list_members(&self) -> impl Iterator<Item = &Member> {
+        let memberships = std::iter::once(&self.effective).chain(&self.preceding);
+        memberships.flat_map(|membership| membership.nodes().map(|(_, member)| member))
+    }
+
     pub(crate) fn new(
         term: u64,
         last_log_id: Option<LogId>,
@@ -165,12 +214,15 @@ pub(crate) struct InstanceReport {
     pub is_behind: bool,
 }
 
-/// Makes a node run a replica under a new ID, keeping whatever log it has.
+/// Makes a node run a replica under a new ID, keeping whatever intact log and state it has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Enlist {
     pub group: GroupId,
     pub fences: Vec<FenceTicket>,
     pub bootstrap_id: BootstrapId,
+    /// Whether a damaged replica is kept too, because the caller cannot supply a better state.
+    #[serde(default)]
+    pub keeps_damaged_replica: bool,
 }
 
 /// Writes the first log entry of a new group, if the replica was enlisted as one of `voters`.
@@ -286,6 +338,8 @@ define_methods! {
     103, Bulk, VOTERS, Addressed<SnapshotChunk> => ();
     104, Bulk, VOTERS, Addressed<InstallSnapshot> => SnapshotResponse<TypeConfig>;
     105, Control, VOTERS, Addressed<Campaign> => ();
+    106, Control, VOTERS, Addressed<ComputeDigest> => Option<RangeDigest>;
+    107, Control, VOTERS, Addressed<RangeVerdict> => ();
     110, Control, VOTERS, Enlist => ReplicaId;
     111, Control, VOTERS, Initialize => ();
     112, Control, VOTERS, Fence => ReplicaReport;

@@ -9,6 +9,7 @@ use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::GroupRecord;
+use crate::storage::ComparisonStep;
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig: D = Command, R = Outcome, NodeId = ReplicaId, Node = Member
@@ -97,12 +98,15 @@ pub(crate) enum Command {
     RecordGroup(GroupRecord),
     /// Raises the format version in which later commands are applied.
     ActivateFormat(FormatVersion),
+    /// Makes every replica keep its state at this entry, to be compared. Requires format 2.
+    CompareStates(ComparisonStep),
 }
 
 impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Machine(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
+            Self::CompareStates(_) => formatter.write_str("comparison step"),
             Self::RecordGroup(record) => write!(formatter, "record of group {}", record.group),
             Self::ActivateFormat(version) => write!(formatter, "activation of format {version}"),
         }

@@ -2,7 +2,8 @@
 //!
 //! A replica refers to its leader. Another node refers to the group's voters if it has the group
 //! directory, and otherwise to the cluster group's voters. Nodes are asked one at a time, so that
-//! thousands of starting processes do not each connect to every voter.
+//! thousands of starting processes do not each connect to every voter. A node's claim to lead counts
+//! only when [`super::confirmation`] confirms it.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::PathBuf;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use clast_rpc::Peer;
+use clast_rpc::{Bundle, Peer};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
@@ -18,6 +19,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
+use super::confirmation::Evidence;
 use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::ReplicaReport;
@@ -35,6 +37,8 @@ const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Failed searches that are further apart than this belong to different outages.
 const MAX_OUTAGE_GAP: Duration = Duration::from_secs(5);
+/// How long a node that was confirmed as the leader is believed when it claims to lead again.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 struct PeerCache {
@@ -48,6 +52,10 @@ struct Route {
     /// The history of the last leader found or, once that is pinned, of the first.
     history: Option<BootstrapId>,
     voters: Vec<Member>,
+    /// The name of the last confirmed leader, and the time of its last claim.
+    confirmed_leader: Option<(String, Instant)>,
+    /// A node that says that it leads. It is asked, but not trusted.
+    hint: Option<Member>,
     searched_at: Option<Instant>,
     leaderless_since: Option<Instant>,
     search_lock: Arc<tokio::sync::Mutex<()>>,
@@ -74,6 +82,8 @@ impl Route {
 
 pub(crate) struct Discovery {
     pub peers: Arc<Peers>,
+    own_name: String,
+    voter_count: usize,
     cache_path: Option<PathBuf>,
     /// The first cluster found. Replicas of any other bootstrap are ignored.
     origin: Mutex<Option<u64>>,
@@ -83,9 +93,11 @@ pub(crate) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(peers: Arc<Peers>, cache_path: Option<PathBuf>) -> Self {
+    pub(super) fn new(peers: Arc<Peers>, bundle: &Bundle, cache_path: Option<PathBuf>) -> Self {
         let discovery = Self {
             peers,
+            own_name: bundle.identity().name.clone(),
+            voter_count: bundle.parameters().profile.voter_count(),
             cache_path,
             origin: Mutex::default(),
             foreign_leader_warning: Once::new(),
@@ -140,9 +152,18 @@ impl Discovery {
         self.lock_route(group).voters.clone()
     }
 
-    /// Adds `voter` to the nodes from which a search for the leader of `group` starts.
+    /// Makes searches for the leader of `group` ask `node`.
+    pub(crate) fn add_hint(&self, group: GroupId, node: Member) {
+        self.lock_route(group).hint = Some(node);
+    }
+
+    /// Records that a gateway has made `voter` the only voter of `group`.
     pub(crate) fn add_voter(&self, group: GroupId, voter: Member) {
-        let voters = &mut self.lock_route(group).voters;
+        let mut route = self.lock_route(group);
+        route.confirmed_leader = Some((voter.name.clone(), Instant::now()));
+        route.hint = Some(voter.clone());
+        route.searched_at = None;
+        let voters = &mut route.voters;
         if let Err(index) = voters.binary_search_by(|known| known.name.cmp(&voter.name)) {
             voters.insert(index, voter);
         }
@@ -166,7 +187,7 @@ impl Discovery {
             && !self.peers.fences.is_superseded(group, history)
     }
 
-    pub(super) fn forget_leader(&self, group: GroupId, leader: &Peer) {
+    pub(crate) fn forget_leader(&self, group: GroupId, leader: &Peer) {
         self.lock_route(group)
             .leader
             .take_if(|current| current == leader);
@@ -202,6 +223,10 @@ impl Discovery {
         {
             route.history = Some(report.bootstrap_id);
         }
+        if let Some((leader, _)) = &found {
+            route.confirmed_leader = Some((leader.name.clone(), Instant::now()));
+            route.hint = None;
+        }
         route.leader = found.map(|(leader, _)| Peer::new(leader.name, leader.address));
         route.searched_at = Some(Instant::now());
     }
@@ -230,34 +255,79 @@ impl Discovery {
                 .resolve_members(members.choose_multiple(&mut rand::rng(), count))
         };
         let mut peers = VecDeque::from_iter(self.lock_route(group).leader.clone());
+        let hint = self.lock_route(group).hint.clone();
+        peers.extend(self.peers.resolve_members(&hint));
         peers.extend(sample_members(self.list_voters(group), usize::MAX));
         peers.extend(sample_members(
             self.list_voters(GroupId::Cluster),
             usize::MAX,
         ));
         peers.extend(self.peers.list_seeds());
+        peers.extend(
+            self.peers
+                .resolve_members(&self.peers.fences.get_first_voter(group)),
+        );
         let mut contacts = self.peers.list_contacts();
         contacts.truncate(RECENT_CONTACT_COUNT);
         peers.extend(sample_members(contacts, SAMPLED_CONTACT_COUNT));
         peers
     }
 
+    fn list_trusted_names(&self, group: GroupId) -> HashSet<String> {
+        let voters = [self.list_voters(group), self.list_voters(GroupId::Cluster)].concat();
+        let members = voters
+            .into_iter()
+            .chain(self.peers.fences.get_first_voter(group));
+        let names = members.map(|member| member.name);
+        names.chain([self.own_name.clone()]).collect()
+    }
+
+    fn is_believed(&self, group: GroupId, name: &str) -> bool {
+        name == self.own_name
+            || (self.lock_route(group).confirmed_leader.as_ref()).is_some_and(|(leader, time)| {
+                leader == name && time.elapsed() < CONFIRMATION_LIFETIME
+            })
+    }
+
     async fn search_leader(&self, group: GroupId) -> Option<(Member, ReplicaReport)> {
+        let mut evidence = Evidence::new(self.list_trusted_names(group));
+        if let Some(leader) = self.follow_referrals(group, &mut evidence).await {
+            return Some(leader);
+        }
+        // Every trusted voter may have been replaced or destroyed.
+        let first_voter = self.peers.fences.get_first_voter(group);
+        evidence.find_claim(|name| {
+            !evidence.has_trusted_instance(name)
+                && (evidence.list_followers(name).count() >= self.voter_count / 2
+                    || first_voter.as_ref().is_some_and(|voter| voter.name == name))
+        })
+    }
+
+    async fn follow_referrals(
+        &self,
+        group: GroupId,
+        evidence: &mut Evidence,
+    ) -> Option<(Member, ReplicaReport)> {
         let mut queue = self.list_starting_peers(group);
         let mut visited = HashSet::new();
         let mut pending = FuturesUnordered::new();
-        let mut leaderless_count = 0;
+        let (mut leaderless_count, mut has_claim) = (0, false);
         loop {
             if let Some(peer) =
                 std::iter::from_fn(|| queue.pop_front()).find(|peer| visited.insert(peer.clone()))
             {
-                pending.push(self.peers.inspect_peer(peer, group, &[]));
+                let is_seed = peer.name.is_none();
+                pending.push(async move {
+                    Some((self.peers.inspect_peer(peer, group, &[]).await?, is_seed))
+                });
             }
             let Ok(next) = tokio::time::timeout(HEDGE_DELAY, pending.next()).await else {
                 continue;
             };
-            let Some(mut report) = next? else { continue };
-            let Some(replica) = report.replica else {
+            let Some((mut report, is_seed)) = next? else {
+                continue;
+            };
+            let Some(replica) = report.replica.clone() else {
                 report.referrals.shuffle(&mut rand::rng());
                 queue = self
                     .peers
@@ -265,6 +335,7 @@ impl Discovery {
                     .into_iter()
                     .chain(queue)
                     .collect();
+                evidence.add_report(report, is_seed);
                 continue;
             };
             if !self.is_current(group, replica.bootstrap_id) {
@@ -282,8 +353,18 @@ impl Discovery {
                 }
                 continue;
             }
+            evidence.add_report(report, is_seed);
+            let is_confirmed =
+                |name: &str| self.is_believed(group, name) || evidence.has_trusted_follower(name);
+            if let Some(leader) = evidence.find_claim(is_confirmed) {
+                return Some(leader);
+            }
             if replica.is_leader() {
-                return Some((report.member, replica));
+                let mut followers = self.peers.resolve_members(replica.log.list_members());
+                followers.shuffle(&mut rand::rng());
+                queue = followers.into_iter().chain(queue).collect();
+                has_claim = true;
+                continue;
             }
             let instance = replica.instance.as_ref();
             let mut hints = self
@@ -291,7 +372,7 @@ impl Discovery {
                 .resolve_members(instance.and_then(|instance| instance.leader.as_ref()));
             hints.retain(|peer| !visited.contains(peer));
             leaderless_count += usize::from(hints.is_empty());
-            if leaderless_count < MAX_LEADERLESS_REPORTS {
+            if has_claim || leaderless_count < MAX_LEADERLESS_REPORTS {
                 queue.extend(
                     self.peers
                         .resolve_members(collect_voters(&replica.log.effective).values()),

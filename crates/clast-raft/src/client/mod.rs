@@ -1,5 +1,6 @@
 //! The client of the Raft groups: sends requests to leaders and retries through failovers.
 
+mod confirmation;
 mod discovery;
 mod failed_queries;
 mod history;
@@ -105,7 +106,7 @@ impl RaftClient {
         peer_cache: Option<PathBuf>,
     ) -> Self {
         Self {
-            discovery: Arc::new(Discovery::new(peers, peer_cache)),
+            discovery: Arc::new(Discovery::new(peers, bundle, peer_cache)),
             failed_queries: Arc::default(),
             catalog_shard_count: bundle.parameters().catalog_shard_count,
         }

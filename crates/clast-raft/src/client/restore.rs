@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_rpc::{GatewayKeys, Method, Payload, Peer};
+use clast_rpc::{FormatVersion, GatewayKeys, Method, Payload, Peer};
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use openraft::LogIdOptionExt;
@@ -188,7 +188,7 @@ impl ClusterSurvey {
             .flat_map(|(_, log)| collect_voters(&log.effective)))
         .collect_vec();
         let survivors = voters.iter().filter(|(id, voter)| {
-            matches!(reports.get(&voter.name), Some(Some(report)) if report.incarnations.contains(id))
+            matches!(reports.get(&voter.name), Some(Some(report)) if report.incarnations.contains(id) && has_data(report))
         });
         let survivors = list_names(survivors.map(|(_, voter)| voter));
 
@@ -197,7 +197,9 @@ impl ClusterSurvey {
             report.take_if(|report| fences.is_superseded(group, report.bootstrap_id));
         }
         // A leader proves nothing by itself, because it outlives its quorum by one lease.
-        let quorum = if !has_running_quorum(&reports) && plan_cold_start(&reports, None).is_none() {
+        let has_quorum = has_running_quorum(&reports) || plan_cold_start(&reports, None).is_some();
+        // Damaged replicas vote, but cannot be rebuilt without an intact one.
+        let quorum = if !has_quorum || !reports.values().flatten().any(has_data) {
             QuorumState::Lost
         } else if reports.values().flatten().any(ReplicaReport::is_leader) {
             QuorumState::Available
@@ -229,14 +231,15 @@ impl ClusterSurvey {
                 "group {group} has not lost its quorum"
             )));
         }
-        let ticket = keys.sign_ticket(&FenceClaims {
+        let mut claims = FenceClaims {
             group,
             recovery_epoch,
             nonce: rand::random(),
-        });
+            first_voter: None,
+        };
         let mut fence = FenceGroup {
             group,
-            ticket,
+            ticket: keys.sign_ticket(&claims),
             first_voter: None,
         };
         let reports = self.fence_nodes(&fence).await?;
@@ -245,6 +248,12 @@ impl ClusterSurvey {
             None => self.hosts.values().find(|host| host.may_vote),
         };
         let source = source.ok_or_else(|| RaftError::Rejected("no node may vote".to_owned()))?;
+        // A node of format 1 would take a second ticket for that of another recovery.
+        if self.client.get_active_format() >= FormatVersion::V2 {
+            claims.first_voter = Some(source.member.clone());
+            fence.ticket = keys.sign_ticket(&claims);
+            self.call_node(group, &source.member, &fence).await?;
+        }
         let request = RestoreGroup {
             group,
             bootstrap_id: BootstrapId {
@@ -262,18 +271,11 @@ impl ClusterSurvey {
     /// Detects a leader whose voters are alive, but unreachable from this process.
     async fn has_lasting_leader(&self, group: GroupId) -> bool {
         for host in self.hosts.values() {
-            if host
-                .replicas
-                .get(&group)
-                .is_some_and(ReplicaReport::is_leader)
-            {
+            if host.replicas.get(&group).is_some_and(is_intact_leader) {
                 tokio::time::sleep(LEADER_LEASE).await;
                 let report = self.call_node(group, &host.member, &DescribeHost {}).await;
-                if report.is_ok_and(|host| {
-                    host.replicas
-                        .get(&group)
-                        .is_some_and(ReplicaReport::is_leader)
-                }) {
+                if report.is_ok_and(|host| host.replicas.get(&group).is_some_and(is_intact_leader))
+                {
                     return true;
                 }
             }
@@ -313,10 +315,18 @@ impl ClusterSurvey {
     }
 }
 
+fn has_data(report: &ReplicaReport) -> bool {
+    report.log.last_log_id.is_some() && !report.is_damaged && !report.lacks_lost_entries()
+}
+
+fn is_intact_leader(report: &ReplicaReport) -> bool {
+    report.is_leader() && !report.is_damaged
+}
+
 fn find_best_log(reports: &Reports) -> Option<(&String, &ReplicaReport)> {
     (reports.iter())
         .filter_map(|(name, report)| Some((name, report.as_ref()?)))
-        .filter(|(_, report)| report.log.last_log_id.is_some())
+        .filter(|(_, report)| report.log.last_log_id.is_some() && !report.is_damaged)
         .max_by_key(|(_, report)| report.log.last_log_id)
 }
 

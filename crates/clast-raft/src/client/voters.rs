@@ -80,11 +80,13 @@ impl RaftClient {
             voters: voters.map(|voter| voter.name).collect(),
         };
         let Some((_, leader)) = leader else {
+            let mut members = self.discovery.list_voters(group);
+            members.retain(|member| !is_down(&member.name));
             let voters = description.voters.iter().map(|name| (name.clone(), false));
             return VoterSurvey {
                 voter_sets: vec![voters.collect()],
                 description,
-                damaged_replicas: BTreeMap::new(),
+                damaged_replicas: collect_damage(&self.inspect_members(group, &members).await),
             };
         };
         let membership = &leader.log.effective;
@@ -109,7 +111,7 @@ impl RaftClient {
             voter_sets: voter_sets
                 .map(|ids| ids.iter().map(assess_voter).collect())
                 .collect(),
-            damaged_replicas: BTreeMap::new(),
+            damaged_replicas: collect_damage(&reports),
         }
     }
 
@@ -159,9 +161,17 @@ impl RaftClient {
     }
 }
 
+fn collect_damage(reports: &BTreeMap<String, NodeReport>) -> BTreeMap<String, String> {
+    (reports.iter())
+        .filter_map(|(name, report)| Some((name.clone(), report.damage.clone()?)))
+        .collect()
+}
+
+/// A damaged voter does not count, because its leader may rebuild it at any time.
 fn is_active(replica: &ReplicaReport, seat: ReplicaId, leader: &ReplicaReport) -> bool {
     let get_next_index = |report: &ReplicaReport| report.log.last_log_id.next_index();
     get_next_index(leader).saturating_sub(get_next_index(replica)) <= MAX_VOTER_LAG
+        && !replica.is_damaged
         && replica.instance.as_ref().is_some_and(|instance| {
             instance.id == seat && instance.leader.is_some() && !instance.is_behind
         })

@@ -47,12 +47,7 @@ pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_
     let mut previous_node_count = 0;
     loop {
         let candidate_table = fetch_candidate_table(host).await.unwrap_or_default();
-        let is_missing = |group: &GroupId| {
-            candidate_table
-                .groups
-                .iter()
-                .all(|record| record.group != *group)
-        };
+        let is_missing = |group: &GroupId| candidate_table.find_record(*group).is_none();
         let missing_groups: Vec<_> = host
             .client
             .list_catalog_groups()

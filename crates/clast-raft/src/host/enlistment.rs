@@ -34,9 +34,15 @@ impl<'a> Enlister<'a> {
                 group,
                 bootstrap_id,
                 fences: host.peers.fences.list_tickets(),
+                keeps_damaged_replica: true,
             },
             excluded_until: HashMap::new(),
         }
+    }
+
+    /// Sets whether enlisting a node replaces its replica if that is damaged.
+    pub(super) fn allow_rebuilds(&mut self, is_allowed: bool) {
+        self.request.keeps_damaged_replica = !is_allowed;
     }
 
     pub(super) fn is_excluded(&self, name: &str) -> bool {

@@ -8,13 +8,14 @@ use clast_rpc::encoding::encode;
 use clast_rpc::{Identity, Payload, Role};
 
 use super::Host;
+use super::authorization::describe_refusal;
 use crate::client::check_command_length;
 use crate::directory::{CandidateTable, GroupRecord, list_groups};
 use crate::protocol::{Execute, Operation, Refusal};
 use crate::replica::{Instance, Replica};
-use crate::storage::run_blocking;
+use crate::storage::{Severity, run_blocking};
 use crate::types::Command;
-use crate::{GroupId, MachineError, ReadView, StateMachine};
+use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
 
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(600);
 
@@ -27,6 +28,12 @@ impl From<MachineError> for Refusal {
             MachineError::Rejected(reason) => Self::Rejected(reason),
             MachineError::Store(error) => Self::from_transient(error),
         }
+    }
+}
+
+impl From<StoreError> for Refusal {
+    fn from(error: StoreError) -> Self {
+        Self::from_transient(error)
     }
 }
 
@@ -47,6 +54,7 @@ pub(super) async fn execute_operation(
         .get_instance()
         .filter(|instance| instance.raft.is_leader());
     let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
+    instance.check_state()?;
     if !matches!(operation, Operation::Watch { .. }) {
         activate_format(&host, &instance).await?;
     }
@@ -68,12 +76,12 @@ pub(super) async fn execute_operation(
                 .await;
         }
         Operation::RecordGroup(record) => {
-            check_record(&host, &caller, &record)?;
+            check_record(&host, &caller, &record).await?;
             return commit_command(&instance, Command::RecordGroup(record)).await;
         }
         Operation::GetCandidateTable => {
             instance.read_barrier.wait_until_current().await?;
-            return read_state(replica, 0, |machine, view| {
+            return read_state(&instance, replica, 0, |machine, view| {
                 Ok(encode(&CandidateTable {
                     candidates: machine.list_candidates(view)?,
                     groups: list_groups(view)?,
@@ -101,7 +109,7 @@ pub(super) async fn execute_operation(
     {
         return Err(Refusal::from_transient("injected query failure"));
     }
-    read_state(replica, min_index, move |machine, view| {
+    read_state(&instance, replica, min_index, move |machine, view| {
         machine.query(&caller, &body, view)
     })
     .await
@@ -122,34 +130,39 @@ pub(super) async fn commit_command(instance: &Instance, command: Command) -> Res
         .client_write(command)
         .await
         .map_err(Refusal::from_transient)?;
+    instance.check_state()?;
     Ok((
         response.log_id.index,
         response.data.map_err(Refusal::Rejected)?.into(),
     ))
 }
 
-fn check_record(host: &Host, caller: &Identity, record: &GroupRecord) -> Result<(), Refusal> {
+/// Checks that `caller` is a voter of the group of `record`, whatever the record itself says.
+async fn check_record(host: &Host, caller: &Identity, record: &GroupRecord) -> Result<(), Refusal> {
     let group = record.group;
     let is_known_group = group < GroupId::Catalog(host.client.get_catalog_shard_count());
-    let is_voter = caller.may_vote
-        && record
-            .voters
-            .values()
-            .any(|voter| voter.name == caller.name);
-    if is_known_group && is_voter && record.membership_index.is_some() {
-        return Ok(());
+    let voter = (record.voters.values()).find(|voter| voter.name == caller.name);
+    if let Some(voter) = voter
+        && caller.may_vote
+        && is_known_group
+        && record.membership_index.is_some()
+    {
+        host.client.discovery.add_hint(group, voter.clone());
+        if host.is_current_voter(group, &caller.name).await == Some(true) {
+            return Ok(());
+        }
     }
-    Err(Refusal::Rejected(format!(
-        "{} may not record the voters of group {group}",
-        caller.name
-    )))
+    Err(Refusal::Rejected(describe_refusal(group, &caller.name)))
 }
 
 async fn read_state(
+    instance: &Instance,
     replica: Arc<Replica>,
     min_index: u64,
     read: impl FnOnce(&dyn StateMachine, &ReadView) -> Result<Vec<u8>, MachineError> + Send + 'static,
 ) -> Response {
+    // The state may have stalled below the index that the caller waited for.
+    instance.check_state()?;
     run_blocking(move || {
         let view = replica.store.get_view();
         let applied_index = view.get_applied_index();
@@ -158,7 +171,12 @@ async fn read_state(
                 "applied index {applied_index} is below {min_index}"
             )));
         }
-        Ok((applied_index, read(&*replica.machine, &view)?.into()))
+        let result = read(&*replica.machine, &view);
+        // A row that passes its checksum but cannot be decoded may be the same on every replica.
+        if let Err(MachineError::Store(error @ StoreError::Engine(_))) = &result {
+            replica.store.record_read_error(Severity::Unreadable, error);
+        }
+        Ok((applied_index, result?.into()))
     })
     .await
 }

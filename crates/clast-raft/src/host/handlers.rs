@@ -13,42 +13,45 @@ use crate::protocol::{
     Addressed, DescribeHost, Enlist, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport,
     Refusal, RestoreGroup, Resume,
 };
-use crate::replica::Instance;
+use crate::replica::{Instance, Replica};
 use crate::storage::run_blocking;
 use crate::types::Member;
 
 pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     let mut registry = Registry { host, router };
-    registry.add_message(|instance, message| async move { instance.handle_append(message).await });
-    registry.add_message(|instance, message| async move { instance.handle_vote(message).await });
     registry
-        .add_message(|instance, message| async move { instance.handle_transfer(message).await });
+        .add_message(|_, instance, message| async move { instance.handle_append(message).await });
+    registry.add_message(|_, instance, message| async move { instance.handle_vote(message).await });
     registry
-        .add_message(|instance, message| async move { instance.handle_campaign(message).await });
-    registry.add_message(|instance, message| async move {
+        .add_message(|_, instance, message| async move { instance.handle_transfer(message).await });
+    registry
+        .add_message(|_, instance, message| async move { instance.handle_campaign(message).await });
+    registry.add_message(|_, instance, message| async move {
         instance.handle_snapshot_chunk(message).await
     });
-    registry.add_message(|instance, message| async move {
+    registry.add_message(|_, instance, message| async move {
         instance.handle_install_snapshot(message).await
     });
-    registry.add_method(handle_inspect);
     registry
-        .add_method(|host, _, request: Enlist| async move { host.handle_enlist(request).await });
-    registry.add_method(|host, _, request: Initialize| async move {
+        .add_message(|replica, _, message| async move { replica.compute_digest(message).await });
+    registry
+        .add_message(|replica, _, message| async move { replica.record_verdict(message).await });
+    registry.add_method(handle_inspect);
+    registry.add_method(|host, caller, request: Enlist| async move {
+        host.handle_enlist(&caller.name, request).await
+    });
+    registry.add_method(|host, caller, request: Initialize| async move {
+        let replica = authorize_caller(&host, &caller, request.group).await?;
         host.peers.mark_cluster_seen();
-        host.get_replica(request.group)?
-            .initialize_log(request.voters)
-            .await
+        replica.initialize_log(request.voters).await
     });
-    registry.add_method(|host, _, request: Fence| async move {
-        host.get_replica(request.group)?
-            .fence_term(request.term)
-            .await
+    registry.add_method(|host, caller, request: Fence| async move {
+        let replica = authorize_caller(&host, &caller, request.group).await?;
+        replica.fence_term(request.term).await
     });
-    registry.add_method(|host, _, request: Resume| async move {
-        host.get_replica(request.group)?
-            .resume_incarnation(request)
-            .await
+    registry.add_method(|host, caller, request: Resume| async move {
+        let replica = authorize_caller(&host, &caller, request.group).await?;
+        replica.resume_incarnation(request).await
     });
     registry.add_method(|host, _, _: DescribeHost| async move { host.handle_describe().await });
     registry.add_method(|host, _, request: FenceGroup| async move {
@@ -85,21 +88,31 @@ impl Registry<'_> {
         });
     }
 
-    /// Registers a message for one Raft instance.
-    fn add_message<T, F>(&mut self, handler: fn(Arc<Instance>, T) -> F)
+    /// Registers a message that a member sends to one Raft instance.
+    fn add_message<T, F>(&mut self, handler: fn(Arc<Replica>, Arc<Instance>, T) -> F)
     where
         T: Send + 'static,
         Addressed<T>: Method<Error = Refusal>,
         F: Future<Output = Result<<Addressed<T> as Method>::Response, Refusal>> + Send + 'static,
     {
-        self.add_method(move |host, _, request: Addressed<T>| async move {
-            let instance = host
-                .get_replica(request.group)?
-                .find_instance(request.target)
-                .await?;
-            handler(instance, request.message).await
+        self.add_method(move |host, caller, request: Addressed<T>| async move {
+            let replica = host.get_replica(request.group)?;
+            let instance = replica.find_instance(request.target).await?;
+            host.authorize_member(&replica, &caller.name).await?;
+            handler(replica, instance, request.message).await
         });
     }
+}
+
+/// Returns the replica of `group`, if `caller` may change it.
+async fn authorize_caller(
+    host: &Host,
+    caller: &Identity,
+    group: GroupId,
+) -> Result<Arc<Replica>, Refusal> {
+    let replica = host.get_replica(group)?;
+    host.authorize_member(&replica, &caller.name).await?;
+    Ok(replica)
 }
 
 async fn handle_inspect(
@@ -120,7 +133,7 @@ async fn handle_inspect(
         host.peers.record_contact(member.clone());
         if request.is_cluster_leader && caller.may_vote {
             let discovery = host.client.discovery.clone();
-            discovery.add_voter(GroupId::Cluster, member);
+            discovery.add_hint(GroupId::Cluster, member);
             // The search replaces the list of voters and the peer cache.
             tokio::spawn(host.shutdown.clone().run_until_cancelled_owned(async move {
                 discovery
@@ -150,6 +163,7 @@ async fn handle_inspect(
         has_seen_cluster: host.peers.has_seen_cluster(),
         replica,
         tombstone: host.tombstones.read().get(&request.group).copied(),
+        damage: host.get_damage_cause(request.group),
         referrals,
         fences: host.peers.fences.list_tickets(),
     })

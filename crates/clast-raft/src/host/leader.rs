@@ -1,5 +1,5 @@
 //! What a group's leader does besides replicating: it readmits restarted voters, replaces dead and
-//! ineligible ones, and publishes the result in the group directory.
+//! ineligible ones, rebuilds damaged ones, and publishes the result in the group directory.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -14,11 +14,13 @@ use tokio::time::sleep;
 use super::Host;
 use super::bootstrap::announce_to_seeds;
 use super::catalogs::{create_catalogs, fetch_candidate_table};
+use super::comparison::Comparison;
 use super::enlistment::Enlister;
 use super::execute::activate_format;
+use super::monitor::VoterMonitor;
 use crate::GroupId;
 use crate::directory::{CandidateTable, GroupRecord};
-use crate::plan::seats::{Health, Seat, SeatPlanner, Step};
+use crate::plan::seats::{Health, Seat, SeatPlanner, Step, select_rebuild};
 use crate::protocol::{Operation, Refusal};
 use crate::replica::Instance;
 use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
@@ -53,8 +55,15 @@ pub(super) async fn lead_group(
         instance: &instance,
         group,
         planner,
+        monitor: VoterMonitor::new(&host, &instance, group),
         settled_seats: Mutex::default(),
         published_voters: Mutex::default(),
+    };
+    let comparison = Comparison {
+        host: &host,
+        instance: &instance,
+        group,
+        monitor: &leader.monitor,
     };
     let manage_cluster = async {
         if group == GroupId::Cluster {
@@ -66,6 +75,8 @@ pub(super) async fn lead_group(
     };
     tokio::join!(
         leader.refresh_candidate_table(),
+        leader.monitor.monitor_voters(),
+        comparison.compare_periodically(),
         leader.follow_active_format(),
         leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
         leader.publish_voters(bootstrap_id.recovery_epoch),
@@ -77,6 +88,7 @@ struct Leader<'a> {
     host: &'a Host,
     instance: &'a Instance,
     group: GroupId,
+    monitor: VoterMonitor<'a>,
     /// Built from the last candidate table, so that voters can rejoin while the cluster group is unavailable.
     planner: Mutex<SeatPlanner>,
     /// Seats for which `planner` has found no step. Planning ranks every node, so it is not repeated.
@@ -104,11 +116,8 @@ impl Leader<'_> {
                 *self.planner.lock() =
                     SeatPlanner::new(self.group, self.host.voter_count, &candidate_table);
                 self.settled_seats.lock().clear();
-                let record = candidate_table
-                    .groups
-                    .iter()
-                    .find(|record| record.group == self.group);
-                *self.published_voters.lock() = record
+                *self.published_voters.lock() = candidate_table
+                    .find_record(self.group)
                     .map(|record| record.voters.clone())
                     .unwrap_or_default();
                 if self.group == GroupId::Cluster {
@@ -231,7 +240,10 @@ impl Leader<'_> {
             return Ok(Some(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
         }
         let seats = self.list_seats(metrics, enlister);
-        Ok(match self.plan_step(&seats, enlister) {
+        enlister.allow_rebuilds(self.monitor.can_rebuild());
+        let step =
+            (self.plan_step(&seats, enlister)).or_else(|| self.plan_rebuild(&seats, enlister));
+        Ok(match step {
             Some(Step::RemoveLearners(ids)) => Some(ChangeMembers::RemoveNodes(ids)),
             Some(Step::ReplaceVoters(ids)) => Some(ChangeMembers::ReplaceAllVoters(ids)),
             Some(Step::AddLearners(members)) => {
@@ -257,6 +269,15 @@ impl Leader<'_> {
             *self.settled_seats.lock() = seats.to_vec();
         }
         step
+    }
+
+    /// Enlisting a damaged voter again makes it start from an empty replica.
+    fn plan_rebuild(&self, seats: &[Seat], enlister: &Enlister<'_>) -> Option<Step> {
+        let is_damaged = |seat: &Seat| {
+            self.monitor.is_damaged(seat.id) && !enlister.is_excluded(&seat.member.name)
+        };
+        let seat = select_rebuild(seats, is_damaged).filter(|_| self.monitor.can_rebuild())?;
+        Some(Step::AddLearners(vec![seat.member.clone()]))
     }
 
     fn plan_address_change(&self, seats: Vec<Seat>) -> Option<MembershipChange> {

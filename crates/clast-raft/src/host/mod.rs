@@ -1,15 +1,22 @@
 //! The Raft layer of one node: its replicas, and the tasks that keep them in their groups.
 
+mod authorization;
 mod bootstrap;
 mod catalogs;
+mod comparison;
+mod damage;
 mod enlistment;
 mod execute;
 mod handlers;
 mod history;
 mod leader;
+mod monitor;
 mod recovery;
 mod restore;
+mod scrub;
+mod startup;
 mod supervisor;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -24,9 +31,9 @@ use tokio_util::sync::CancellationToken;
 use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};
-use crate::replica::Replica;
-use crate::storage::{create_directory, read_file, write_file};
-use crate::types::{BootstrapId, LogId, Member, ReplicaId};
+use crate::replica::{Replica, ReplicaIdentity};
+use crate::storage::write_file;
+use crate::types::{LogId, Member, ReplicaId};
 use crate::{GroupId, HostConfig, Machines, RaftClient, StoreError};
 
 const TOMBSTONES_FILE: &str = "tombstones";
@@ -34,7 +41,7 @@ const TOMBSTONES_FILE: &str = "tombstones";
 /// Why a node's Raft layer cannot start or continue.
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
-    /// The directory or a replica in it cannot be opened.
+    /// The directory cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
     /// Two data directories were written by different clusters.
@@ -50,7 +57,7 @@ pub enum HostError {
         /// The name of its owner.
         name: String,
     },
-    /// A running replica's storage failed.
+    /// A replica's storage failed, for a cause that a rebuild would not remove.
     #[error("Raft storage failed: {0}")]
     ReplicaFailed(String),
 }
@@ -68,7 +75,7 @@ impl RaftHost {
         machines: Machines,
         router: &mut Router,
     ) -> Result<Self, HostError> {
-        claim_directory(&config, bundle).await?;
+        startup::claim_directory(&config, bundle).await?;
         let identity = bundle.identity();
         let profile = bundle.parameters().profile;
         let peers = Arc::new(Peers::new(
@@ -92,20 +99,22 @@ impl RaftHost {
                 Some(config.directory.join("peers")),
             ),
             replicas_directory: config.directory.join("replicas"),
-            tombstones: RwLock::new(
-                read_file(&config.directory.join(TOMBSTONES_FILE))?.unwrap_or_default(),
-            ),
+            tombstones: RwLock::new(startup::load_tombstones(&config).await?),
             config,
             peers,
             machines,
             history: history::StoredHistory::default(),
             replicas: RwLock::default(),
+            rebuild_causes: RwLock::default(),
             replica_set_lock: Mutex::default(),
             failure: SetOnce::new(),
             shutdown: CancellationToken::new(),
         }));
         host.0.load_history().await?;
-        host.0.open_replicas().await?;
+        if let Err(error) = host.0.open_replicas().await {
+            host.0.report_failure(error.to_string());
+            host.0.shutdown.cancel();
+        }
         handlers::register_methods(&host.0, router);
         host.0.spawn_task(bootstrap::join_cluster(host.0.clone()));
         Ok(host)
@@ -116,7 +125,7 @@ impl RaftHost {
         self.0.client.clone()
     }
 
-    /// Resolves when a replica's storage has failed, after which the node must exit.
+    /// Resolves when the disk has failed or is full, or a replica needs a later program.
     pub async fn wait_for_failure(&self) -> HostError {
         HostError::ReplicaFailed(self.0.failure.wait().await.clone())
     }
@@ -136,24 +145,6 @@ impl Drop for RaftHost {
     }
 }
 
-/// Records the owner of a new directory, and checks that of an existing one.
-async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), HostError> {
-    let path = config.directory.join("owner");
-    let owner = (bundle.identity().cluster_id, bundle.identity().name.clone());
-    match read_file::<(ClusterId, String)>(&path)? {
-        Some(stored) if stored == owner => Ok(()),
-        Some((cluster_id, name)) => Err(HostError::ForeignDirectory {
-            directory: config.directory.clone(),
-            cluster_id,
-            name,
-        }),
-        None => {
-            create_directory(&config.directory).await?;
-            Ok(write_file(&path, &owner).await?)
-        }
-    }
-}
-
 struct Host {
     config: HostConfig,
     member: Member,
@@ -168,6 +159,8 @@ struct Host {
     replicas_directory: PathBuf,
     replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,
     tombstones: RwLock<BTreeMap<GroupId, Tombstone>>,
+    /// The cause of the damage, for each group whose replica is being rebuilt.
+    rebuild_causes: RwLock<BTreeMap<GroupId, String>>,
     /// Serializes the creation and deletion of replicas.
     replica_set_lock: Mutex<()>,
     failure: SetOnce<String>,
@@ -190,37 +183,9 @@ impl Host {
             .ok_or(Refusal::UnknownReplica)
     }
 
-    async fn open_replicas(self: &Arc<Self>) -> Result<(), StoreError> {
-        let directory = &self.replicas_directory;
-        if !directory.exists() {
-            return create_directory(directory).await;
-        }
-        for entry in std::fs::read_dir(directory).map_err(StoreError::for_path(directory))? {
-            let path = entry.map_err(StoreError::for_path(directory))?.path();
-            if path.is_dir()
-                && let Some(replica) =
-                    Replica::open(path, &self.machines, self.peers.clone()).await?
-            {
-                if self.get_replica(replica.group).is_ok() {
-                    return Err(StoreError::Corrupt(format!(
-                        "{} has two replicas of group {}",
-                        directory.display(),
-                        replica.group
-                    )));
-                }
-                if !replica
-                    .get_report()
-                    .await
-                    .is_ok_and(|report| report.log.last_log_id.is_none())
-                {
-                    self.peers.mark_cluster_seen();
-                }
-                #[cfg(feature = "fault-injection")]
-                replica.resume_unfenced().await;
-                self.add_replica(replica);
-            }
-        }
-        Ok(())
+    /// Only the first failure is reported.
+    fn report_failure(&self, description: String) {
+        let _ = self.failure.set(description);
     }
 
     fn add_replica(self: &Arc<Self>, replica: Replica) -> Arc<Replica> {
@@ -244,19 +209,25 @@ impl Host {
         Ok(guard)
     }
 
-    async fn handle_enlist(self: &Arc<Self>, request: Enlist) -> Result<ReplicaId, Refusal> {
+    async fn handle_enlist(
+        self: &Arc<Self>,
+        caller_name: &str,
+        request: Enlist,
+    ) -> Result<ReplicaId, Refusal> {
         let Enlist {
             group,
             bootstrap_id,
             fences,
+            keeps_damaged_replica,
         } = request;
         self.peers.fences.receive_tickets(fences).await;
-        let _guard = self.lock_replica_set().await?;
         if self.peers.fences.is_superseded(group, bootstrap_id) {
             return Err(Refusal::Rejected(format!(
                 "a recovery has superseded the caller's replica of group {group}"
             )));
         }
+        self.authorize_enlistment(group, caller_name).await?;
+        let _guard = self.lock_replica_set().await?;
         // An abandoned bootstrap attempt leaves empty replicas, and a recovery superseded ones.
         if let Some(replica) = self.get_stored_replica(group)
             && replica.bootstrap_id != bootstrap_id
@@ -268,31 +239,33 @@ impl Host {
                 "the node holds group {group} of another bootstrap"
             )));
         }
+        if !keeps_damaged_replica {
+            self.replace_damaged_replica(group).await?;
+        }
         let replica = match self.get_stored_replica(group) {
             Some(replica) => replica,
-            None => self.create_replica(group, bootstrap_id).await?,
+            None => {
+                self.create_replica(ReplicaIdentity::new(group, bootstrap_id))
+                    .await?
+            }
         };
-        replica.start_incarnation().await
+        replica.record_caller(caller_name);
+        replica.start_incarnation(caller_name).await
     }
 
     /// The caller holds `replica_set_lock`.
     async fn create_replica(
         self: &Arc<Self>,
-        group: GroupId,
-        bootstrap_id: BootstrapId,
-    ) -> Result<Arc<Replica>, Refusal> {
+        identity: ReplicaIdentity,
+    ) -> Result<Arc<Replica>, StoreError> {
         // The name is unique, because a deleted replica's database may still be open.
-        let directory = self
-            .replicas_directory
-            .join(format!("{group}.{:08x}", rand::random::<u32>()));
-        let replica = Replica::create(
-            directory,
-            group,
-            bootstrap_id,
-            &self.machines,
-            self.peers.clone(),
-        );
-        Ok(self.add_replica(replica.await.map_err(Refusal::from_transient)?))
+        let directory = self.replicas_directory.join(format!(
+            "{}.{:08x}",
+            identity.group,
+            rand::random::<u32>()
+        ));
+        let replica = Replica::create(directory, identity, &self.machines, self.peers.clone());
+        Ok(self.add_replica(replica.await?))
     }
 
     /// Deletes `replica`, which the committed membership `tombstone.log_id` omits, unless its log is

@@ -5,21 +5,18 @@
 //! [`crate::plan::cold_start`] allows one. Concurrent coordinators are safe, because a replica
 //! resumes only for the one that fenced it last.
 
-use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use clast_rpc::Peer;
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::enlistment::{TRANSITION_TIMEOUT, request_campaign};
+use super::survey::{Survey, survey_voters};
 use crate::plan::cold_start::{Reports, plan_cold_start};
 use crate::protocol::{Fence, Refusal, Resume, Tombstone};
 use crate::replica::Replica;
-use crate::types::{LogId, Member, collect_voters};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// Each survey calls every voter, so all replicas but the preferred coordinator survey less often.
@@ -28,15 +25,6 @@ const STANDBY_SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 const COORDINATOR_BACKOFF_MS: std::ops::Range<u64> = 3000..9000;
 /// Puts the new term far beyond any candidacy that only unreachable voters and old disks knew of.
 const TERM_INCREMENT: u64 = 1000;
-
-/// The answers of a group's voters.
-#[derive(Default)]
-struct Survey {
-    reports: Reports,
-    members: BTreeMap<String, Member>,
-    /// The latest entry that a tombstone shows to be committed.
-    committed_log_id: Option<LogId>,
-}
 
 /// Runs until `replica` is closed.
 pub(super) async fn recover_replica(host: &Host, replica: &Replica) {
@@ -91,12 +79,12 @@ impl Recovery<'_> {
         {
             return self.delete_if_removed(leader).await;
         }
-        let survey = self.survey_voters().await?;
-        if let Some(leader) = survey.find_leader() {
-            return self.delete_if_removed(leader).await;
-        }
         if self.host.is_superseded(self.replica) {
             return Ok(());
+        }
+        let survey = survey_voters(self.host, self.replica).await?;
+        if let Some(leader) = survey.find_leader() {
+            return self.delete_if_removed(leader).await;
         }
         self.is_preferred = survey.find_coordinator() == Some(&self.host.member.name);
         let plan = plan_cold_start(&survey.reports, survey.committed_log_id);
@@ -134,7 +122,8 @@ impl Recovery<'_> {
             .peers
             .inspect_peer(leader, self.replica.group, &[])
             .await;
-        let Some(leader) = report.and_then(|report| report.replica) else {
+        let Some((member, Some(leader))) = report.map(|report| (report.member, report.replica))
+        else {
             return Ok(());
         };
         if (self.host.peers.fences).is_superseded(self.replica.group, leader.bootstrap_id) {
@@ -149,6 +138,12 @@ impl Recovery<'_> {
         let is_spare = self.host.is_superseded(self.replica)
             && leader.log.effective.voter_ids().count() <= self.host.voter_count / 2;
         if leader.is_leader() && leader.log.preceding.is_none() && !has_seat && !is_spare {
+            // The members in a superseded log know nothing of the restored group.
+            if !self.host.is_superseded(self.replica) {
+                self.host
+                    .authorize_member(self.replica, &member.name)
+                    .await?;
+            }
             let tombstone = Tombstone {
                 bootstrap_id: leader.bootstrap_id,
                 log_id: *leader.log.effective.log_id(),
@@ -158,66 +153,6 @@ impl Recovery<'_> {
                 .await?;
         }
         Ok(())
-    }
-
-    /// Inspects this replica's voters and those of every more advanced log that is found. The seeds
-    /// are asked for addresses, in case all voters have moved.
-    async fn survey_voters(&self) -> Result<Survey, Refusal> {
-        let peers = &self.host.peers;
-        let own_log = self.replica.get_report().await?.log;
-        let voters = collect_voters(&own_log.effective);
-        let names: Vec<_> = voters.values().map(|voter| voter.name.clone()).collect();
-        let mut targets = [
-            peers.resolve_members(voters.values().chain([&self.host.member])),
-            peers.list_seeds(),
-        ]
-        .concat();
-        let mut visited = HashSet::new();
-        let mut pending = FuturesUnordered::new();
-        let mut survey = Survey::default();
-        loop {
-            for peer in targets {
-                if visited.insert(peer.clone()) {
-                    let names = if peer.name.is_none() {
-                        names.as_slice()
-                    } else {
-                        &[]
-                    };
-                    pending.push(peers.inspect_peer(peer, self.replica.group, names));
-                }
-            }
-            targets = Vec::new();
-            let Some(answer) = pending.next().await else {
-                return Ok(survey);
-            };
-            let Some(report) = answer else { continue };
-            targets = peers.resolve_members(
-                report
-                    .referrals
-                    .iter()
-                    .filter(|member| names.contains(&member.name)),
-            );
-            let replica = report
-                .replica
-                .filter(|replica| replica.bootstrap_id == self.replica.bootstrap_id);
-            if let Some(replica) = replica
-                .as_ref()
-                .filter(|replica| replica.log.last_log_id > own_log.last_log_id)
-            {
-                targets
-                    .extend(peers.resolve_members(collect_voters(&replica.log.effective).values()));
-            }
-            let tombstone = report
-                .tombstone
-                .filter(|tombstone| tombstone.bootstrap_id == self.replica.bootstrap_id);
-            survey.committed_log_id = survey
-                .committed_log_id
-                .max(tombstone.and_then(|tombstone| tombstone.log_id));
-            survey.reports.insert(report.member.name.clone(), replica);
-            survey
-                .members
-                .insert(report.member.name.clone(), report.member);
-        }
     }
 
     /// Fences every surveyed replica, plans again from their now final logs, and resumes the voters.
@@ -271,41 +206,5 @@ impl Recovery<'_> {
         )
         .await;
         Ok(())
-    }
-}
-
-impl Survey {
-    fn get_max_term(&self) -> u64 {
-        let terms = self
-            .reports
-            .values()
-            .flatten()
-            .map(|report| report.log.term);
-        terms.max().unwrap_or(0)
-    }
-
-    /// Returns the preferred coordinator: the first stopped member of the latest membership.
-    fn find_coordinator(&self) -> Option<&String> {
-        let latest = self
-            .reports
-            .values()
-            .flatten()
-            .max_by_key(|report| report.log.last_log_id)?;
-        let is_stopped = |name: &&String| matches!(self.reports.get(*name), Some(Some(report)) if report.instance.is_none());
-        latest
-            .log
-            .effective
-            .nodes()
-            .map(|(_, member)| &member.name)
-            .filter(is_stopped)
-            .min()
-    }
-
-    fn find_leader(&self) -> Option<Peer> {
-        let (name, _) = self
-            .reports
-            .iter()
-            .find(|(_, report)| report.as_ref().is_some_and(|report| report.is_leader()))?;
-        Some(Peer::new(name.as_str(), self.members[name].address))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Host;
 use crate::protocol::{FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
-use crate::replica::Replica;
+use crate::replica::{Replica, ReplicaIdentity};
 
 impl Host {
     /// Whether a recovery has superseded `replica`, which then never runs again.
@@ -77,10 +77,14 @@ impl Host {
                 bootstrap_id.recovery_epoch
             )));
         }
+        self.replace_damaged_replica(group).await?;
         let replica = match self.get_stored_replica(group) {
             Some(replica) if self.is_superseded(&replica) => replica,
             Some(_) => return Err(Refusal::Rejected(format!("{group} is already restored"))),
-            None => self.create_replica(group, bootstrap_id).await?,
+            None => {
+                self.create_replica(ReplicaIdentity::new(group, bootstrap_id))
+                    .await?
+            }
         };
         let restore = replica.restore_group(bootstrap_id, self.member.clone(), request.command);
         self.add_replica(restore.await?);

@@ -12,8 +12,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Host;
 use super::leader::lead_group;
 use super::recovery::recover_replica;
+use super::scrub::{scrub_periodically, scrub_replica};
 use crate::protocol::Campaign;
 use crate::replica::{Instance, LEADER_LEASE, Replica};
+use crate::storage::Severity;
 use crate::types::TypeConfig;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +36,10 @@ pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
         supervise_instances(&host, &replica),
         replica
             .closed
-            .run_until_cancelled(start_elections(&replica))
+            .run_until_cancelled(start_elections(&replica)),
+        replica
+            .closed
+            .run_until_cancelled(scrub_periodically(&replica, &host.config.timing))
     );
 }
 
@@ -72,6 +77,15 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
             tracing::warn!(group = %replica.group, "stopping a replica that a recovery superseded");
             replica.stop().await;
         }
+        if replica.store.has_damage(Severity::Unusable) {
+            let _guard = host.replica_set_lock.lock().await;
+            if !replica.closed.is_cancelled()
+                && let Err(error) = host.replace_damaged_replica(replica.group).await
+            {
+                tracing::error!(group = %replica.group, %error, "cannot replace a damaged replica");
+            }
+            return;
+        }
         let instance = replica.get_instance();
         let mut role_changes = instance
             .as_ref()
@@ -107,16 +121,17 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
                     }
                 }
             }
-            instance.enable_elections_unless_behind();
+            instance.update_election_switch();
             let compaction =
                 compact_log(&instance, &metrics, host.config.timing.retained_entry_count).await;
             match metrics.running_state.and(compaction) {
                 Ok(()) | Err(Fatal::Stopped) => {}
                 Err(Fatal::StorageError(error)) => {
-                    // Only the first failure is reported.
-                    let _ = host
-                        .failure
-                        .set(format!("group {}: {error}", replica.group));
+                    if diagnose_failure(replica).await {
+                        continue;
+                    }
+                    host.report_failure(format!("group {}: {error}", replica.group));
+                    return;
                 }
                 Err(error) => {
                     tracing::error!(group = %replica.group, %error, "a Raft instance failed and will rejoin");
@@ -130,6 +145,21 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
             () = sleep(SUPERVISION_INTERVAL) => {}
         }
     }
+}
+
+/// Returns whether damage explains the failure of the replica's storage. fjall reports a compaction
+/// that met a bad checksum in the same way as one that met a full disk, so the files are verified.
+async fn diagnose_failure(replica: &Replica) -> bool {
+    if !replica.store.is_damaged() {
+        scrub_replica(replica, u64::MAX).await;
+    }
+    let Some(damage) = replica.store.get_damage() else {
+        return replica.closed.is_cancelled();
+    };
+    replica
+        .store
+        .record_damage(Severity::Unusable, damage.cause);
+    true
 }
 
 /// Purges all but `retained_count` applied entries once there are twice as many, unless a reachable

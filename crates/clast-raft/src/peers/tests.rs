@@ -7,7 +7,7 @@ use super::*;
 use crate::protocol::{Fence, InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{BootstrapId, ReplicaId};
 
-fn create_leader_report() -> ReplicaReport {
+pub(crate) fn create_leader_report() -> ReplicaReport {
     ReplicaReport {
         bootstrap_id: BootstrapId::from_origin(1),
         incarnations: Vec::new(),
@@ -19,11 +19,14 @@ fn create_leader_report() -> ReplicaReport {
             leaderless_duration: Duration::ZERO,
             is_behind: false,
         }),
+        is_damaged: false,
+        needs_comparison: false,
+        lost_log_id: None,
     }
 }
 
 /// Starts a server that claims to lead every group.
-async fn start_claimed_leader(bundle: &Bundle) -> Member {
+pub(crate) async fn start_claimed_leader(bundle: &Bundle, claim: ReplicaReport) -> Member {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let member = Member {
         name: bundle.identity().name.clone(),
@@ -34,8 +37,9 @@ async fn start_claimed_leader(bundle: &Bundle) -> Member {
         may_vote: true,
         member: member.clone(),
         has_seen_cluster: true,
-        replica: Some(create_leader_report()),
+        replica: Some(claim),
         tombstone: None,
+        damage: None,
         referrals: Vec::new(),
         fences: Vec::new(),
     };
@@ -68,7 +72,8 @@ async fn a_non_voter_can_neither_send_raft_messages_nor_pose_as_a_leader() {
             .unwrap()
     };
     for (caller_may_vote, server_may_vote) in [(true, true), (true, false), (false, true)] {
-        let member = start_claimed_leader(&issue_bundle(server_may_vote)).await;
+        let member =
+            start_claimed_leader(&issue_bundle(server_may_vote), create_leader_report()).await;
         let bundle = issue_bundle(caller_may_vote);
         let rpc = Client::new(&bundle, TransportConfig::default());
         let client = crate::RaftClient::new(rpc, &bundle, Vec::new(), None);

@@ -5,6 +5,9 @@
 //! one of those still has it if at most one disk is old. The most advanced log of that set therefore
 //! has every committed entry, and resumed voters vote for nothing less. Each further voter that
 //! answers tolerates one more old disk.
+//!
+//! The empty replacement of a damaged replica knows the last entry that it may have acknowledged. It
+//! counts as a voter with its data if the most advanced log is at least that advanced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,13 +43,16 @@ pub(crate) fn plan_cold_start(
     let (candidate, candidate_id, best) = reports
         .iter()
         .filter_map(|(name, report)| {
-            let report = report.as_ref()?;
+            let report = report
+                .as_ref()
+                .filter(|report| !report.lacks_lost_entries())?;
             Some((name, find_own_voter_id(report)?, report))
         })
         .max_by_key(|(_, id, report)| (report.log.last_log_id, *id))?;
     let survey = Survey {
         reports,
         membership: &best.log.effective,
+        best_log_id: best.log.last_log_id,
     };
     let configurations = survey.membership.get_joint_config();
 
@@ -96,6 +102,7 @@ pub(crate) fn has_running_quorum(reports: &Reports) -> bool {
             let survey = Survey {
                 reports,
                 membership: &report.log.effective,
+                best_log_id: report.log.last_log_id,
             };
             let configurations = survey.membership.get_joint_config();
             configurations.iter().all(|voters| survey.can_elect(voters))
@@ -117,6 +124,7 @@ fn get_quorum_size(voters: &BTreeSet<ReplicaId>) -> usize {
 struct Survey<'a> {
     reports: &'a Reports,
     membership: &'a StoredMembership,
+    best_log_id: Option<LogId>,
 }
 
 impl Survey<'_> {
@@ -136,7 +144,8 @@ impl Survey<'_> {
     fn find_holder(&self, id: ReplicaId) -> Option<(&String, &ReplicaReport)> {
         let name = &self.membership.get_node(&id)?.name;
         let report = self.reports.get(name)?.as_ref()?;
-        report.incarnations.contains(&id).then_some((name, report))
+        (report.incarnations.contains(&id) && report.lost_log_id <= self.best_log_id)
+            .then_some((name, report))
     }
 
     fn get_instance(&self, name: &str) -> Option<&InstanceReport> {

@@ -1,6 +1,7 @@
 //! Membership decisions, as pure functions of what was observed.
 
 pub(crate) mod cold_start;
+pub(crate) mod comparison;
 pub(crate) mod seats;
 #[cfg(test)]
 mod tests;

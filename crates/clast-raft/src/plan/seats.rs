@@ -41,6 +41,21 @@ pub(crate) enum Step {
     AddLearners(Vec<Member>),
 }
 
+/// Returns the damaged voter to rebuild next. It votes until then, so only one is rebuilt at a time,
+/// and only if the others are a quorum.
+pub(crate) fn select_rebuild(seats: &[Seat], is_damaged: impl Fn(&Seat) -> bool) -> Option<&Seat> {
+    let is_settled = (seats.iter()).all(|seat| seat.is_voter && seat.health != Health::Restarted);
+    let responsive = || {
+        seats
+            .iter()
+            .filter(|seat| seat.health == Health::Responsive)
+    };
+    responsive().find(|seat| {
+        let others = responsive().filter(|other| other.id != seat.id && other.is_caught_up);
+        is_settled && is_damaged(seat) && others.count() > seats.len() / 2
+    })
+}
+
 /// A node's suitability for a seat; smaller is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::cold_start::{Reports, plan_cold_start};
-use super::seats::{Health, Seat, SeatPlanner, Step};
+use super::seats::{Health, Seat, SeatPlanner, Step, select_rebuild};
 use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{
@@ -52,6 +52,9 @@ fn build_reports(nodes: Range<u64>, configurations: &[Vec<u64>], last_index: u64
         incarnations: vec![index.into(), (index + REJOINED).into()],
         log: LogSummary::new(1, build_log_id(last_index), &effective, &effective),
         instance: None,
+        is_damaged: false,
+        needs_comparison: false,
+        lost_log_id: None,
     };
     nodes
         .map(|index| (build_member(index).name, Some(build_report(index))))
@@ -92,6 +95,51 @@ fn cold_start_requires_the_best_log_and_every_known_commit() {
         ("node-12", build_log_id(9), 10)
     );
     assert!(plan_cold_start(&reports, build_log_id(10)).is_none());
+}
+
+#[test]
+fn cold_start_counts_a_replacement_only_if_an_intact_log_covers_its_lost_entries() {
+    for (intact_count, lost_index, expected) in [(1, 5, true), (11, 6, false), (0, 5, false)] {
+        let mut reports = build_uniform_reports(intact_count..23, 2);
+        for report in reports.values_mut().flatten() {
+            report.lost_log_id = build_log_id(lost_index);
+        }
+        reports.extend(build_uniform_reports(0..intact_count, 5));
+        let best_log_id = plan_cold_start(&reports, None).map(|plan| plan.best_log_id);
+        assert_eq!(
+            best_log_id,
+            expected.then(|| build_log_id(5)),
+            "{intact_count} intact logs"
+        );
+    }
+}
+
+#[test]
+fn a_damaged_voter_is_rebuilt_only_alone_and_while_the_others_are_a_quorum() {
+    for (health, affected_count, expected) in [
+        (Health::Unreachable, 10, true),
+        (Health::Unreachable, 11, false),
+        (Health::Restarted, 1, false),
+    ] {
+        let build_seat = |index: u64| Seat {
+            id: index.into(),
+            member: build_member(index),
+            is_voter: true,
+            health: if index < affected_count {
+                health
+            } else {
+                Health::Responsive
+            },
+            is_caught_up: true,
+        };
+        let seats = (0..23).map(build_seat).collect_vec();
+        let seat = select_rebuild(&seats, |_| true);
+        assert_eq!(
+            seat.is_some(),
+            expected,
+            "{affected_count} voters are {health:?}"
+        );
+    }
 }
 
 #[test]

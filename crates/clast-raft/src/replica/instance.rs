@@ -18,8 +18,8 @@ use super::read_barrier::ReadBarrier;
 use crate::protocol::{
     Campaign, InstallSnapshot, InstanceReport, LogSummary, Refusal, RequestVote, SnapshotChunk,
 };
-use crate::storage::{SnapshotReceiver, StateStore, Store};
-use crate::types::{LogId, ReplicaId, TypeConfig};
+use crate::storage::{Severity, SnapshotReceiver, StateStore, Store};
+use crate::types::{LogId, Members, ReplicaId, TypeConfig, collect_voters};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 750;
 const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
@@ -27,6 +27,9 @@ const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
 /// and a follower refuses its vote for this long after a message from a leader.
 const MAX_ELECTION_TIMEOUT_MS: u64 = 3000;
 pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
+/// A damaged replica leaves an election to the others for this long. Then it campaigns, because it
+/// may have the only log that can win.
+const DAMAGED_ELECTION_DELAY: Duration = LEADER_LEASE.saturating_mul(3);
 
 pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
 
@@ -39,7 +42,7 @@ pub(crate) struct Instance {
     pub(super) best_log_id: Option<LogId>,
     /// The start, the last message from a leader, or the last observation of leading with a quorum.
     leader_seen_at: Mutex<Instant>,
-    store: Arc<Store>,
+    pub store: Arc<Store>,
     snapshot_receiver: tokio::sync::Mutex<Option<SnapshotReceiver>>,
 }
 
@@ -66,6 +69,7 @@ impl Instance {
         let network = Network {
             group: replica.group,
             peers: replica.peers.clone(),
+            store: replica.store.clone(),
             failures: failures.clone(),
             deliveries: Arc::default(),
         };
@@ -92,7 +96,7 @@ impl Instance {
             store: replica.store.clone(),
             snapshot_receiver: tokio::sync::Mutex::default(),
         };
-        instance.enable_elections_unless_behind();
+        instance.update_election_switch();
         Ok(instance)
     }
 
@@ -115,11 +119,25 @@ impl Instance {
         self.get_last_log_id() < self.best_log_id
     }
 
-    /// A candidate votes for itself, so the cold-start rule applies to its own log too.
-    pub(crate) fn enable_elections_unless_behind(&self) {
-        let config = self.raft.runtime_config();
-        if !config.is_elect_enabled() && !self.is_behind() {
-            config.elect(true);
+    pub(crate) fn update_election_switch(&self) {
+        let may_campaign = self.check_candidacy().is_ok();
+        self.raft.runtime_config().elect(may_campaign);
+    }
+
+    /// Lists the voters whose last call did not fail.
+    pub(crate) fn list_responsive_voters(&self) -> Members {
+        let mut voters = collect_voters(&self.get_metrics().membership_config);
+        voters.retain(|id, _| !self.failures.lock().contains_key(id));
+        voters
+    }
+
+    /// Fails if the state is known to be wrong or to lack entries.
+    pub(crate) fn check_state(&self) -> Result<(), Refusal> {
+        match self.store.get_damage() {
+            Some(damage) if damage.severity >= Severity::Divergent => Err(Refusal::Unavailable(
+                format!("the replica is damaged: {}", damage.cause),
+            )),
+            _ => Ok(()),
         }
     }
 
@@ -206,7 +224,7 @@ impl Instance {
     }
 
     pub(crate) async fn handle_campaign(&self, _: Campaign) -> Result<(), Refusal> {
-        self.check_candidate_log(self.get_last_log_id())?;
+        self.check_candidacy()?;
         self.raft
             .trigger()
             .elect(true)
@@ -254,6 +272,15 @@ impl Instance {
             .install_full_snapshot(vote, Snapshot { meta, snapshot })
             .await
             .map_err(Refusal::from_transient)
+    }
+
+    /// A candidate votes for itself, so the cold-start rule applies to its own log too.
+    fn check_candidacy(&self) -> Result<(), Refusal> {
+        if self.store.is_damaged() && self.leader_seen_at.lock().elapsed() < DAMAGED_ELECTION_DELAY
+        {
+            return Err(Refusal::from_transient("the replica is damaged"));
+        }
+        self.check_candidate_log(self.get_last_log_id())
     }
 
     fn check_candidate_log(&self, last_log_id: Option<LogId>) -> Result<(), Refusal> {

@@ -5,9 +5,12 @@
 //! earlier ID after a cold start has fenced it.
 
 mod append_stream;
+mod comparison;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod identity;
 mod instance;
+mod members;
 mod network;
 mod read_barrier;
 mod restore;
@@ -17,41 +20,38 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::Peers;
 use crate::protocol::{LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
-    LogStore, StateStore, Store, StoreError, create_directory, read_file, run_blocking,
+    LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, run_blocking,
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};
+pub(crate) use identity::ReplicaIdentity;
+use identity::{ComparisonResult, IDENTITY_FILE};
 pub(crate) use instance::{Instance, LEADER_LEASE};
+use members::KnownMembers;
+pub(crate) use members::is_in_best_log;
 
-/// A replica directory without this file is the remains of an interrupted creation or deletion.
-const IDENTITY_FILE: &str = "identity";
+const STORE_DIRECTORY: &str = "store";
 /// Longer than an ordinary leader failover.
 const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Serialize, Deserialize)]
-struct ReplicaIdentity {
-    group: GroupId,
-    bootstrap_id: BootstrapId,
-    /// The IDs under which this disk has run, oldest first.
-    incarnations: Vec<ReplicaId>,
-}
 
 /// The state that transitions change. Its lock serializes them.
 struct Lifecycle {
     identity: ReplicaIdentity,
     /// The term of the last fence in this process, unless the replica has been enlisted since.
     fenced_term: Option<u64>,
+    /// The rows before this key have been compared with those of the other replicas.
+    compared_end_key: Bytes,
 }
 
 pub(crate) struct Replica {
@@ -61,11 +61,12 @@ pub(crate) struct Replica {
     pub store: Arc<Store>,
     /// Cancelled when the replica is deleted or its host shuts down.
     pub closed: CancellationToken,
-    directory: PathBuf,
+    pub directory: PathBuf,
     log: LogStore,
     peers: Arc<Peers>,
     lifecycle: Mutex<Lifecycle>,
     instance: RwLock<Option<Arc<Instance>>>,
+    members: parking_lot::Mutex<KnownMembers>,
 }
 
 impl Replica {
@@ -75,34 +76,32 @@ impl Replica {
         machines: &Machines,
         peers: Arc<Peers>,
     ) -> Result<Option<Self>, StoreError> {
-        match read_file(&directory.join(IDENTITY_FILE))? {
-            Some(identity) => Self::open_store(directory, identity, machines, peers)
-                .await
-                .map(Some),
-            None => {
-                tokio::fs::remove_dir_all(&directory)
-                    .await
-                    .map_err(StoreError::for_path(&directory))?;
-                Ok(None)
-            }
-        }
+        let Some(identity) = ReplicaIdentity::read(&directory)? else {
+            let removal = tokio::fs::remove_dir_all(&directory).await;
+            return removal
+                .map(|()| None)
+                .map_err(StoreError::for_path(&directory));
+        };
+        let store_directory = directory.join(STORE_DIRECTORY);
+        (store_directory.metadata()).map_err(StoreError::for_path(&store_directory))?;
+        Self::open_store(directory, identity, machines, peers)
+            .await
+            .map(Some)
     }
 
-    /// Creates an empty replica in `directory`. It becomes durable when it is first enlisted.
+    /// Creates an empty replica in `directory`. It becomes durable when it has an ID.
     pub(crate) async fn create(
         directory: PathBuf,
-        group: GroupId,
-        bootstrap_id: BootstrapId,
+        identity: ReplicaIdentity,
         machines: &Machines,
         peers: Arc<Peers>,
     ) -> Result<Self, StoreError> {
         create_directory(&directory).await?;
-        let identity = ReplicaIdentity {
-            group,
-            bootstrap_id,
-            incarnations: Vec::new(),
-        };
-        Self::open_store(directory, identity, machines, peers).await
+        let replica = Self::open_store(directory, identity.clone(), machines, peers).await?;
+        if !identity.incarnations.is_empty() {
+            identity.write(&replica.directory).await?;
+        }
+        Ok(replica)
     }
 
     async fn open_store(
@@ -111,19 +110,32 @@ impl Replica {
         machines: &Machines,
         peers: Arc<Peers>,
     ) -> Result<Self, StoreError> {
-        let store_directory = directory.join("store");
+        let store_directory = directory.join(STORE_DIRECTORY);
         let (store, log) = run_blocking(move || {
             let store = Arc::new(Store::open(&store_directory)?);
             LogStore::open(store.clone()).map(|log| (store, log))
         })
         .await?;
-        Ok(Self {
+        let machine = match identity.group {
+            GroupId::Cluster => machines.cluster.clone(),
+            GroupId::Catalog(_) => machines.catalog.clone(),
+        };
+        Ok(Self::new(directory, identity, machine, store, log, peers))
+    }
+
+    fn new(
+        directory: PathBuf,
+        identity: ReplicaIdentity,
+        machine: Arc<dyn StateMachine>,
+        store: Arc<Store>,
+        log: LogStore,
+        peers: Arc<Peers>,
+    ) -> Self {
+        let is_divergent = identity.comparison == ComparisonResult::Divergent;
+        let replica = Self {
             group: identity.group,
             bootstrap_id: identity.bootstrap_id,
-            machine: match identity.group {
-                GroupId::Cluster => machines.cluster.clone(),
-                GroupId::Catalog(_) => machines.catalog.clone(),
-            },
+            machine,
             store,
             closed: CancellationToken::new(),
             directory,
@@ -132,9 +144,29 @@ impl Replica {
             lifecycle: Mutex::new(Lifecycle {
                 identity,
                 fenced_term: None,
+                compared_end_key: Bytes::new(),
             }),
             instance: RwLock::default(),
-        })
+            members: parking_lot::Mutex::default(),
+        };
+        if is_divergent {
+            replica.record_divergence();
+        }
+        replica
+    }
+
+    /// Writes the identity file again if it is damaged or has no checksum.
+    pub(crate) async fn repair_identity(&self) -> Result<(), Refusal> {
+        let lifecycle = self.lock_lifecycle().await?;
+        if lifecycle.identity.incarnations.is_empty() {
+            return Ok(());
+        }
+        let directory = self.directory.clone();
+        match run_blocking(move || ReplicaIdentity::read(&directory)).await {
+            Ok(Some(_)) => add_missing_checksum(&self.directory.join(IDENTITY_FILE)).await,
+            Ok(None) | Err(_) => lifecycle.identity.write(&self.directory).await,
+        }
+        .map_err(Refusal::from_transient)
     }
 
     pub(crate) fn get_instance(&self) -> Option<Arc<Instance>> {
@@ -167,12 +199,16 @@ impl Replica {
         self.build_report(&*self.lock_lifecycle().await?).await
     }
 
-    /// Stops the replica, and waits for its other users to release the database.
-    pub(crate) async fn close(self: Arc<Self>) {
-        let lifecycle = self.lifecycle.lock().await;
+    /// Stops the replica for good.
+    pub(crate) async fn shut_down(&self) {
+        let _lifecycle = self.lifecycle.lock().await;
         self.closed.cancel();
         self.stop_instance().await;
-        drop(lifecycle);
+    }
+
+    /// Stops the replica, and waits for its other users to release the database.
+    pub(crate) async fn close(self: Arc<Self>) {
+        self.shut_down().await;
         let store_closed = self.store.closed.clone();
         drop(self);
         if tokio::time::timeout(CLOSE_TIMEOUT, store_closed.cancelled())
@@ -225,6 +261,9 @@ impl Replica {
             incarnations: lifecycle.identity.incarnations.clone(),
             log: self.summarize_log().await?,
             instance: self.get_instance().map(|instance| instance.get_report()),
+            is_damaged: self.store.is_damaged(),
+            needs_comparison: self.needs_comparison(&lifecycle.identity),
+            lost_log_id: lifecycle.identity.lost_log_id,
         })
     }
 

@@ -22,7 +22,7 @@ use super::append_stream::{AppendStream, Deliveries, Follower};
 use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::{Addressed, InstallSnapshot, Refusal, RequestVote, SnapshotChunk};
-use crate::storage::{SnapshotData, SnapshotReader};
+use crate::storage::{SnapshotData, SnapshotReader, Store};
 use crate::types::{Member, ReplicaId, TypeConfig, Vote};
 
 /// Replaces openraft's deadline of one heartbeat interval, which a slow fsync exceeds.
@@ -46,6 +46,7 @@ pub(crate) struct Failure {
 pub(super) struct Network {
     pub group: GroupId,
     pub peers: Arc<Peers>,
+    pub store: Arc<Store>,
     pub failures: Arc<Failures>,
     pub deliveries: Arc<Deliveries>,
 }
@@ -127,7 +128,7 @@ impl MemberClient {
                 "a snapshot must be installed before it is sent",
             ));
         };
-        let mut reader = SnapshotReader::start(view);
+        let mut reader = SnapshotReader::start(self.network.store.clone(), view);
         let transfer_id = rand::random();
         let mut sequence = 0;
         loop {

@@ -4,13 +4,9 @@ use bytes::Bytes;
 use clast_rpc::FormatVersion;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, LogIdOptionExt};
-use parking_lot::RwLock;
-use tokio::sync::Mutex;
-use tokio_util::sync::CancellationToken;
 
-use super::{IDENTITY_FILE, Lifecycle, Replica, ReplicaIdentity};
+use super::{Replica, ReplicaIdentity};
 use crate::protocol::Refusal;
-use crate::storage::write_file;
 use crate::types::{
     BootstrapId, Command, Entry, LogId, Member, Members, Membership, ReplicaId, Vote,
 };
@@ -64,14 +60,21 @@ impl Replica {
             .map_err(Refusal::from_transient)?;
 
         let identity = ReplicaIdentity {
-            group: self.group,
-            bootstrap_id,
             incarnations: vec![id],
+            ..ReplicaIdentity::new(self.group, bootstrap_id)
         };
-        write_file(&self.directory.join(IDENTITY_FILE), &identity)
+        identity
+            .write(&self.directory)
             .await
             .map_err(Refusal::from_transient)?;
-        let successor = self.create_successor(identity);
+        let successor = Self::new(
+            self.directory.clone(),
+            identity,
+            self.machine.clone(),
+            self.store.clone(),
+            self.log.clone(),
+            self.peers.clone(),
+        );
         successor.start_instance(id, None).await?;
         self.closed.cancel();
         Ok(successor)
@@ -95,23 +98,5 @@ impl Replica {
         log.blocking_append(entries)
             .await
             .map_err(std::io::Error::other)
-    }
-
-    fn create_successor(&self, identity: ReplicaIdentity) -> Self {
-        Self {
-            group: self.group,
-            bootstrap_id: identity.bootstrap_id,
-            machine: self.machine.clone(),
-            store: self.store.clone(),
-            closed: CancellationToken::new(),
-            directory: self.directory.clone(),
-            log: self.log.clone(),
-            peers: self.peers.clone(),
-            lifecycle: Mutex::new(Lifecycle {
-                identity,
-                fenced_term: None,
-            }),
-            instance: RwLock::default(),
-        }
     }
 }

@@ -3,19 +3,20 @@
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 
-use super::{IDENTITY_FILE, Lifecycle, Replica};
+use super::{IDENTITY_FILE, Replica};
 use crate::protocol::{LogSummary, Refusal, ReplicaReport, Resume};
-use crate::storage::{remove_file, write_file};
+use crate::storage::remove_file;
 use crate::types::{Entry, LogId, Members, Membership, ReplicaId, Vote};
 
 const MAX_INCARNATION_COUNT: usize = 32;
 
 impl Replica {
     /// Runs the replica under a new ID, which no membership lists yet.
-    pub(crate) async fn start_incarnation(&self) -> Result<ReplicaId, Refusal> {
+    pub(crate) async fn start_incarnation(&self, enlisted_by: &str) -> Result<ReplicaId, Refusal> {
         let mut lifecycle = self.lock_lifecycle().await?;
         let id = ReplicaId::generate();
         let mut identity = lifecycle.identity.clone();
+        identity.enlisted_by = Some(enlisted_by.to_owned());
         identity.incarnations.push(id);
         identity.incarnations.drain(
             ..identity
@@ -23,13 +24,12 @@ impl Replica {
                 .len()
                 .saturating_sub(MAX_INCARNATION_COUNT),
         );
-        write_file(&self.directory.join(IDENTITY_FILE), &identity)
+        identity
+            .write(&self.directory)
             .await
             .map_err(Refusal::from_transient)?;
-        *lifecycle = Lifecycle {
-            identity,
-            fenced_term: None,
-        };
+        lifecycle.identity = identity;
+        lifecycle.fenced_term = None;
         self.stop_instance().await;
         self.start_instance(id, None).await?;
         tracing::info!(group = %self.group, %id, "started a new incarnation");
@@ -39,7 +39,7 @@ impl Replica {
     /// Writes the group's first entry, which is the same on all `voters`, if the log is empty.
     ///
     /// Only a disk that was enlisted as one of `voters` accepts it, so a repeated request can never
-    /// create an empty copy of the group on wiped nodes.
+    /// create an empty copy of the group on wiped or damaged nodes.
     pub(crate) async fn initialize_log(&self, voters: Members) -> Result<(), Refusal> {
         let lifecycle = self.lock_lifecycle().await?;
         if !lifecycle
@@ -47,6 +47,7 @@ impl Replica {
             .incarnations
             .iter()
             .any(|id| voters.contains_key(id))
+            || lifecycle.identity.lost_log_id.is_some()
         {
             return Err(Refusal::UnknownReplica);
         }

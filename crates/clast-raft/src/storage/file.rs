@@ -1,17 +1,22 @@
 //! Small versioned files that are replaced atomically and durably.
+//!
+//! A file is a version byte, a value, a checksum of both, and a magic number. Format 1 ignores the
+//! last two and does not write them.
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
-use clast_rpc::encoding::encode;
+use clast_rpc::encoding::{decode, encode};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::store::decode_value;
 use super::{StoreError, run_blocking};
 
 const FORMAT_VERSION: u8 = 1;
+const CHECKSUM_MAGIC: &[u8] = b"XXH3";
 
 /// Reads the value in `path`, or `None` if the file does not exist. Blocks.
 pub(crate) fn read_file<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, StoreError> {
@@ -20,11 +25,38 @@ pub(crate) fn read_file<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, S
         result => result.map_err(StoreError::for_path(path))?,
     };
     let name = path.display().to_string();
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, value)) => decode_value(&name, value).map(Some),
-        _ => Err(StoreError::Corrupt(format!(
-            "{name} does not have format version {FORMAT_VERSION}"
-        ))),
+    let value = (find_checked_value(&bytes).or_else(|| find_unchecked_value(&bytes)))
+        .ok_or_else(|| StoreError::Corrupt(format!("{name} fails its checksum")))?;
+    decode_value(&name, value).map(Some)
+}
+
+/// Returns the contents of a file that holds the encoded `value`.
+pub(super) fn frame_value(value: &[u8]) -> Vec<u8> {
+    let bytes = [&[FORMAT_VERSION], value].concat();
+    [&bytes, &xxh3_64(&bytes).to_le_bytes()[..], CHECKSUM_MAGIC].concat()
+}
+
+fn find_checked_value(bytes: &[u8]) -> Option<&[u8]> {
+    let end = (bytes.len()).checked_sub(size_of::<u64>() + CHECKSUM_MAGIC.len())?;
+    bytes
+        .get(1..end)
+        .filter(|value| frame_value(value) == bytes)
+}
+
+/// Returns the value of a file that has nothing after its value.
+fn find_unchecked_value(bytes: &[u8]) -> Option<&[u8]> {
+    let value = bytes.strip_prefix(&[FORMAT_VERSION])?;
+    let is_complete = |bytes| decode::<IgnoredAny>(bytes).is_ok();
+    (!value.ends_with(CHECKSUM_MAGIC) && is_complete(value) && !is_complete(value.split_last()?.1))
+        .then_some(value)
+}
+
+/// Rewrites the file `path` if it was written without a checksum.
+pub(crate) async fn add_missing_checksum(path: &Path) -> Result<(), StoreError> {
+    let bytes = std::fs::read(path).map_err(StoreError::for_path(path))?;
+    match find_unchecked_value(&bytes) {
+        Some(value) => replace_file(path, frame_value(value)).await,
+        None => Ok(()),
     }
 }
 
@@ -33,7 +65,10 @@ pub(crate) async fn write_file(
     path: &Path,
     value: &(impl Serialize + Sync),
 ) -> Result<(), StoreError> {
-    let bytes = [vec![FORMAT_VERSION], encode(value)].concat();
+    replace_file(path, frame_value(&encode(value))).await
+}
+
+async fn replace_file(path: &Path, bytes: Vec<u8>) -> Result<(), StoreError> {
     change_entry(path, move |directory, path| {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(&bytes)?;
@@ -52,6 +87,13 @@ pub(crate) async fn remove_file(path: &Path) -> Result<(), StoreError> {
 /// Durably creates the directory `path` if it does not exist.
 pub(crate) async fn create_directory(path: &Path) -> Result<(), StoreError> {
     change_entry(path, |_, path| std::fs::create_dir_all(path)).await
+}
+
+/// Durably renames the directory `source` to `target`.
+pub(crate) async fn move_directory(source: &Path, target: &Path) -> Result<(), StoreError> {
+    let source_path = source.to_owned();
+    change_entry(target, |_, target| std::fs::rename(source_path, target)).await?;
+    change_entry(source, |_, _| Ok(())).await
 }
 
 /// Calls `change` with the parent directory of `path` and with `path`, then syncs that directory.

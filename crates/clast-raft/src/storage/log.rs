@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -15,11 +16,12 @@ use super::log_writer::{
     spawn_writer,
 };
 use super::store::{decode_value, read_value};
-use super::{Store, StoreError, run_blocking};
+use super::{Severity, Store, StoreError, run_blocking};
 use crate::types::{Entry, LogId, TypeConfig, Vote};
 
 /// An AppendEntries request ends with the entry that reaches this size.
 const REPLICATION_BATCH_SIZE: usize = 1 << 20;
+const UNREADABLE_ENTRY_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct LogStore {
@@ -79,11 +81,24 @@ impl LogStore {
         }
         let store = self.store.clone();
         run_blocking(move || {
-            let stored = scan_entries(&store, stored_range).map(decode_entry);
+            let stored = scan_entries(&store.log, stored_range).map(decode_entry);
             collect_entries(stored.chain(cached.into_iter().map(Ok)), max_size)
         })
         .await
     }
+}
+
+/// Blocks.
+pub(super) fn read_log_state(log: &fjall::Keyspace) -> Result<LogState<TypeConfig>, StoreError> {
+    let last_purged_log_id: Option<LogId> = read_value(log, PURGED_KEY)?;
+    let last_entry = scan_entries(log, last_purged_log_id.next_index()..u64::MAX)
+        .next_back()
+        .map(decode_entry)
+        .transpose()?;
+    Ok(LogState {
+        last_purged_log_id,
+        last_log_id: last_entry.map(|entry| entry.log_id).or(last_purged_log_id),
+    })
 }
 
 fn decode_entry(row: fjall::Guard) -> Result<Entry, StoreError> {
@@ -122,13 +137,21 @@ impl RaftLogReader<TypeConfig> for LogStore {
             Bound::Excluded(&index) => index,
             Bound::Unbounded => u64::MAX,
         };
-        Ok(self.read_entries(start..end, usize::MAX).await?)
+        let entries = self.read_entries(start..end, usize::MAX).await;
+        Ok(entries.inspect_err(|error| self.store.record_read_error(Severity::Unusable, error))?)
     }
 
+    /// Reads for replication. An error would stop the instance, although only one follower needs
+    /// the entries and the next leader can send them. openraft retries after an empty result.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        Ok(self
-            .read_entries(start..end, REPLICATION_BATCH_SIZE)
-            .await?)
+        match self.read_entries(start..end, REPLICATION_BATCH_SIZE).await {
+            Err(error) if error.is_damage() => {
+                self.store.record_read_error(Severity::Unreadable, &error);
+                tokio::time::sleep(UNREADABLE_ENTRY_RETRY_DELAY).await;
+                Ok(Vec::new())
+            }
+            result => Ok(result?),
+        }
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -142,18 +165,8 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
         self.complete_write(LogWrite::Barrier).await?;
         let store = self.store.clone();
-        run_blocking(move || {
-            let last_purged_log_id = read_value(&store.log, PURGED_KEY)?;
-            let last_entry = scan_entries(&store, 0..u64::MAX)
-                .next_back()
-                .map(decode_entry)
-                .transpose()?;
-            Ok(LogState {
-                last_purged_log_id,
-                last_log_id: last_entry.map(|entry| entry.log_id).or(last_purged_log_id),
-            })
-        })
-        .await
+        let state = run_blocking(move || read_log_state(&store.log)).await;
+        Ok(state.inspect_err(|error| self.store.record_read_error(Severity::Unusable, error))?)
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use clast_rpc::encoding::encode;
-use fjall::PersistMode;
+use fjall::Keyspace;
 use openraft::EntryPayload;
 use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 
 use super::store::read_value;
-use super::{Store, StoreError};
+use super::{Severity, Store, StoreError};
 use crate::types::{Command, Entry, LogId, TypeConfig, Vote};
 
 pub(super) const VOTE_KEY: &str = "vote";
@@ -29,10 +29,8 @@ pub(super) fn build_entry_key(index: u64) -> [u8; 9] {
     key
 }
 
-pub(super) fn scan_entries(store: &Store, range: Range<u64>) -> fjall::Iter {
-    store
-        .log
-        .range(build_entry_key(range.start)..build_entry_key(range.end.max(range.start)))
+pub(super) fn scan_entries(log: &Keyspace, range: Range<u64>) -> fjall::Iter {
+    log.range(build_entry_key(range.start)..build_entry_key(range.end.max(range.start)))
 }
 
 pub(super) fn estimate_entry_size(entry: &Entry) -> usize {
@@ -107,12 +105,16 @@ pub(super) fn spawn_writer(store: Arc<Store>, tail: Arc<Mutex<Tail>>) -> io::Res
     Ok(sender)
 }
 
-fn commit_writes(store: &Store, tail: &Mutex<Tail>, writes: &[LogWrite]) -> Result<(), StoreError> {
+pub(super) fn commit_writes(
+    store: &Store,
+    tail: &Mutex<Tail>,
+    writes: &[LogWrite],
+) -> Result<(), StoreError> {
     let mut last_index = None;
     for write in writes {
         // Items of one batch share a sequence number, so writes to one key need separate batches.
         let mut batch = store.database.batch().durability(None);
-        let mut removed_range = 0..0;
+        let mut last_log_id = None;
         match write {
             LogWrite::Append(entries) => {
                 for entry in entries {
@@ -122,32 +124,50 @@ fn commit_writes(store: &Store, tail: &Mutex<Tail>, writes: &[LogWrite]) -> Resu
                         encode(entry),
                     );
                     last_index = Some(entry.log_id.index);
+                    last_log_id = Some(entry.log_id);
                 }
             }
             LogWrite::SaveVote(vote) => batch.insert(&store.log, VOTE_KEY, encode(vote)),
-            LogWrite::Truncate(index) => removed_range = *index..u64::MAX,
+            LogWrite::Truncate(index) => remove_entries(store, &mut batch, *index..u64::MAX)
+                .inspect_err(|error| store.record_read_error(Severity::Unusable, error))?,
             LogWrite::Purge(log_id) => {
-                let previous: Option<LogId> = read_value(&store.log, PURGED_KEY)?;
-                removed_range = previous.map_or(0, |previous| previous.index)..log_id.index + 1;
+                let removal = read_value::<LogId>(&store.log, PURGED_KEY).and_then(|previous| {
+                    let start = previous.map_or(0, |previous| previous.index);
+                    remove_entries(store, &mut batch, start..log_id.index + 1)
+                });
+                match removal {
+                    // Purged entries are never read again, so they may remain.
+                    Err(error) if error.is_damage() => {
+                        store.record_read_error(Severity::Unreadable, &error);
+                    }
+                    result => result?,
+                }
                 batch.insert(&store.log, PURGED_KEY, encode(log_id));
+                last_log_id = Some(*log_id);
             }
-            LogWrite::Barrier => {}
+            LogWrite::Barrier => continue,
         }
-        if !removed_range.is_empty() {
-            for row in scan_entries(store, removed_range) {
-                batch.remove(&store.log, row.key()?);
-            }
-        }
-        batch.commit()?;
+        store.commit_log_batch(batch, last_log_id)?;
     }
     if !writes
         .iter()
         .all(|write| matches!(write, LogWrite::Barrier))
     {
-        store.database.persist(PersistMode::SyncData)?;
+        store.sync_log()?;
     }
     if let Some(index) = last_index {
         tail.lock().evict_entries(index);
+    }
+    Ok(())
+}
+
+fn remove_entries(
+    store: &Store,
+    batch: &mut fjall::OwnedWriteBatch,
+    range: Range<u64>,
+) -> Result<(), StoreError> {
+    for row in scan_entries(&store.log, range) {
+        batch.remove(&store.log, row.key()?);
     }
     Ok(())
 }

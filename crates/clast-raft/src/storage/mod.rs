@@ -1,24 +1,36 @@
 //! A replica's persistent state, and openraft's storage traits on top of it.
 
+mod damage;
+mod digest;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod file;
 mod log;
+mod log_check;
 mod log_writer;
+mod scrub;
+mod sequence;
 mod snapshot;
 mod state;
 mod store;
 #[cfg(test)]
 mod tests;
 mod view;
+mod watermark;
 
-pub(crate) use file::{create_directory, read_file, remove_file, write_file};
+pub(crate) use damage::Severity;
+pub(crate) use digest::{ComparisonStep, RangeDigest, RowRange};
+pub(crate) use file::{
+    add_missing_checksum, create_directory, move_directory, read_file, remove_file, write_file,
+};
 pub(crate) use log::LogStore;
+pub(crate) use scrub::{list_directory, verify_files};
 pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};
 pub(crate) use state::StateStore;
 pub(crate) use store::Store;
 pub use store::StoreError;
 pub use view::{ReadView, Transaction};
+pub(crate) use watermark::read_acknowledged_log_id;
 
 /// Runs `operation` on a blocking thread and propagates its panic.
 pub(crate) async fn run_blocking<T: Send + 'static>(

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fjall::{Keyspace, KvPair, Readable};
+use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+use super::sequence::STATE_RING_PREFIX;
 use super::store::{STATE_KEYSPACE, open_keyspace};
-use super::{ReadView, Store, StoreError};
+use super::{ReadView, Severity, Store, StoreError};
 
 /// A chunk ends with the row that reaches this size.
 const CHUNK_SIZE: usize = 4 << 20;
@@ -24,10 +26,15 @@ pub(crate) enum SnapshotData {
     Staged(StagedState),
 }
 
-pub(super) fn scan_rows(view: &ReadView) -> impl Iterator<Item = fjall::Result<KvPair>> {
+/// Iterates from `start_key` over the rows that all replicas share.
+pub(super) fn scan_rows(
+    view: &ReadView,
+    start_key: &[u8],
+) -> impl Iterator<Item = fjall::Result<KvPair>> + use<> {
     view.snapshot
-        .iter(&view.keyspace)
+        .range(&view.keyspace, start_key..)
         .map(fjall::Guard::into_inner)
+        .filter_ok(|(key, _)| !key.starts_with(STATE_RING_PREFIX))
 }
 
 /// A received state in its own keyspace, which is deleted unless it is installed.
@@ -74,25 +81,33 @@ impl Drop for StagedState {
 }
 
 /// Reads a view in chunks on a blocking thread, one chunk ahead of the consumer.
-pub(crate) struct SnapshotReader(mpsc::Receiver<fjall::Result<Rows>>);
+pub(crate) struct SnapshotReader {
+    store: Arc<Store>,
+    receiver: mpsc::Receiver<fjall::Result<Rows>>,
+}
 
 impl SnapshotReader {
-    pub(crate) fn start(view: ReadView) -> Self {
+    pub(crate) fn start(store: Arc<Store>, view: ReadView) -> Self {
         let (sender, receiver) = mpsc::channel(1);
-        tokio::task::spawn_blocking(move || {
-            let mut rows = scan_rows(&view).fuse();
-            while sender.blocking_send(collect_chunk(&mut rows)).is_ok() {}
-        });
-        Self(receiver)
+        if !store.is_damaged() {
+            tokio::task::spawn_blocking(move || {
+                let mut rows = scan_rows(&view, &[]).fuse();
+                while sender.blocking_send(collect_chunk(&mut rows)).is_ok() {}
+            });
+        }
+        Self { store, receiver }
     }
 
-    /// Returns the next chunk, which is empty at the end of the snapshot.
+    /// Returns the next chunk, which is empty at the end of the snapshot. Fails once the store is
+    /// known to be damaged.
     pub(crate) async fn read_chunk(&mut self) -> Result<Rows, StoreError> {
-        Ok(self
-            .0
-            .recv()
-            .await
-            .ok_or_else(|| build_thread_error("the snapshot reader stopped"))??)
+        let chunk = self.receiver.recv().await;
+        if let Some(damage) = self.store.get_damage() {
+            return Err(StoreError::Corrupt(damage.cause));
+        }
+        (chunk.ok_or_else(|| build_thread_error("the snapshot reader stopped"))?)
+            .map_err(StoreError::from)
+            .inspect_err(|error| self.store.record_read_error(Severity::Unreadable, error))
     }
 }
 

@@ -10,8 +10,9 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::OwnedMutexGuard;
 
+use super::digest::COMPARISON_KEY;
 use super::snapshot::{SnapshotData, StagedState, scan_rows};
-use super::{ReadView, Store, StoreError, Transaction, run_blocking};
+use super::{ReadView, Severity, Store, StoreError, Transaction, run_blocking};
 use crate::directory::record_group;
 use crate::machine::{StateMachine, apply_command};
 use crate::types::{Command, Entry, LogId, Outcome, SnapshotMeta, StoredMembership, TypeConfig};
@@ -49,14 +50,27 @@ impl StateStore {
         Ok(run_blocking(move || operation(&state)).await?)
     }
 
+    /// Once damage has prevented an entry from being applied, the state stays as it is, so that the
+    /// replica can still store the log and vote. It answers no request, whatever the outcome says.
     fn apply_batch(&self, batch: Vec<EntryResponder<TypeConfig>>) -> Result<(), StoreError> {
         let mut transaction = Transaction::new(self.store.get_view());
         let mut responses = Vec::new();
+        let is_stalled = || self.store.has_damage(Severity::Stalled);
         for (entry, responder) in batch {
-            let outcome = self.apply_entry(entry, &mut transaction)?;
+            let mut outcome = Ok(Vec::new());
+            if !is_stalled() {
+                match self.apply_entry(entry, &mut transaction) {
+                    Err(error) if error.is_damage() => {
+                        self.store.record_read_error(Severity::Stalled, &error);
+                    }
+                    result => outcome = result?,
+                }
+            }
             responses.extend(responder.map(|responder| (responder, outcome)));
         }
-        self.store.commit_transaction(transaction)?;
+        if !is_stalled() {
+            self.store.commit_transaction(transaction)?;
+        }
         for (responder, outcome) in responses {
             responder.send(outcome);
         }
@@ -81,6 +95,13 @@ impl StateStore {
             EntryPayload::Normal(Command::ActivateFormat(version)) => {
                 transaction.activate_format(version)?
             }
+            EntryPayload::Normal(Command::CompareStates(step)) => {
+                transaction.put_system_value(COMPARISON_KEY, encode(&step));
+                let placeholder = Transaction::new(self.store.get_view());
+                (self.store).commit_transaction(std::mem::replace(transaction, placeholder))?;
+                self.store.pin_range(step);
+                *transaction = Transaction::new(self.store.get_view());
+            }
             EntryPayload::Membership(membership) => {
                 let membership = StoredMembership::new(Some(entry.log_id), membership);
                 transaction.put_system_value(MEMBERSHIP_KEY, encode(&membership));
@@ -104,7 +125,9 @@ impl RaftSnapshotBuilder<TypeConfig> for StateStore {
         self.run_operation(|state| {
             let view = state.store.get_view();
             Ok(Snapshot {
-                meta: read_snapshot_meta(&view)?,
+                meta: read_snapshot_meta(&view).inspect_err(|error| {
+                    state.store.record_read_error(Severity::Unusable, error)
+                })?,
                 snapshot: SnapshotData::View(view),
             })
         })
@@ -145,7 +168,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         self.run_operation(|state| match snapshot {
             SnapshotData::Staged(staged) => staged.install(),
             SnapshotData::View(view) => {
-                StagedState::ingest(state.store.clone(), scan_rows(&view))?.install()
+                StagedState::ingest(state.store.clone(), scan_rows(&view, &[]))?.install()
             }
         })
         .await

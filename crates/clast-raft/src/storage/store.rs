@@ -5,19 +5,30 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::{decode, encode};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
+};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::damage::Damage;
+use super::digest::PinnedRange;
+use super::log::read_log_state;
+use super::log_check::check_log;
+use super::scrub::{prepare_recovery, verify_files};
+use super::sequence::{BatchSequence, LOG_RING_PREFIX, STATE_RING_PREFIX};
 use super::view::ACTIVE_FORMAT_KEY;
+use super::watermark::{Watermark, WatermarkFile};
 use super::{ReadView, Transaction};
+use crate::types::LogId;
 
 const FORMAT_VERSION: u32 = 1;
 const CACHE_SIZE: u64 = 16 << 20;
@@ -43,7 +54,15 @@ pub enum StoreError {
     /// The storage engine reported an error.
     #[error("storage engine failed: {0}")]
     Engine(#[from] fjall::Error),
-    /// A stored value cannot be decoded.
+    /// The store was written by a later program.
+    #[error("{} has format version {version}, expected {FORMAT_VERSION}", directory.display())]
+    UnsupportedFormat {
+        /// The directory of the store.
+        directory: PathBuf,
+        /// Its format version.
+        version: u32,
+    },
+    /// Stored data is missing, fails its checksum or cannot be decoded.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// A committed command is unknown to this program. Skipping it would make the replicas diverge.
@@ -73,7 +92,12 @@ impl From<StoreError> for io::Error {
 
 /// The keyspaces of one replica. Methods that return a `Result` block.
 pub(crate) struct Store {
+    pub directory: PathBuf,
     current_view: watch::Sender<ReadView>,
+    pub(super) pinned_range: watch::Sender<PinnedRange>,
+    pub(super) damage: watch::Sender<Option<Damage>>,
+    state_sequence: parking_lot::Mutex<BatchSequence>,
+    log_sequence: parking_lot::Mutex<(BatchSequence, WatermarkFile)>,
     pub(super) log: Keyspace,
     pub(super) database: Database,
     /// Held by whatever applies entries, which can outlive its Raft instance by one batch.
@@ -86,7 +110,24 @@ pub(crate) struct Store {
 impl Store {
     /// Opens or creates the database in `directory`, and syncs whatever it recovered: a killed
     /// process may have left entries and a vote that are only in the page cache.
+    /// Fails if a durable write was lost or altered.
     pub(crate) fn open(directory: &Path) -> Result<Self, StoreError> {
+        prepare_recovery(directory)?;
+        // fjall panics at some unexpected contents of its directories.
+        match catch_unwind(|| Self::recover_database(directory)) {
+            // A compaction has already failed, perhaps at a bad checksum.
+            Ok(Err(error @ StoreError::Engine(fjall::Error::Poisoned))) => {
+                verify_files(directory, &|_| Ok(())).and(Err(error))
+            }
+            Ok(result) => result,
+            Err(_) => Err(StoreError::Corrupt(format!(
+                "the storage engine cannot recover {}",
+                directory.display()
+            ))),
+        }
+    }
+
+    fn recover_database(directory: &Path) -> Result<Self, StoreError> {
         let database = Database::builder(directory)
             .cache_size(CACHE_SIZE)
             .max_journaling_size(MAX_JOURNAL_SIZE)
@@ -94,26 +135,70 @@ impl Store {
             .worker_threads(WORKER_COUNT)
             .open()?;
         let log = open_keyspace(&database, "log")?;
-        match read_value(&log, FORMAT_VERSION_KEY)? {
-            None => log.insert(FORMAT_VERSION_KEY, encode(&FORMAT_VERSION))?,
-            Some(FORMAT_VERSION) => {}
-            Some(version) => {
-                return Err(StoreError::Corrupt(format!(
-                    "{} has format version {version}, expected {FORMAT_VERSION}",
-                    directory.display()
-                )));
-            }
+        let directory = directory.to_owned();
+        if let Some(version) = read_value(&log, FORMAT_VERSION_KEY)?
+            && version != FORMAT_VERSION
+        {
+            return Err(StoreError::UnsupportedFormat { directory, version });
+        }
+        let log_sequence = BatchSequence::open(log.clone(), LOG_RING_PREFIX)?;
+        let batch_count = log_sequence.get_batch_count();
+        let durable_count = Watermark::read(&directory).unwrap_or_default().batch_count;
+        if batch_count < durable_count {
+            return Err(StoreError::Corrupt(format!(
+                "the log has {batch_count} of its {durable_count} durable write batches"
+            )));
         }
         let state = open_state_keyspace(&database, &log)?;
+        let state_sequence = BatchSequence::open(state.clone(), STATE_RING_PREFIX)?;
+        let view = load_view(&database, state)?;
+        check_log(&log, &view, batch_count > 0)?;
         let closed = CancellationToken::new();
-        Ok(Self {
-            current_view: watch::Sender::new(load_view(&database, state)?),
+        let store = Self {
+            current_view: watch::Sender::new(view),
+            pinned_range: watch::Sender::default(),
+            damage: watch::Sender::default(),
+            state_sequence: state_sequence.into(),
+            log_sequence: (log_sequence, WatermarkFile::open(&directory)?).into(),
+            directory,
             log,
             database,
             apply_lock: Arc::default(),
             _closed_guard: closed.clone().drop_guard(),
             closed,
-        })
+        };
+        let mut batch = store.database.batch();
+        batch.insert(&store.log, FORMAT_VERSION_KEY, encode(&FORMAT_VERSION));
+        store.commit_log_batch(batch, read_log_state(&store.log)?.last_log_id)?;
+        store.sync_log()?;
+        Ok(store)
+    }
+
+    /// Commits `batch`, which writes to the log keyspace, and adds entries up to `log_id` if any.
+    pub(super) fn commit_log_batch(
+        &self,
+        batch: OwnedWriteBatch,
+        log_id: Option<LogId>,
+    ) -> Result<(), StoreError> {
+        let (sequence, file) = &mut *self.log_sequence.lock();
+        let sequence_number = self.database.seqno();
+        sequence.commit_batch(batch)?;
+        file.value.sequence_number = sequence_number;
+        file.value.batch_count = sequence.get_batch_count();
+        file.value.log_id = file.value.log_id.max(log_id);
+        Ok(())
+    }
+
+    /// Makes every committed batch durable.
+    pub(super) fn sync_log(&self) -> Result<(), StoreError> {
+        let (_, watermark_file) = &*self.log_sequence.lock();
+        self.database.persist(PersistMode::SyncData)?;
+        watermark_file.write_value()
+    }
+
+    /// Returns the bytes in the table files of the log and the state.
+    pub(crate) fn get_table_size(&self) -> u64 {
+        self.log.disk_space() + self.get_view().keyspace.disk_space()
     }
 
     /// Returns a view of the last committed state.
@@ -137,29 +222,35 @@ impl Store {
         mut transaction: Transaction,
     ) -> Result<(), StoreError> {
         transaction.put_system_value(APPLIED_INDEX_KEY, encode(&transaction.applied_index));
-        let ReadView {
-            keyspace, writes, ..
-        } = transaction.view;
+        let mut view = transaction.view;
         let mut batch = self.database.batch();
-        for (key, value) in writes {
+        for (key, value) in std::mem::take(&mut view.writes) {
             match value {
-                Some(value) => batch.insert(&keyspace, key, value),
-                None => batch.remove(&keyspace, key),
+                Some(value) => batch.insert(&view.keyspace, key, value),
+                None => batch.remove(&view.keyspace, key),
             }
         }
-        batch.commit()?;
+        self.state_sequence.lock().commit_batch(batch)?;
         #[cfg(feature = "fault-injection")]
-        super::faults::flush_memtables([&self.log, &keyspace])?;
-        self.current_view
-            .send_replace(load_view(&self.database, keyspace)?);
+        super::faults::flush_memtables([&self.log, &view.keyspace])?;
+        view.snapshot = self.database.snapshot();
+        self.current_view.send_replace(view);
         Ok(())
     }
 
     /// Durably makes `keyspace` the state, and deletes the previous one.
     pub(super) fn replace_state(&self, keyspace: Keyspace) -> Result<(), StoreError> {
-        self.log
-            .insert(STATE_KEYSPACE_KEY, encode::<str>(keyspace.name()))?;
-        self.database.persist(PersistMode::SyncData)?;
+        let sequence = BatchSequence::open(keyspace.clone(), STATE_RING_PREFIX)?;
+        let mut batch = self.database.batch();
+        batch.insert(
+            &self.log,
+            STATE_KEYSPACE_KEY,
+            encode::<str>(keyspace.name()),
+        );
+        self.commit_log_batch(batch, None)?;
+        self.sync_log()?;
+        *self.state_sequence.lock() = sequence;
+        self.pinned_range.send_replace(PinnedRange::default());
         let previous = self
             .current_view
             .send_replace(load_view(&self.database, keyspace)?);

@@ -1,23 +1,27 @@
 //! A cluster with the small profile: 9 voters in 3 sites, and one catalog shard.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_raft::{
-    Candidate, GroupDescription, GroupId, HostConfig, Machines, RaftClient, RaftHost, Timing,
+    Candidate, GroupAssessment, GroupDescription, GroupId, HostConfig, Machines, RaftClient,
+    RaftError, RaftHost, Timing,
 };
 use clast_rpc::encoding::encode;
-use clast_rpc::{Authority, Bundle, Client, Identity, IssueOptions, Role, Router, TransportConfig};
+use clast_rpc::{
+    Activation, Authority, Bundle, Client, FormatVersion, Identity, IssueOptions, Role, Router,
+    TransportConfig,
+};
 use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::machine::{KeyValueMachine, encode_put};
+use super::machine::{KeyValueMachine, encode_put};
 
 pub const CATALOG: GroupId = GroupId::Catalog(0);
 pub const GROUPS: [GroupId; 2] = [GroupId::Cluster, CATALOG];
@@ -46,6 +50,12 @@ pub fn parse_node_index(name: &str) -> usize {
     name.strip_prefix("node-").unwrap().parse().unwrap()
 }
 
+/// Lists the entries of `directory`, which has none if it does not exist.
+pub fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let entries = directory.read_dir().into_iter().flatten();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
 fn bind_socket(port: u16) -> TcpSocket {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_reuseaddr(true).unwrap();
@@ -63,7 +73,7 @@ struct Node {
 pub struct Cluster {
     pub client: RaftClient,
     pub timing: Timing,
-    authority: Authority,
+    pub authority: Authority,
     nodes: Vec<Node>,
     seeds: Vec<SocketAddr>,
     gateway: Bundle,
@@ -104,6 +114,7 @@ impl Cluster {
                 voter_replacement_delay: Duration::from_secs(3600),
                 retained_entry_count: RETAINED_ENTRY_COUNT,
                 cold_start_grace_period: Duration::from_secs(1),
+                ..Timing::default()
             },
             authority,
             nodes,
@@ -141,14 +152,31 @@ impl Cluster {
         self
     }
 
-    pub async fn register_node(&self, index: usize, is_eligible: bool) {
+    /// Activates the latest format on the gateway, whose next requests spread it.
+    pub fn activate_format(&self) {
+        let activation =
+            Activation::sign(self.gateway.gateway_keys().unwrap(), FormatVersion::LATEST);
+        self.gateway
+            .active_format()
+            .apply_activation(activation)
+            .unwrap();
+    }
+
+    pub fn get_candidate(&self, index: usize) -> Candidate {
         let node = &self.nodes[index];
-        let candidate = Candidate {
+        Candidate {
             name: node.bundle.identity().name.clone(),
             site: node.bundle.identity().site.clone(),
             address: node.reservation.local_addr().unwrap(),
             is_up: node.process.is_some(),
+            is_eligible: true,
+        }
+    }
+
+    pub async fn register_node(&self, index: usize, is_eligible: bool) {
+        let candidate = Candidate {
             is_eligible,
+            ..self.get_candidate(index)
         };
         self.put_value(
             GroupId::Cluster,
@@ -195,8 +223,8 @@ impl Cluster {
             timing: self.timing,
         };
         let machines = Machines {
-            cluster: Arc::new(KeyValueMachine),
-            catalog: Arc::new(KeyValueMachine),
+            cluster: Arc::new(KeyValueMachine::new(&node.bundle.identity().name)),
+            catalog: Arc::new(KeyValueMachine::new(&node.bundle.identity().name)),
         };
         let rpc = Client::new(&node.bundle, TransportConfig::default());
         let mut router = Router::new();
@@ -232,7 +260,7 @@ impl Cluster {
         self.nodes[index].process.as_ref().unwrap().0.get_client()
     }
 
-    fn get_directory(&self, index: usize) -> PathBuf {
+    pub fn get_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(index.to_string())
     }
 
@@ -240,6 +268,17 @@ impl Cluster {
         std::fs::read_dir(self.get_directory(index).join("replicas"))
             .unwrap()
             .count()
+    }
+
+    pub fn find_replica(&self, index: usize, group: GroupId) -> PathBuf {
+        let mut paths = list_paths(&self.get_directory(index).join("replicas")).into_iter();
+        paths
+            .find(|path| *path.file_stem().unwrap() == *group.to_string())
+            .unwrap()
+    }
+
+    pub fn list_damaged_replicas(&self, index: usize) -> Vec<PathBuf> {
+        list_paths(&self.get_directory(index).join("damaged"))
     }
 
     pub fn wipe_disks(&self, indices: impl IntoIterator<Item = usize>) {
@@ -298,6 +337,29 @@ impl Cluster {
 
     pub async fn assert_marker(&self, key: &str) {
         join_all(GROUPS.map(|group| self.assert_value(group, key, key.as_bytes()))).await;
+    }
+
+    pub async fn assert_unavailable(&self, group: GroupId) {
+        let result = self.client.query(group, "key".into()).await;
+        assert!(
+            matches!(result, Err(RaftError::Unavailable { .. })),
+            "{result:?}"
+        );
+    }
+
+    /// Waits until exactly `count` running nodes have an undamaged replica of a voter of `group`.
+    pub async fn wait_for_intact_voters(&self, group: GroupId, count: usize) -> GroupAssessment {
+        wait_until(&format!("{group} has {count} intact voters"), async || {
+            let nodes = (0..self.nodes.len())
+                .map(|index| clast_rpc::Peer::from_seed(self.get_candidate(index).address));
+            let assessment = self
+                .client
+                .survey_cluster(nodes.collect(), clast_codec::Profile::SMALL.tolerance())
+                .await
+                .assess_group(group);
+            (assessment.survivors.len() == count).then_some(assessment)
+        })
+        .await
     }
 
     /// Waits until `group` has a leader and voters that satisfy `condition`, and returns their indices.

@@ -1,11 +1,27 @@
 //! A key-value state machine whose `node/` rows are the node table.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::Bytes;
 use clast_raft::{Candidate, MachineError, ReadView, StateMachine, Transaction};
 use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{Identity, Role};
 
-pub struct KeyValueMachine;
+/// The machine of the node `NAME` loses its first write of the key `lost-by/NAME`, as a damaged
+/// journal would.
+pub struct KeyValueMachine {
+    lost_key: String,
+    has_lost_key: AtomicBool,
+}
+
+impl KeyValueMachine {
+    pub fn new(node_name: &str) -> Self {
+        Self {
+            lost_key: format!("lost-by/{node_name}"),
+            has_lost_key: AtomicBool::new(false),
+        }
+    }
+}
 
 pub fn encode_put(key: &str, value: &[u8]) -> Bytes {
     encode(&(key, Bytes::copy_from_slice(value))).into()
@@ -32,7 +48,9 @@ impl StateMachine for KeyValueMachine {
         transaction: &mut Transaction,
     ) -> Result<Vec<u8>, MachineError> {
         let (key, value) = decode_put(command)?;
-        transaction.put(key.as_bytes(), &value);
+        if key != self.lost_key || self.has_lost_key.swap(true, Ordering::Relaxed) {
+            transaction.put(key.as_bytes(), &value);
+        }
         Ok(Vec::new())
     }
 

@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod cluster;
+mod damage;
 mod machine;
 mod replacement;
 mod restart;

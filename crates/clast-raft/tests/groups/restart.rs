@@ -1,18 +1,9 @@
 //! Invariant I7: restarts with intact, empty and old disks.
 
-use clast_raft::{GroupId, RaftError};
+use clast_raft::GroupId;
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, GROUPS, SEED_COUNT, VOTER_COUNT};
-
-async fn assert_unavailable(cluster: &Cluster) {
-    for result in join_all(GROUPS.map(|group| cluster.client.query(group, "key".into()))).await {
-        assert!(
-            matches!(result, Err(RaftError::Unavailable { .. })),
-            "{result:?}"
-        );
-    }
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn full_restart_survives_new_addresses_empty_disks_and_absent_voters() {
@@ -56,7 +47,7 @@ async fn old_disks_do_not_lose_a_commit() {
 
     // These five voters are a quorum, and none of them has the commit.
     cluster.start_nodes(0..5).await;
-    assert_unavailable(&cluster).await;
+    join_all(GROUPS.map(|group| cluster.assert_unavailable(group))).await;
     cluster.start_nodes([5]).await;
     cluster.assert_marker("on-a-bare-quorum").await;
 }

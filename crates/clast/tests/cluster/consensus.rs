@@ -85,3 +85,32 @@ async fn groups_replace_ten_dead_voters_and_survive_a_full_crash() {
     cluster.run_dev("up", &[] as &[&str]);
     write_and_list_keys(&cluster, 2).await;
 }
+
+#[tokio::test]
+async fn a_node_whose_replicas_cannot_be_opened_starts_and_rebuilds_them() {
+    let cluster = TestCluster::start(
+        PROGRAM,
+        &["--profile", "small", "--nodes", "9", "--sites", "3"],
+    );
+    cluster.run_command(&["bucket", "create", BUCKET]);
+    write_and_list_keys(&cluster, 0).await;
+    cluster.run_dev("kill", &["node-8"]);
+    let directory = cluster.get_data_directory("node-8").join("raft");
+    let entries = directory.join("replicas").read_dir().unwrap();
+    let replicas: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    for replica in &replicas {
+        std::fs::write(replica.join("store/keyspaces/0/current"), [0; 25]).unwrap();
+    }
+    std::fs::write(directory.join("owner"), [0; 40]).unwrap();
+
+    cluster.run_dev("start", &["node-8"]);
+    assert!(replicas.iter().all(|replica| !replica.exists()));
+    // A write needs every node.
+    write_and_list_keys(&cluster, 1).await;
+    let count_entries = |name| directory.join(name).read_dir().unwrap().count();
+    wait_until("every group is whole", async || {
+        count_entries("damaged") == 0
+    })
+    .await;
+    assert_eq!(count_entries("replicas"), replicas.len());
+}

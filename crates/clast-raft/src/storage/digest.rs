@@ -1,0 +1,84 @@
+//! Hashes a range of the state as it was at a log entry, so that replicas can compare it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::snapshot::scan_rows;
+use super::{ReadView, Store, StoreError};
+
+pub(super) const COMPARISON_KEY: &str = "comparison";
+
+/// The log entry of one step of a comparison. The state keeps the last, for the next leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ComparisonStep {
+    /// The leader's clock, in seconds since the Unix epoch.
+    pub time: u64,
+    /// `None` ends the comparison.
+    pub range: Option<RowRange>,
+}
+
+/// The rows from `start_key` up to and including the one at which they reach `size` bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowRange {
+    pub start_key: Bytes,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct RangeDigest {
+    pub hash: u128,
+    /// The smallest key after the range, or `None` if the state ends within it.
+    pub end_key: Option<Bytes>,
+}
+
+/// The last comparison step that a store has applied.
+#[derive(Clone, Default)]
+pub(super) struct PinnedRange {
+    pub index: u64,
+    pub rows: Option<(RowRange, ReadView)>,
+}
+
+impl ReadView {
+    pub(crate) fn get_comparison_step(&self) -> Result<Option<ComparisonStep>, StoreError> {
+        self.get_system_value(COMPARISON_KEY)
+    }
+
+    pub(crate) fn compute_digest(&self, range: &RowRange) -> Result<RangeDigest, StoreError> {
+        let (mut hasher, mut size, mut end_key) = (Xxh3Default::new(), 0, None);
+        for row in scan_rows(self, &range.start_key) {
+            let (key, value) = row?;
+            for bytes in [&key, &value] {
+                hasher.update(&(bytes.len() as u64).to_le_bytes());
+                hasher.update(bytes);
+                size += bytes.len() as u64;
+            }
+            if size >= range.size {
+                end_key = Some([&key[..], &[0]].concat().into());
+                break;
+            }
+        }
+        let hash = hasher.digest128();
+        Ok(RangeDigest { hash, end_key })
+    }
+}
+
+impl Store {
+    /// Keeps the current state, which ends with `step`, until the next step.
+    pub(super) fn pin_range(&self, step: ComparisonStep) {
+        let view = self.get_view();
+        self.pinned_range.send_replace(PinnedRange {
+            index: view.applied_index,
+            rows: step.range.map(|range| (range, view)),
+        });
+    }
+
+    /// Waits for the step at log index `index`. Returns its range and state, unless a later step
+    /// has replaced them.
+    pub(crate) async fn wait_for_range(&self, index: u64) -> Option<(RowRange, ReadView)> {
+        let mut receiver = self.pinned_range.subscribe();
+        let pinned = receiver.wait_for(|pinned| pinned.index >= index).await;
+        let pinned = pinned.ok().filter(|pinned| pinned.index == index)?;
+        pinned.rows.clone()
+    }
+}

@@ -1,0 +1,84 @@
+//! Verifies a keyspace: `current` has the checksum of the version file, and that of each table.
+
+use std::path::Path;
+
+use bytes::{Buf, TryGetError};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+
+use super::{Throttle, ThrottledFile, describe_corruption, ignore_missing_file, visit_buffers};
+use crate::StoreError;
+
+pub(super) const KEYSPACES_DIRECTORY: &str = "keyspaces";
+
+#[derive(PartialEq)]
+pub(super) struct Table {
+    id: u64,
+    checksum: u128,
+}
+
+pub(super) fn verify_tables(keyspace: &Path, throttle: Throttle) -> Result<(), StoreError> {
+    for table in list_tables(keyspace)? {
+        let path = keyspace.join(format!("tables/{}", table.id));
+        let mut hasher = Xxh3Default::new();
+        let result = ThrottledFile::open(&path, throttle)
+            .and_then(|file| visit_buffers(file, |buffer| hasher.update(buffer)));
+        match result.map_err(StoreError::for_path(&path)) {
+            Ok(()) if hasher.digest128() == table.checksum => {}
+            Ok(()) => return Err(describe_corruption(&path, "fails its checksum")),
+            // A compaction has replaced the table.
+            Err(error) if error.is_missing_file() && !list_tables(keyspace)?.contains(&table) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Verifies the current version file and lists its tables. A keyspace that is being created or
+/// deleted has none.
+pub(super) fn list_tables(keyspace: &Path) -> Result<Vec<Table>, StoreError> {
+    let read_bytes = |path: &Path| std::fs::read(path).map_err(StoreError::for_path(path));
+    let pointer_path = keyspace.join("current");
+    let read_pointer = || ignore_missing_file(read_bytes(&pointer_path));
+    while keyspace.is_dir()
+        && let Some(pointer) = read_pointer()?
+    {
+        let mut fields = &pointer[..];
+        let (Ok(id), Ok(checksum)) = (fields.try_get_u64_le(), fields.try_get_u128_le()) else {
+            return Err(describe_corruption(&pointer_path, "is truncated"));
+        };
+        let path = keyspace.join(format!("v{id}"));
+        let version = match read_bytes(&path) {
+            // A flush or compaction has replaced the version.
+            Err(error) if error.is_missing_file() && read_pointer()? != Some(pointer) => continue,
+            result => result?,
+        };
+        if xxh3_128(&version) != checksum {
+            return Err(describe_corruption(&path, "fails its checksum"));
+        }
+        return find_table_section(&version)
+            .and_then(|section| parse_tables(section).ok())
+            .ok_or_else(|| describe_corruption(&path, "has no list of tables"));
+    }
+    Ok(Vec::new())
+}
+
+fn find_table_section(version: &[u8]) -> Option<&[u8]> {
+    let archive = sfa::Reader::from_reader(&mut std::io::Cursor::new(version)).ok()?;
+    version.get(archive.toc().section(b"tables")?.pos() as usize..)
+}
+
+fn parse_tables(mut section: &[u8]) -> Result<Vec<Table>, TryGetError> {
+    let mut tables = Vec::new();
+    for _level in 0..section.try_get_u8()? {
+        for _run in 0..section.try_get_u8()? {
+            for _table in 0..section.try_get_u32_le()? {
+                let id = section.try_get_u64_le()?;
+                let _checksum_type = section.try_get_u8()?;
+                let checksum = section.try_get_u128_le()?;
+                let _sequence_number = section.try_get_u64_le()?;
+                tables.push(Table { id, checksum });
+            }
+        }
+    }
+    Ok(tables)
+}
