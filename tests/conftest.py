@@ -9,12 +9,13 @@ import pytest
 from support.cluster import build_binary, start_cluster
 
 # A test with one of these markers is deselected unless the option of the same name is given.
-OPTIONAL_MARKERS = ["large_file", "sample_directory"]
+OPTIONAL_MARKERS = ["large_file", "previous_binary", "sample_directory"]
 
 
 def pytest_addoption(parser):
     parser.addoption("--clast-binary", type=Path, help="the binary to test; default: build it")
     parser.addoption("--large-file", action="store_true", help="also round-trip a 2 GB file")
+    parser.addoption("--previous-binary", type=Path, help="also upgrade clusters of this release")
     parser.addoption("--sample-directory", type=Path, help="also round-trip each file in it")
     parser.addoption("--miniseed-seeds", type=int, default=3, help="seeds to compare with libmseed")
 

@@ -1,0 +1,220 @@
+"""Rolling upgrades from the previous release, and the activation of the new format version."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
+from support.s3 import read_object
+
+pytestmark = pytest.mark.previous_binary
+
+BUCKET = "archive"
+RETRYING = Config(retries={"mode": "standard", "max_attempts": 12})
+
+
+@pytest.fixture
+def old_cluster(pytestconfig, tmp_path):
+    """A cluster of the previous release with one bucket."""
+    options = ["--profile", "small", "--nodes", "12", "--sites", "3"]
+    options += ["--repair-delay", "10m", "--site-outage-delay", "10m"]
+    with start_cluster(pytestconfig.getoption("previous_binary"), tmp_path, *options) as cluster:
+        cluster.create_client().create_bucket(Bucket=BUCKET)
+        yield cluster
+
+
+@pytest.fixture
+def new_cluster(old_cluster, clast_binary):
+    """The same cluster, controlled by the current program."""
+    return Cluster(clast_binary, old_cluster.directory)
+
+
+def build_content(key: str) -> bytes:
+    return key.encode() * 20_000
+
+
+def list_names(cluster: Cluster, role: str) -> list[str]:
+    return [process["name"] for process in cluster.description[role]]
+
+
+def stop_process(cluster: Cluster, name: str) -> None:
+    """Follow the documented procedure, but end the process as a crash would."""
+    command = [cluster.binary, "cluster", "ok-to-stop", name]
+    command += ["--cluster", cluster.directory / "cluster.json"]
+    if name in list_names(cluster, "nodes"):
+        wait_until(lambda: subprocess.run(command).returncode == 0, f"{name} may stop")
+    cluster.run_dev_command("kill", name)
+
+
+def restart_processes(cluster: Cluster, names: list[str]) -> None:
+    for name in names:
+        stop_process(cluster, name)
+        cluster.run_dev_command("start", name)
+
+
+def read_directory_formats(cluster: Cluster) -> dict[str, int]:
+    formats = {}
+    for node in cluster.description["nodes"]:
+        stamp = (Path(node["data_directory"]) / "identity.toml").read_text()
+        formats[node["name"]] = tomllib.loads(stamp)["format_version"]
+    return formats
+
+
+def wait_for_format_report(cluster: Cluster, **expected) -> None:
+    def has_expected_fields() -> bool:
+        report = cluster.get_report("cluster", "format")
+        return all(report[name] == value for name, value in expected.items())
+
+    wait_until(has_expected_fields, f"the format report has {expected}")
+
+
+def run_failing_command(*command) -> str:
+    result = subprocess.run(
+        command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+    )
+    assert result.returncode != 0
+    return result.stderr
+
+
+@contextmanager
+def run_load(cluster: Cluster):
+    """Write through each gateway and read through the other. Yield the acknowledged keys."""
+    clients = [cluster.create_client(index, RETRYING) for index in range(2)]
+    keys, stop_event = [], threading.Event()
+
+    def write_and_read(index: int) -> None:
+        for number in itertools.count():
+            key = f"{index}/{number}"
+            clients[index].put_object(Bucket=BUCKET, Key=key, Body=build_content(key))
+            keys.append(key)
+            assert read_object(clients[1 - index], BUCKET, key) == build_content(key)
+            if stop_event.wait(0.1):
+                return
+
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(write_and_read, index) for index in range(2)]
+        try:
+            yield keys
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster, new_cluster):
+    *nodes, last_node = list_names(old_cluster, "nodes")
+    with run_load(old_cluster) as keys:
+
+        def wait_for_writes() -> None:
+            expected_count = len(keys) + 6
+            wait_until(lambda: len(keys) >= expected_count, "writes are acknowledged")
+
+        wait_for_writes()
+        for gateway in list_names(old_cluster, "gateways"):
+            restart_processes(new_cluster, [gateway])
+            wait_for_writes()
+        restart_processes(new_cluster, nodes)
+        wait_for_format_report(new_cluster, outdated_processes=[last_node], down_processes=[])
+        wait_for_writes()
+        assert set(read_directory_formats(new_cluster).values()) == {1}
+
+        # Until the activation, a node can return to the previous release.
+        stop_process(new_cluster, nodes[0])
+        old_cluster.run_dev_command("start", nodes[0])
+        restart_processes(new_cluster, [last_node])
+        wait_for_format_report(new_cluster, active_version=1, outdated_processes=[nodes[0]])
+
+        restart_processes(new_cluster, [nodes[0]])
+        wait_for_format_report(new_cluster, active_version=2)
+        wait_until(
+            lambda: set(read_directory_formats(new_cluster).values()) == {2},
+            "every directory has format version 2",
+        )
+        wait_for_writes()
+
+    client = new_cluster.create_client()
+    for key in keys:
+        assert read_object(client, BUCKET, key) == build_content(key)
+    stop_process(new_cluster, last_node)
+    config_path = old_cluster.directory / "config" / f"{last_node}.toml"
+    error = run_failing_command(old_cluster.binary, "node", "--config", config_path)
+    assert "has format version 2" in error
+
+
+def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
+    description = old_cluster.description
+    paused_node, paused_gateway = description["nodes"][-1], description["gateways"][1]
+    old_client = old_cluster.create_client(1, Config(retries={"max_attempts": 0}))
+    old_client.put_object(Bucket=BUCKET, Key="before", Body=b"before")
+    restart_processes(new_cluster, ["gateway-0", *list_names(old_cluster, "nodes")[:-1]])
+    names = [paused_node["name"], paused_gateway["name"]]
+    wait_for_format_report(new_cluster, outdated_processes=names)
+    force = ["cluster", "format", "--force-activation"]
+    cluster_path = new_cluster.directory / "cluster.json"
+    error = run_failing_command(new_cluster.binary, *force, "--cluster", cluster_path)
+    assert ", ".join(names) in error
+
+    for process in [paused_node, paused_gateway]:
+        os.kill(process["pid"], signal.SIGSTOP)
+    wait_for_format_report(new_cluster, active_version=1, down_processes=names)
+    assert new_cluster.get_report(*force)["active_version"] == 2
+    client = new_cluster.create_client(0, RETRYING)
+    client.put_object(Bucket=BUCKET, Key="after", Body=b"after")
+    for process in [paused_node, paused_gateway]:
+        os.kill(process["pid"], signal.SIGCONT)
+
+    with pytest.raises(ClientError) as refusal:
+        old_client.put_object(Bucket=BUCKET, Key="refused", Body=b"refused")
+    assert refusal.value.response["ResponseMetadata"]["HTTPStatusCode"] == 503
+    assert new_cluster.get_report("status")["nodes_down"] == 1
+    listing = client.list_objects_v2(Bucket=BUCKET)["Contents"]
+    assert [entry["Key"] for entry in listing] == ["after", "before"]
+
+    new_cluster.run_dev_command("kill", *names)
+    new_cluster.run_dev_command("start", *names)
+    wait_until(lambda: new_cluster.get_report("status")["nodes_down"] == 0, "the node returns")
+    assert set(read_directory_formats(new_cluster).values()) == {2}
+    assert read_object(new_cluster.create_client(1, RETRYING), BUCKET, "after") == b"after"
+
+
+def test_recovery_from_a_survivor_in_format_1_keeps_format_2(old_cluster, new_cluster, tmp_path):
+    old_cluster.create_client().put_object(Bucket=BUCKET, Key="before", Body=b"before")
+    [survivor, *_] = old_cluster.get_report("status")["raft_groups"][0]["voters"]
+    directories = {
+        node["name"]: Path(node["data_directory"]) for node in old_cluster.description["nodes"]
+    }
+    old_cluster.run_dev_command("down")
+    shutil.copytree(directories[survivor] / "raft", tmp_path / "old-raft")
+    new_cluster.run_dev_command("up")
+    wait_for_format_report(new_cluster, active_version=2)
+    new_cluster.create_client().put_object(Bucket=BUCKET, Key="after", Body=b"after")
+    new_cluster.run_dev_command("down")
+
+    for directory in directories.values():
+        shutil.rmtree(directory / "raft")
+    shutil.copytree(tmp_path / "old-raft", directories[survivor] / "raft")
+    # With one node absent, nothing could activate the format again.
+    absent_node = next(name for name in reversed(directories) if name != survivor)
+    new_cluster.run_dev_command("start", *(name for name in directories if name != absent_node))
+    wait_until(
+        lambda: len(new_cluster.get_report("cluster", "recover")["reachable_nodes"]) == 11,
+        "the started nodes answer",
+    )
+    assert new_cluster.get_report("cluster", "recover", "--apply")["is_complete"]
+    new_cluster.run_dev_command("start", "gateway-0")
+
+    assert new_cluster.get_report("cluster", "format")["active_version"] == 2
+    client = new_cluster.create_client(0, RETRYING)
+    for key in ["before", "after"]:
+        assert read_object(client, BUCKET, key) == key.encode()
