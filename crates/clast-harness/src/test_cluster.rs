@@ -1,5 +1,6 @@
 //! A cluster of real processes for tests, driven through `clast dev`. Every method panics on failure.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -31,7 +32,7 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 pub struct TestCluster {
     program: PathBuf,
     directory: TempDir,
-    variables: Vec<(&'static str, PathBuf)>,
+    variables: Vec<(&'static str, OsString)>,
 }
 
 impl TestCluster {
@@ -47,8 +48,8 @@ impl TestCluster {
     }
 
     /// Sets an environment variable of later commands and of the servers that they start.
-    pub(crate) fn set_variable(&mut self, name: &'static str, path: &Path) {
-        self.variables.push((name, path.to_owned()));
+    pub(crate) fn set_variable(&mut self, name: &'static str, value: impl Into<OsString>) {
+        self.variables.push((name, value.into()));
     }
 
     pub fn program(&self) -> &Path {
@@ -108,12 +109,19 @@ impl TestCluster {
         .expect("cannot create a client")
     }
 
-    /// Runs the CLI against this cluster and returns its output, whatever its exit status.
-    pub fn try_command(&self, arguments: &[&str]) -> Output {
-        Command::new(&self.program)
+    /// Prepares a run of the CLI against this cluster.
+    pub(crate) fn create_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command
             .args(arguments)
             .envs(self.variables.clone())
-            .env("CLAST_CLUSTER", self.directory().join("cluster.json"))
+            .env("CLAST_CLUSTER", self.directory().join("cluster.json"));
+        command
+    }
+
+    /// Runs the CLI against this cluster and returns its output, whatever its exit status.
+    pub fn try_command(&self, arguments: &[&str]) -> Output {
+        self.create_command(arguments)
             .output()
             .expect("cannot start the CLI")
     }

@@ -5,7 +5,7 @@
 //! response that shows the key bounds the time of the change, and no request that starts later may
 //! miss the key. A failed write constrains nothing, because it may take effect at any later time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub enum ViolationKind {
     Unavailable,
     /// The cluster does not return to full health after its faults have ended.
     NoRecovery,
+    /// A report calls lost data safe, or does not name exactly the lost keys.
+    WrongReport,
     /// A server panicked or exited, or a process that had to be refused was not.
     Misbehaviour,
 }
@@ -73,7 +75,7 @@ impl ViolationKind {
 
 pub(super) struct KeyState {
     pub length: u64,
-    pub is_acknowledged: bool,
+    pub last_error: String,
     /// The end of the first response that showed the key to exist.
     pub visible_since: Option<Duration>,
     written_seeds: Vec<u64>,
@@ -100,7 +102,7 @@ impl Checker {
             } => {
                 let state = KeyState {
                     length: *length,
-                    is_acknowledged: false,
+                    last_error: String::new(),
                     visible_since: None,
                     written_seeds: content_seeds.clone(),
                     candidate_seeds: content_seeds.clone(),
@@ -114,8 +116,7 @@ impl Checker {
             }
             Event::WriteAcknowledged { key, content_seed } => {
                 self.last_write_start = self.last_write_start.max(period.start);
-                self.observe_key(key, period.end, |seed| seed == *content_seed)?
-                    .is_acknowledged = true;
+                self.observe_key(key, period.end, |seed| seed == *content_seed)?;
                 "acknowledged writes"
             }
             Event::WriteConflict { key, content_seed } => {
@@ -135,7 +136,10 @@ impl Checker {
                 let mut seeds = self.get_key(key)?.written_seeds.clone();
                 seeds.retain(|&seed| compute_crc64(seed, &received) == *crc64);
                 ViolationKind::WrongBytes.require_that(is_length_valid && !seeds.is_empty(), || format!("a read of {key} at {range:?} returned {received_length} bytes that no writer sent"))?;
-                self.observe_key(key, period.end, |seed| seeds.contains(&seed))?;
+                let state = self.observe_key(key, period.end, |seed| seeds.contains(&seed))?;
+                if let Some(error) = error {
+                    state.last_error.clone_from(error);
+                }
                 "reads"
             }
             Event::NotFound { key } => {
@@ -146,7 +150,12 @@ impl Checker {
                 self.check_listing(period, prefix, entries)?;
                 "listings"
             }
-            Event::Failure { .. } => "failed requests",
+            Event::Failure { key, error, .. } => {
+                if let Some(state) = self.keys.get_mut(key) {
+                    state.last_error.clone_from(error);
+                }
+                "failed requests"
+            }
             Event::Note { .. } => return Ok(()),
         };
         *self.event_counts.entry(label).or_default() += 1;
@@ -203,6 +212,14 @@ impl Checker {
 }
 
 impl KeyState {
+    /// Returns the CRC-64 of each content that agrees with every response.
+    pub fn compute_candidate_checksums(&self) -> BTreeSet<u64> {
+        let seeds = self.candidate_seeds.iter();
+        seeds
+            .map(|&seed| compute_crc64(seed, &(0..self.length)))
+            .collect()
+    }
+
     fn check_absence(
         &self,
         key: &str,

@@ -7,12 +7,13 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checker::{Violation, ViolationKind};
+use super::manifest_copies::ManifestCopies;
 use super::reports::{Status, Volume};
 use super::storage::check_matrix;
 use super::testbed::Testbed;
 use super::workload::TestFile;
 
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_CONCURRENCY: usize = 8;
@@ -57,17 +58,9 @@ impl Testbed {
     /// Stands in for the periodic scrub, without which undetected damage would add up beyond the tolerance.
     pub async fn run_scrub(&self) -> Result<(), Violation> {
         let run_command = async || {
-            let mut command = tokio::process::Command::new(self.cluster.program());
-            command
-                .args(["scrub", "--wait"])
-                .env(
-                    "CLAST_CLUSTER",
-                    self.cluster.directory().join("cluster.json"),
-                )
-                .kill_on_drop(true);
-            let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output())
-                .await
-                .context("the scrub does not end")??;
+            let output = self
+                .run_command(&["scrub", "--wait"], RECOVERY_TIMEOUT)
+                .await?;
             ensure!(
                 output.status.success(),
                 "the scrub failed: {}",
@@ -93,6 +86,12 @@ impl Testbed {
             ensure!(
                 log.contains("node is ready"),
                 "{name} has not finished its restart check"
+            );
+            // A node deletes a damaged replica once its group is whole again.
+            let path = self.get_machine(name).get_raft_directory().join("damaged");
+            ensure!(
+                std::fs::read_dir(path).map_or(0, Iterator::count) == 0,
+                "{name} still keeps a damaged replica"
             );
         }
         for client in &self.workload.clients {
@@ -123,6 +122,9 @@ impl Testbed {
                 );
             }
             self.raft_groups = status.raft_groups;
+            if self.undecodable_volume.is_some() {
+                continue;
+            }
             let counts = [
                 status.degraded_volume_count,
                 status.damaged_volume_count,
@@ -130,7 +132,15 @@ impl Testbed {
             ];
             ensure!(
                 counts == [0; 3],
-                "the degraded volumes, damaged volumes and transfers number {counts:?}"
+                "the degraded volumes, damaged volumes and transfers number {counts:?}; stuck: {}",
+                serde_json::Value::from(status.stuck_volumes)
+            );
+            let verdict = status.verdict;
+            ensure!(
+                verdict.is_safe(),
+                "the verdict is {}: {}",
+                verdict.safety,
+                verdict.explanation
             );
         }
         for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
@@ -139,6 +149,14 @@ impl Testbed {
                 .map_err(|error| describe_invalid_volume(&volume, error))?;
             for (index, slot) in volume.slots.iter().enumerate() {
                 let path = volume.get_slot_path(self.cluster.directory(), index);
+                ensure!(
+                    slot.state == "active"
+                        && (slot.damaged_bytes == 0 || self.undecodable_volume == Some(volume.id)),
+                    "{} is {} with {} damaged bytes",
+                    path.display(),
+                    slot.state,
+                    slot.damaged_bytes
+                );
                 let message = format!("slot file is lost path={}", path.display());
                 ensure!(
                     !logs[&slot.node].contains(&message),
@@ -179,9 +197,28 @@ impl Testbed {
                 self.start_processes(&[name]);
                 bail!("a superseded gateway has exited");
             }
-            ViolationKind::Misbehaviour.require_that(running.contains_key(&name), || {
+            if !running.contains_key(&name) {
+                self.require_running(&[name])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if one of `names` has exited.
+    pub fn require_running(&self, names: &[String]) -> Result<(), Violation> {
+        let running = self.find_running(names);
+        names.iter().try_for_each(|name| {
+            ViolationKind::Misbehaviour.require_that(running.contains_key(name), || {
+                let log = self.read_current_log(name).unwrap_or_default();
                 format!("{name} exited: {}", log.lines().last().unwrap_or_default())
-            })?;
+            })
+        })
+    }
+
+    /// Reads each of `files` in full through every gateway.
+    pub async fn read_through_all_gateways(&self, files: &[TestFile]) -> Result<(), Violation> {
+        for gateway in 0..self.gateways.len() {
+            self.read_files(files, &[gateway]).await?;
         }
         Ok(())
     }
@@ -203,8 +240,9 @@ impl Testbed {
                     async move || {
                         ensure!(
                             workload.read_file(gateway, file, 0..file.length).await,
-                            "gateway {gateway} cannot read {}",
-                            file.key
+                            "gateway {gateway} cannot read {}: {}",
+                            file.key,
+                            workload.history.get_last_error(&file.key)
                         );
                         Ok(())
                     },
@@ -216,9 +254,9 @@ impl Testbed {
             .await
     }
 
-    /// Lists every key through every gateway, reads every file, and checks every matrix and slot file.
-    pub async fn check_final_state(&mut self) -> anyhow::Result<()> {
-        let workload = self.workload.clone();
+    /// Lists every key through every gateway, and reads every file.
+    pub async fn check_all_keys(&self) -> Result<(), Violation> {
+        let workload = &self.workload;
         let gateways = Vec::from_iter(0..self.gateways.len());
         for &gateway in &gateways {
             let list_files = async || {
@@ -234,7 +272,13 @@ impl Testbed {
                 .await?;
         }
         self.read_files(&workload.list_visible_files(), &gateways)
-            .await?;
+            .await
+    }
+
+    /// Checks every key, matrix and slot file.
+    pub async fn check_final_state(&mut self) -> anyhow::Result<()> {
+        self.check_all_keys().await?;
+        let workload = self.workload.clone();
         // A slot may move, or a range may be released, between the report and the reading of the files.
         Ok(workload
             .history
@@ -244,30 +288,23 @@ impl Testbed {
             .await?)
     }
 
-    async fn check_storage(&mut self) -> anyhow::Result<()> {
-        let acknowledged_keys: Vec<_> = {
-            let checker = self.workload.history.lock_checker();
-            checker
-                .keys
-                .iter()
-                .filter(|(_, state)| state.is_acknowledged)
-                .map(|(key, _)| key.clone())
-                .collect()
-        };
-        let repair = self.fetch_report::<Status>("status").await?.repair;
-        let volumes: Vec<Volume> = self.fetch_report("volumes").await?;
-        let (mut copied_keys, mut matrices) = (BTreeSet::new(), HashSet::new());
-        for volume in &volumes {
+    /// Checks the slot files of `volumes`, which must hold a manifest copy of each of `files`.
+    pub fn check_volumes(&self, volumes: &[Volume], files: &[TestFile]) -> anyhow::Result<()> {
+        let mut copies = ManifestCopies::default();
+        for volume in volumes {
             volume
-                .check_slot_files(self.cluster.directory(), self.profile, &mut copied_keys)
+                .check_slot_files(self.cluster.directory(), self.profile, &mut copies)
                 .with_context(|| format!("volume {}", volume.id))?;
         }
-        for key in acknowledged_keys {
-            ensure!(
-                copied_keys.contains(key.as_bytes()),
-                "no volume has a copy of the manifest of {key}"
-            );
-        }
+        copies.check_files(files, &self.workload.history)
+    }
+
+    async fn check_storage(&mut self) -> anyhow::Result<()> {
+        let files = self.workload.list_visible_files();
+        let repair = self.fetch_report::<Status>("status").await?.repair;
+        let volumes: Vec<Volume> = self.fetch_report("volumes").await?;
+        self.check_volumes(&volumes, &files)?;
+        let mut matrices = HashSet::new();
         for volume in &volumes {
             let matrix = volume.build_matrix(self.profile);
             if matrices.insert(matrix.compute_hash()) {

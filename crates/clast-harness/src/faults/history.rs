@@ -123,6 +123,11 @@ impl History {
         MutexGuard::map(self.state.lock(), |state| &mut state.checker)
     }
 
+    /// Returns the error of the last request for `key` that failed.
+    pub fn get_last_error(&self, key: &str) -> String {
+        self.lock_checker().keys[key].last_error.clone()
+    }
+
     /// Fails with the first violation, if there is one.
     pub fn check_consistency(&self) -> Result<(), Violation> {
         self.state
@@ -135,15 +140,20 @@ impl History {
 
     /// Repeats `check` until it succeeds, and fails with `kind` and its last error after `timeout`.
     /// A violation, in the history or from `check`, ends the wait at once.
-    pub async fn wait_until(
+    pub async fn wait_until<T>(
         &self,
         kind: ViolationKind,
         timeout: Duration,
-        mut check: impl AsyncFnMut() -> anyhow::Result<()>,
-    ) -> Result<(), Violation> {
+        mut check: impl AsyncFnMut() -> anyhow::Result<T>,
+    ) -> Result<T, Violation> {
         let deadline = Instant::now() + timeout;
-        while let Err(error) = check().await {
+        loop {
+            let result = check().await;
             self.check_consistency()?;
+            let error = match result {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
             match error.downcast::<Violation>() {
                 Ok(violation) => return Err(violation),
                 Err(error) if Instant::now() > deadline => {
@@ -152,6 +162,5 @@ impl History {
                 Err(_) => tokio::time::sleep(Duration::from_millis(250)).await,
             }
         }
-        self.check_consistency()
     }
 }

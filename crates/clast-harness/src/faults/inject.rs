@@ -18,6 +18,8 @@ const CLOCK_OFFSETS_SECONDS: [i64; 6] = [-2_000_000, -3600, -300, 300, 3600, 2_0
 pub(super) enum HealStep {
     /// Starts those of the processes that have exited, as a service manager would.
     Start(Vec<String>),
+    /// Restarts nodes, none of which may have exited.
+    Restart(Vec<String>),
     Resume(Vec<String>),
     Kill(Vec<String>),
     DropUnsyncedWrites(Vec<String>),
@@ -112,11 +114,35 @@ impl Testbed {
                 self.corrupt_slots(&victims, rng).await?;
                 Vec::new()
             }
-            EmptyDisk => {
+            RaftRotRunning => {
+                self.corrupt_raft_files(&victims, rng)?;
+                vec![HealStep::Restart(victims)]
+            }
+            RaftRotStopped => {
                 self.kill_processes(&victims);
-                victims
-                    .iter()
-                    .try_for_each(|name| self.get_machine(name).wipe_disk())?;
+                self.corrupt_raft_files(&victims, rng)?;
+                self.start_processes(&victims);
+                Vec::new()
+            }
+            UndecodableRecord => {
+                self.destroy_record(rng).await?;
+                Vec::new()
+            }
+            UndecodableUntilReturn => {
+                self.make_record_unavailable(rng).await?;
+                Vec::new()
+            }
+            UndecodableManifestCopy => {
+                self.destroy_manifest_copy(rng).await?;
+                Vec::new()
+            }
+            RepeatedWrites => self.repeat_degraded_writes(rng).await?,
+            LostClusterGroup | LostShards | LostAllGroups | LostRaftDirectories => {
+                self.run_disaster(fault.kind, rng).await?;
+                Vec::new()
+            }
+            EmptyDisk => {
+                self.wipe_nodes(&victims)?;
                 if rng.random() {
                     self.start_processes(&victims);
                 }
@@ -130,7 +156,7 @@ impl Testbed {
             OldDiskInStaleQuorum => self.form_stale_quorum(victim, rng).await?,
             SharedDirectory => self.share_directory(victim).await?,
             SharedNodeCertificate | SharedGatewayCertificate => {
-                self.share_certificate(victim, fault.seed)?
+                self.share_certificate(victim, fault.seed).await?
             }
             ForeignNode => self.start_foreign_node(victim, fault.seed).await?,
             PowerLoss => vec![HealStep::Start(self.cut_power(&victims, rng).await?)],
@@ -150,6 +176,10 @@ impl Testbed {
         for step in steps {
             match step {
                 HealStep::Start(names) => self.start_processes(&names),
+                HealStep::Restart(names) => {
+                    self.require_running(&names)?;
+                    self.start_processes(&self.kill_processes(&names));
+                }
                 HealStep::Resume(names) => self.signal_processes(&names, Signal::CONT),
                 HealStep::Kill(names) => drop(self.kill_processes(&names)),
                 HealStep::DropUnsyncedWrites(names) => names.iter().try_for_each(|name| {
@@ -181,6 +211,18 @@ impl Testbed {
         let processes = self.list_processes();
         let (candidates, count) = match fault.kind {
             DelaySites | PowerLossAll => return processes,
+            kind if kind.is_exclusive() => return processes,
+            RaftRotRunning | RaftRotStopped => {
+                let groups = self.get_raft_groups().await;
+                let Some(group) = groups.choose(rng) else {
+                    return Vec::new();
+                };
+                let leader = group.leader.clone().filter(|_| rng.random());
+                let mut victims = self.reserve_victims(Vec::from_iter(leader), 1, rng);
+                let count = fault.victim_count - victims.len();
+                victims.extend(self.reserve_victims(group.voters.clone(), count, rng));
+                return victims;
+            }
             PartitionCluster | PartitionOneWay | ClockJump => {
                 let count = rng.random_range(2..=processes.len() / 2);
                 let victims: Vec<_> = processes.choose_multiple(rng, count).cloned().collect();
@@ -243,7 +285,7 @@ impl Testbed {
             .into()
     }
 
-    fn degrade_links(
+    pub fn degrade_links(
         &mut self,
         left: &[String],
         right: &[String],

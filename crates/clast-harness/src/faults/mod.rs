@@ -4,17 +4,24 @@
 //! scheduling is not fixed, so a failed run keeps its history and logs.
 
 mod checker;
+mod disaster;
 mod health;
 mod history;
 mod inject;
+mod manifest_copies;
 mod plan;
+mod raft_rot;
+mod recovery;
+mod repeated_writes;
 mod reports;
 mod scenarios;
 mod schedule;
 mod shim;
 mod storage;
 mod testbed;
+mod undecodable;
 mod workload;
+mod write_methods;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -44,12 +51,12 @@ pub struct LinkRule {
 pub struct Counts {
     pub faults: BTreeMap<FaultKind, usize>,
     /// Client operations, and evidence that the faults reached the states that they aim at.
-    pub observations: BTreeMap<&'static str, usize>,
+    pub observations: BTreeMap<String, usize>,
 }
 
 impl Counts {
-    fn add_observations(&mut self, label: &'static str, count: usize) {
-        *self.observations.entry(label).or_default() += count;
+    fn add_observations(&mut self, label: &str, count: usize) {
+        *self.observations.entry(label.to_owned()).or_default() += count;
     }
 
     fn add_counts(&mut self, other: Self) {
@@ -57,7 +64,7 @@ impl Counts {
             *self.faults.entry(kind).or_default() += count;
         }
         for (label, count) in other.observations {
-            self.add_observations(label, count);
+            self.add_observations(&label, count);
         }
     }
 }
@@ -94,9 +101,13 @@ pub fn run_schedules(
             let failure = match result {
                 Ok(Ok(outcome)) => {
                     counts.add_counts(outcome.counts);
-                    outcome
-                        .failure
-                        .map(|(error, directory)| format!("{error:#}; see {}", directory.display()))
+                    let round = outcome.last_round;
+                    outcome.failure.map(|(error, directory)| {
+                        format!(
+                            "{error:#}; last round {round:?}; see {}",
+                            directory.display()
+                        )
+                    })
                 }
                 Ok(Err(error)) => Some(format!("{error:#}")),
                 Err(_) => Some("the harness panicked".to_owned()),

@@ -3,6 +3,7 @@
 //! A round of overlapping faults may stop any number of processes, but it destroys data on at most
 //! `tolerance` nodes (P4). It makes at most one disk old or empty, because a cold start with the
 //! fewest voters tolerates no more (I7); a fault that is alone in its round may take `tolerance`.
+//! A damaged Raft store counts as an old disk. A fault that exceeds these limits is alone in its round.
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -59,6 +60,18 @@ declare_fault_kinds! {
     SyncError,
     /// Bytes of committed records change.
     BitRot,
+    /// Bit flips and zeroed sectors under `raft/` of running nodes, which restart when the fault ends.
+    RaftRotRunning,
+    /// The same damage between a kill and a restart.
+    RaftRotStopped,
+    /// Rot destroys one record, its volume loses further holders, and its files are uploaded again.
+    UndecodableRecord,
+    /// Rot leaves one record undecodable until killed holders return.
+    UndecodableUntilReturn,
+    /// Rot destroys one record of a manifest copy.
+    UndecodableManifestCopy,
+    /// Keys are written again between two losses of holders that together destroy their volume.
+    RepeatedWrites,
     EmptyDisk,
     /// A restart on a copy of the disk that was taken while the node ran.
     OldDisk,
@@ -77,9 +90,58 @@ declare_fault_kinds! {
     PowerLoss,
     /// Every node and gateway.
     PowerLossAll,
+    /// Most or all voters of `cluster` lose their replicas, and an operator recovers the group.
+    LostClusterGroup,
+    /// The same for one or more catalog shards.
+    LostShards,
+    LostAllGroups,
+    /// Every node loses its `raft` directory.
+    LostRaftDirectories,
 }
 
+/// A fault that needs a round of its own counts as this many, because it has several steps.
+const EXCLUSIVE_FAULT_WEIGHT: usize = 2;
+
 impl FaultKind {
+    fn is_disaster(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            LostClusterGroup | LostShards | LostAllGroups | LostRaftDirectories
+        )
+    }
+
+    /// Whether the fault needs a round of its own, and chooses its victims itself.
+    pub(super) fn is_exclusive(self) -> bool {
+        use FaultKind::*;
+        self.is_disaster()
+            || matches!(
+                self,
+                UndecodableRecord
+                    | UndecodableUntilReturn
+                    | UndecodableManifestCopy
+                    | RepeatedWrites
+            )
+    }
+
+    pub(super) fn is_raft_rot(self) -> bool {
+        matches!(self, Self::RaftRotRunning | Self::RaftRotStopped)
+    }
+
+    /// Whether the fault may leave damaged records that no read or repair has found.
+    pub(super) fn is_slot_rot(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            BitRot | UndecodableRecord | UndecodableUntilReturn | UndecodableManifestCopy
+        )
+    }
+
+    /// Whether a victim may forget Raft entries and votes.
+    fn loses_raft_state(self) -> bool {
+        self.replaces_disk() || self.is_raft_rot()
+    }
+
     /// Whether a victim forgets what it has acknowledged.
     fn replaces_disk(self) -> bool {
         use FaultKind::*;
@@ -117,6 +179,8 @@ impl FaultKind {
                 | ReadError
                 | SyncError
                 | BitRot
+                | RaftRotRunning
+                | RaftRotStopped
                 | SharedDirectory
                 | ForeignNode
                 | PowerLoss
@@ -135,6 +199,7 @@ pub struct Fault {
 }
 
 /// Draws rounds of one to three overlapping faults of `kinds`, with at least `fault_count` in all.
+/// A schedule that has a disaster has at least two.
 pub fn draw_rounds(
     seed: u64,
     kinds: &[FaultKind],
@@ -142,29 +207,51 @@ pub fn draw_rounds(
     tolerance: usize,
 ) -> Vec<Vec<Fault>> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut rounds: Vec<Vec<Fault>> = Vec::new();
-    while rounds.iter().map(Vec::len).sum::<usize>() < fault_count {
-        let round_size = rng.random_range(1..=3);
-        let (mut round, mut destroyed_count) = (Vec::<Fault>::new(), 0);
-        for _ in 0..round_size {
-            let kind = *kinds.choose(&mut rng).expect("`kinds` is not empty");
-            let mut victim_count = rng.random_range(1..=2 * tolerance).min(tolerance);
-            if kind.replaces_disk() && round_size > 1 {
-                victim_count = usize::from(!round.iter().any(|fault| fault.kind.replaces_disk()));
-            }
-            if kind.destroys_data() {
-                victim_count = victim_count.min(tolerance - destroyed_count);
-                destroyed_count += victim_count;
-            }
-            if victim_count > 0 {
-                round.push(Fault {
-                    kind,
-                    victim_count,
-                    seed: rng.random(),
-                });
-            }
+    let (mut rounds, mut drawn_count) = (Vec::new(), 0);
+    let disasters = Vec::from_iter(kinds.iter().copied().filter(|kind| kind.is_disaster()));
+    let mut last_round = None;
+    while drawn_count < fault_count {
+        let round = draw_round(kinds, tolerance, &mut rng);
+        drawn_count += match round[0].kind.is_exclusive() {
+            true => EXCLUSIVE_FAULT_WEIGHT,
+            false => round.len(),
+        };
+        if round[0].kind.is_disaster() && last_round.is_none() {
+            last_round = Some(draw_round(&disasters, tolerance, &mut rng));
+            drawn_count += EXCLUSIVE_FAULT_WEIGHT;
         }
         rounds.push(round);
     }
+    rounds.extend(last_round);
     rounds
+}
+
+fn draw_round(kinds: &[FaultKind], tolerance: usize, rng: &mut StdRng) -> Vec<Fault> {
+    let round_size = rng.random_range(1..=3);
+    let (mut round, mut destroyed_count) = (Vec::<Fault>::new(), 0);
+    for _ in 0..round_size {
+        let kind = *kinds.choose(rng).expect("`kinds` is not empty");
+        if kind.is_exclusive() && !round.is_empty() {
+            continue;
+        }
+        let mut victim_count = rng.random_range(1..=2 * tolerance).min(tolerance);
+        if kind.loses_raft_state() && round_size > 1 {
+            victim_count = usize::from(!round.iter().any(|fault| fault.kind.loses_raft_state()));
+        }
+        if kind.destroys_data() || kind.is_raft_rot() {
+            victim_count = victim_count.min(tolerance - destroyed_count);
+            destroyed_count += victim_count;
+        }
+        if victim_count > 0 {
+            round.push(Fault {
+                kind,
+                victim_count,
+                seed: rng.random(),
+            });
+        }
+        if kind.is_exclusive() {
+            break;
+        }
+    }
+    round
 }

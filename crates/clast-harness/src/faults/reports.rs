@@ -1,20 +1,46 @@
-//! The parts of the admin API's reports that the checks use.
+//! The parts of the admin API's reports that the checks use, and the requests for them.
 
 use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
 
 use clast_codec::Profile;
+use futures::future::select_ok;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::checker::{Violation, ViolationKind};
+use super::health::RECOVERY_TIMEOUT;
+use super::testbed::Testbed;
+use super::workload::{BUCKET, TestFile};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 pub(super) struct Status {
+    pub verdict: Verdict,
     pub profile: Profile,
     pub is_current: bool,
     pub degraded_volume_count: usize,
     pub damaged_volume_count: usize,
+    pub stuck_volumes: Vec<serde_json::Value>,
     pub repair: Repair,
     pub raft_groups: Vec<RaftGroup>,
     pub nodes: Vec<Member>,
     pub gateways: Vec<Member>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Verdict {
+    pub safety: String,
+    pub explanation: String,
+}
+
+impl Verdict {
+    pub fn is_safe(&self) -> bool {
+        self.safety == "safe"
+    }
 }
 
 #[derive(Deserialize)]
@@ -29,6 +55,22 @@ pub(super) struct RaftGroup {
     pub name: String,
     pub leader: Option<String>,
     pub voters: Vec<String>,
+}
+
+impl RaftGroup {
+    /// Counts the voters among `names`.
+    pub fn count_voters(&self, names: &[String]) -> usize {
+        names
+            .iter()
+            .filter(|name| self.voters.contains(name))
+            .count()
+    }
+
+    /// Returns whether `directory`, an entry of `raft/replicas`, belongs to this group.
+    pub fn has_replica(&self, directory: &Path) -> bool {
+        let name = directory.file_name().unwrap_or_default().to_string_lossy();
+        name.split('.').next() == Some(&self.name)
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -55,6 +97,8 @@ pub(super) struct Volume {
 pub(super) struct Slot {
     pub node: String,
     pub site: String,
+    pub state: String,
+    pub damaged_bytes: u64,
     pub generation: u64,
     #[serde(with = "hex")]
     pub coefficients: Vec<u8>,
@@ -63,4 +107,67 @@ pub(super) struct Slot {
 #[derive(Deserialize)]
 pub(super) struct Stat {
     pub volumes: Vec<u64>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct UnreadableFiles {
+    pub files: Vec<FileName>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct FileName {
+    pub key: String,
+}
+
+impl Testbed {
+    /// Fetches an admin report from the gateway that answers first.
+    pub async fn query_gateways<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> anyhow::Result<T> {
+        let clients = self.workload.clients.iter();
+        let requests = clients.map(|client| Box::pin(client.get_report(path, query)));
+        Ok(select_ok(requests).await?.0)
+    }
+
+    /// Like [`Self::query_gateways`], but fails after `REPORT_TIMEOUT`.
+    pub async fn fetch_report<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        timeout(REPORT_TIMEOUT, self.query_gateways(path, &[])).await?
+    }
+
+    /// Repeats [`Self::query_gateways`] until it succeeds.
+    pub async fn wait_for_report<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<T, Violation> {
+        let fetch_report = async || self.query_gateways(path, query).await;
+        (self.workload.history)
+            .wait_until(ViolationKind::Unavailable, RECOVERY_TIMEOUT, fetch_report)
+            .await
+    }
+
+    /// Returns the current Raft groups, or the last known ones if no gateway answers.
+    pub async fn get_raft_groups(&mut self) -> Vec<RaftGroup> {
+        if let Ok(status) = self.fetch_report::<Status>("status").await {
+            self.raft_groups = status.raft_groups;
+        }
+        self.raft_groups.clone()
+    }
+
+    pub async fn fetch_volume(&self, id: u64) -> Result<Volume, Violation> {
+        self.wait_for_report(&format!("volumes/{id}"), &[]).await
+    }
+
+    pub async fn fetch_volume_ids(&self, file: &TestFile) -> Result<Vec<u64>, Violation> {
+        let query = [("bucket", BUCKET), ("key", &file.key)];
+        Ok(self.wait_for_report::<Stat>("stat", &query).await?.volumes)
+    }
+
+    /// Returns the first volume of `file`.
+    pub async fn find_volume(&self, file: &TestFile) -> Result<Volume, Violation> {
+        self.fetch_volume(self.fetch_volume_ids(file).await?[0])
+            .await
+    }
 }

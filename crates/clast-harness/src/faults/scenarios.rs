@@ -22,6 +22,7 @@ use crate::process::Signal;
 const TARGET_GROUP: &str = "catalog-0";
 /// Below the 20 s after which a blocked connection fails and loses its frames.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(18);
+const TAKEOVER_PERIOD: Duration = Duration::from_secs(15);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CORRUPTION_DISTANCE: u64 = 20_000;
 
@@ -233,7 +234,12 @@ impl Testbed {
         Ok(Vec::new())
     }
 
-    pub fn share_certificate(&mut self, name: &String, seed: u64) -> anyhow::Result<Vec<HealStep>> {
+    /// In half of the cases `name` is paused at first, because only then may the second process take over.
+    pub async fn share_certificate(
+        &mut self,
+        name: &String,
+        seed: u64,
+    ) -> anyhow::Result<Vec<HealStep>> {
         let path = format!("data/extra-{seed}");
         let options: &[&str] = if self.nodes.contains(name) {
             &["--data-directories", &path]
@@ -243,6 +249,11 @@ impl Testbed {
         };
         let child =
             self.spawn_extra_process(name, &[&["--listen", "127.0.0.1:0"], options].concat())?;
+        if seed.is_multiple_of(2) {
+            self.signal_processes(slice::from_ref(name), Signal::STOP);
+            self.run_workload(TAKEOVER_PERIOD).await?;
+            self.signal_processes(slice::from_ref(name), Signal::CONT);
+        }
         Ok(vec![
             HealStep::KillExtraProcess(Box::new(child)),
             HealStep::Start(vec![name.clone()]),

@@ -17,6 +17,8 @@ use super::testbed::Testbed;
 
 /// The number of stored files that are read while a tolerated fault is active.
 const SAMPLED_FILE_COUNT: usize = 40;
+/// Makes each Raft store flush a table every few seconds.
+const SMALL_MEMTABLE_SIZE: u64 = 32 << 10;
 const REPAIR_START_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A cluster and the faults to run on it.
@@ -36,6 +38,8 @@ pub struct Schedule {
 /// The result of a schedule.
 pub struct Outcome {
     pub counts: Counts,
+    /// The faults of the last round that began.
+    pub last_round: Vec<FaultKind>,
     /// A [`Violation`] or an error of the harness, and the directory with the history and the logs.
     pub failure: Option<(anyhow::Error, PathBuf)>,
 }
@@ -58,7 +62,11 @@ impl Schedule {
             for (label, count) in &testbed.workload.history.lock_checker().event_counts {
                 counts.add_observations(label, *count);
             }
-            Ok(Outcome { counts, failure })
+            Ok(Outcome {
+                counts,
+                last_round: testbed.last_round,
+                failure,
+            })
         })
     }
 }
@@ -70,6 +78,13 @@ impl Testbed {
                 .iter()
                 .for_each(|name| self.cluster.set_fault(name, bug, true));
         }
+        let mut faults = schedule.rounds.iter().flatten();
+        if schedule.seed % 2 == 1 || faults.any(|fault| fault.kind.is_raft_rot()) {
+            for name in &self.nodes {
+                self.cluster
+                    .set_fault(name, "raft_memtable_size", SMALL_MEMTABLE_SIZE);
+            }
+        }
         let mut rng = StdRng::seed_from_u64(schedule.seed);
         let mut clients = self.workload.spawn_clients(&mut rng);
         self.run_workload(Duration::from_secs(2)).await?;
@@ -77,8 +92,13 @@ impl Testbed {
         for round in &schedule.rounds {
             self.run_round(round, &mut rng).await?;
             self.wait_until_healthy().await?;
-            if round.iter().any(|fault| fault.kind == FaultKind::BitRot) {
+            if round.iter().any(|fault| fault.kind.is_slot_rot()) {
                 self.run_scrub().await?;
+                self.wait_until_healthy().await?;
+            }
+            let candidates = std::mem::take(&mut self.nodes_with_raft_rot);
+            if !candidates.is_empty() {
+                self.query_as_leaders(&candidates).await;
                 self.wait_until_healthy().await?;
             }
         }
@@ -90,6 +110,7 @@ impl Testbed {
     }
 
     async fn run_round(&mut self, round: &[Fault], rng: &mut StdRng) -> anyhow::Result<()> {
+        self.last_round = round.iter().map(|fault| fault.kind).collect();
         let mut active_faults = Vec::new();
         for (index, &fault) in round.iter().enumerate() {
             let mut fault_rng = StdRng::seed_from_u64(fault.seed);
@@ -171,6 +192,6 @@ impl Testbed {
     }
 }
 
-fn draw_duration(max_milliseconds: u64, rng: &mut StdRng) -> Duration {
+pub(super) fn draw_duration(max_milliseconds: u64, rng: &mut StdRng) -> Duration {
     Duration::from_millis(rng.random_range(0..max_milliseconds))
 }

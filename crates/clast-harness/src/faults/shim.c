@@ -10,6 +10,8 @@
  *
  * shim.rs uses the last two to undo what a power loss could lose. Durability is thus simulated,
  * and a sync only takes SYNC_DURATION_US.
+ *
+ * The library also makes a Raft store seal its journal after SEALED_JOURNAL_LENGTH bytes.
  */
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -23,6 +25,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -32,6 +35,8 @@
 #define LOCK_COUNT 64
 #define SYNC_DURATION_US 2000
 #define CURRENT_POSITION (-1)
+#define FJALL_JOURNAL_LIMIT 64000000
+#define SEALED_JOURNAL_LENGTH 48000
 
 struct control {
     int64_t clock_offset_seconds;
@@ -208,6 +213,18 @@ int ftruncate64(int descriptor, off64_t length) {
     int result = syscall(SYS_ftruncate, descriptor, length);
     pthread_mutex_unlock(target.lock);
     return result;
+}
+
+/* Before a flush, a worker of fjall seals the journal if its position exceeds a constant limit. */
+off64_t lseek64(int descriptor, off64_t offset, int whence) {
+    off64_t position = syscall(SYS_lseek, descriptor, offset, whence);
+    if (whence != SEEK_CUR || position < SEALED_JOURNAL_LENGTH) return position;
+    char thread_name[16] = "";
+    prctl(PR_GET_NAME, thread_name);
+    struct target target;
+    int is_limit_check = strcmp(thread_name, "fjall:worker") == 0 && find_target(descriptor, &target) &&
+                         strstr(target.relative_path, ".jnl");
+    return is_limit_check ? position + FJALL_JOURNAL_LIMIT : position;
 }
 
 int fsync(int descriptor) {

@@ -100,6 +100,19 @@ impl Machine {
         self.record_entries(&self.data_directory)
     }
 
+    /// Like [`Self::restore_image`], but keeps the current slot files.
+    pub fn restore_raft_directory(&self) -> io::Result<()> {
+        let directory = self.get_raft_directory();
+        fs::remove_dir_all(&directory)?;
+        fs::rename(self.get_image_path().join("raft"), &directory)?;
+        fs::remove_dir_all(self.get_image_path())?;
+        self.record_entries(&directory)
+    }
+
+    pub fn get_raft_directory(&self) -> PathBuf {
+        self.data_directory.join("raft")
+    }
+
     /// Deletes the data directory of a stopped server.
     pub fn wipe_disk(&self) -> io::Result<()> {
         fs::remove_dir_all(&self.data_directory)?;

@@ -1,19 +1,23 @@
 //! Checks of the volume table and the slot files. The parser follows docs/formats.md and shares no
 //! code with the node's.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
 use clast_codec::{DecodePlan, Matrix, Profile, certify, combine_rows, hash_chunk_bytes};
 use crc_fast::CrcAlgorithm;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
+use super::manifest_copies::ManifestCopies;
 use super::reports::Volume;
-use super::workload::{KEY_LENGTH, KEY_PREFIX};
 
 pub(super) const SLOT_HEADER_LENGTH: usize = 4096;
 const RECORD_ALIGNMENT: usize = 512;
+pub(super) const CHUNK_HASH_RANGE: Range<usize> = 40..72;
 const MANIFEST_COPY_KIND: u8 = 2;
 /// Up to this many slots, every set of losses is enumerated instead of trusting the certifier.
 const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
@@ -34,6 +38,76 @@ impl Volume {
         )
     }
 
+    pub fn get_holders(&self, slots: &[usize]) -> Vec<String> {
+        slots
+            .iter()
+            .map(|&index| self.slots[index].node.clone())
+            .collect()
+    }
+
+    /// Draws slots until the others cannot decode a chunk.
+    pub fn draw_fatal_losses(&self, profile: Profile, rng: &mut StdRng) -> Vec<usize> {
+        let (mut remaining, mut lost) = (Vec::from_iter(0..self.slots.len()), Vec::new());
+        remaining.shuffle(rng);
+        while self.has_full_rank(profile, remaining.iter().copied()) {
+            lost.extend(remaining.pop());
+        }
+        lost
+    }
+
+    /// Returns whether the volume can be decoded without `nodes`.
+    pub fn survives_losses(&self, profile: Profile, nodes: &[String]) -> bool {
+        let is_kept = |&index: &usize| !nodes.contains(&self.slots[index].node);
+        self.has_full_rank(profile, (0..self.slots.len()).filter(is_kept))
+    }
+
+    fn has_full_rank(&self, profile: Profile, slots: impl Iterator<Item = usize>) -> bool {
+        self.build_matrix(profile).select_rows(slots).compute_rank() == profile.symbol_count()
+    }
+
+    /// Returns the records of slot `index`, or nothing if its file cannot be read.
+    fn read_records(&self, cluster_directory: &Path, index: usize) -> Vec<u8> {
+        let mut bytes =
+            std::fs::read(self.get_slot_path(cluster_directory, index)).unwrap_or_default();
+        bytes.split_off(SLOT_HEADER_LENGTH.min(bytes.len()))
+    }
+
+    /// Returns the offsets of each committed record in slot 0 whose header satisfies `is_selected`.
+    pub fn find_records(
+        &self,
+        cluster_directory: &Path,
+        profile: Profile,
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) -> Vec<Range<u64>> {
+        let bytes = self.read_records(cluster_directory, 0);
+        (bytes
+            .chunks_exact(RECORD_ALIGNMENT)
+            .zip((0..).step_by(RECORD_ALIGNMENT)))
+        .filter(|(header, _)| header.starts_with(b"CLRC") && is_selected(header))
+        .map(|(header, offset)| {
+            let payload = get_payload_range(profile, get_chunk_length(header));
+            offset..offset + payload.end.next_multiple_of(RECORD_ALIGNMENT) as u64
+        })
+        .filter(|range| range.end <= self.committed_length)
+        .collect()
+    }
+
+    /// Returns whether enough slot files have an intact record at `range`.
+    pub fn is_decodable(
+        &self,
+        cluster_directory: &Path,
+        profile: Profile,
+        range: &Range<u64>,
+    ) -> bool {
+        let is_intact = |&index: &usize| {
+            let bytes = self.read_records(cluster_directory, index);
+            bytes
+                .get(range.start as usize..range.end as usize)
+                .is_some_and(has_valid_checksum)
+        };
+        self.has_full_rank(profile, (0..self.slots.len()).filter(is_intact))
+    }
+
     /// Checks I3.
     pub fn check_placement(&self, profile: Profile) -> anyhow::Result<()> {
         let nodes: HashSet<_> = self.slots.iter().map(|slot| &slot.node).collect();
@@ -49,12 +123,12 @@ impl Volume {
     }
 
     /// Checks that every slot file has its row's fragment of every committed chunk (I2, I5) under one
-    /// write epoch (I9), and adds the keys of manifest copies to `copied_keys` (I8).
+    /// write epoch (I9), and adds its manifest copies to `copies`.
     pub fn check_slot_files(
         &self,
         cluster_directory: &Path,
         profile: Profile,
-        copied_keys: &mut BTreeSet<Vec<u8>>,
+        copies: &mut ManifestCopies,
     ) -> anyhow::Result<()> {
         if self.committed_length == 0 {
             return Ok(());
@@ -100,11 +174,10 @@ impl Volume {
                         .all(|file| (&file[14..]).get_u32_le() >= write_epoch),
                 "write epoch {write_epoch} at offset {offset} is below the previous record's or above a header's"
             );
-            if records[0][11] == MANIFEST_COPY_KIND {
-                let keys = chunk
-                    .windows(KEY_LENGTH)
-                    .filter(|key| key.starts_with(KEY_PREFIX.as_bytes()));
-                copied_keys.extend(keys.map(Vec::from));
+            if is_manifest_copy(records[0]) {
+                copies
+                    .add_chunk(&chunk)
+                    .with_context(|| format!("invalid manifest copy at offset {offset}"))?;
             }
             (offset, previous_write_epoch) = (offset + length, write_epoch);
         }
@@ -144,6 +217,26 @@ pub(super) fn check_matrix(profile: Profile, matrix: &Matrix) -> anyhow::Result<
     Ok(())
 }
 
+pub(super) fn is_manifest_copy(record: &[u8]) -> bool {
+    record[11] == MANIFEST_COPY_KIND
+}
+
+fn get_chunk_length(record: &[u8]) -> usize {
+    (&record[36..]).get_u32_le() as usize
+}
+
+/// Returns the offsets of the payload in the record of a chunk of `chunk_length` bytes.
+pub(super) fn get_payload_range(profile: Profile, chunk_length: usize) -> Range<usize> {
+    let symbol_count = profile.symbol_count();
+    let header_length = (88 + 33 * symbol_count).next_multiple_of(64);
+    header_length..header_length + chunk_length.div_ceil(symbol_count).next_multiple_of(64)
+}
+
+fn has_valid_checksum(record: &[u8]) -> bool {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, &record[8..])
+        == u64::from((&record[4..]).get_u32_le())
+}
+
 /// Decodes the chunk that each of `records` starts with, encodes it again to compare every payload,
 /// and returns the chunk and the record length.
 fn decode_records(
@@ -153,20 +246,17 @@ fn decode_records(
     records: &[&[u8]],
 ) -> anyhow::Result<(Vec<u8>, usize)> {
     let symbol_count = profile.symbol_count();
-    let chunk_length = (&records[0][36..]).get_u32_le() as usize;
+    let chunk_length = get_chunk_length(records[0]);
     let row_offset = 72 + 32 * symbol_count;
-    let header_length = (88 + 33 * symbol_count).next_multiple_of(64);
-    let payload_range =
-        header_length..header_length + chunk_length.div_ceil(symbol_count).next_multiple_of(64);
+    let payload_range = get_payload_range(profile, chunk_length);
     let length = payload_range.end.next_multiple_of(RECORD_ALIGNMENT);
     for (slot, record) in records.iter().enumerate() {
         ensure!(
             record.starts_with(b"CLRC") && record.len() >= length,
             "slot {slot} has no record"
         );
-        let checksum = crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, &record[8..length]);
         ensure!(
-            checksum == u64::from((&record[4..]).get_u32_le()),
+            has_valid_checksum(&record[..length]),
             "slot {slot} has a wrong checksum"
         );
         ensure!(
@@ -195,7 +285,7 @@ fn decode_records(
     let mut chunk = symbols.concat();
     chunk.truncate(chunk_length);
     ensure!(
-        hash_chunk_bytes(profile, &chunk).as_bytes() == &records[0][40..72],
+        hash_chunk_bytes(profile, &chunk).as_bytes() == &records[0][CHUNK_HASH_RANGE],
         "the chunk does not match its hash"
     );
     Ok((chunk, length))

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::{Output, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clast_client::{Client, ClientConfig};
@@ -14,28 +15,32 @@ use procfs::process::Process;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use serde::de::DeserializeOwned;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 use super::history::History;
-use super::reports::{RaftGroup, Status};
+use super::reports::RaftGroup;
 use super::shim::{Machine, compile_shim};
 use super::workload::{BUCKET, Workload};
-use super::{Counts, LinkRule, Schedule};
+use super::{Counts, FaultKind, LinkRule, Schedule};
 use crate::TestCluster;
 use crate::process::{Signal, send_signal};
 
 const GATEWAY_COUNT: usize = 3;
 /// Longer than a gateway's own timeouts, so that its late responses are recorded.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A gateway does not listen while another fault leaves the `cluster` group without a quorum.
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(30);
+const EXEC_TIMEOUT: Duration = Duration::from_secs(5);
 /// Separates the log lines of a restarted process from those of its predecessor.
 const RESTART_MARKER: &str = "--- restarted by the fault harness ---\n";
 
 pub(super) struct Testbed {
     pub cluster: TestCluster,
     pub profile: Profile,
+    /// File bytes per volume.
+    pub volume_size: u64,
     pub workload: Arc<Workload>,
     pub nodes: Vec<String>,
     pub gateways: Vec<String>,
@@ -45,6 +50,11 @@ pub(super) struct Testbed {
     /// Nodes that may have lost slots since the cluster was last healthy.
     pub damaged: BTreeSet<String>,
     pub duplicated_gateways: BTreeSet<String>,
+    /// Nodes whose Raft files the current round has damaged.
+    pub nodes_with_raft_rot: Vec<String>,
+    /// A volume that counts as healthy although one of its records cannot be repaired.
+    pub undecodable_volume: Option<u64>,
+    pub last_round: Vec<FaultKind>,
     /// The length up to which each log has been checked.
     pub log_offsets: BTreeMap<String, usize>,
     /// The last known state.
@@ -57,8 +67,8 @@ impl Testbed {
     pub async fn start(schedule: &Schedule) -> anyhow::Result<Self> {
         // Both layouts can still place a volume without one site, or without `tolerance` nodes.
         let (profile_name, node_count, site_count, volume_size) = match schedule.profile {
-            Profile::SMALL => ("small", 16, 4, "4MiB"),
-            _ => ("default", 60, 6, "32MiB"),
+            Profile::SMALL => ("small", 16, 4, 4 << 20),
+            _ => ("default", 60, 6, 32 << 20),
         };
         let nodes: Vec<_> = (0..node_count)
             .map(|index| format!("node-{index}"))
@@ -69,20 +79,23 @@ impl Testbed {
         let mut cluster = TestCluster::new(&schedule.program);
         let shim_path = compile_shim(cluster.directory())?;
         cluster.set_variable("LD_PRELOAD", &shim_path);
+        cluster.set_variable(
+            "CLAST_ENCRYPT_LOOPBACK",
+            (schedule.seed % 7 == 6).to_string(),
+        );
         for name in nodes.iter().chain(&gateways) {
             Machine::new(cluster.directory(), name).create_control_file()?;
         }
         let options = format!(
             "--profile {profile_name} --nodes {node_count} --sites {site_count} --gateways {GATEWAY_COUNT} \
              --volume-size {volume_size} --repair-delay 1s --site-outage-delay 4s \
-             --cache-size {} --repair-mode {} --encrypt-loopback={}",
+             --cache-size {} --repair-mode {}",
             if schedule.seed % 5 == 4 { "16MiB" } else { "0" },
             if schedule.seed % 3 == 2 {
                 "fresh"
             } else {
                 "systematic"
             },
-            schedule.seed % 7 == 6,
         );
         cluster.create_processes(&Vec::from_iter(options.split(' ')));
         let create_client = |index| {
@@ -102,6 +115,7 @@ impl Testbed {
         Ok(Self {
             cluster,
             profile: schedule.profile,
+            volume_size,
             workload: Workload::new(history, clients),
             nodes,
             gateways,
@@ -109,6 +123,9 @@ impl Testbed {
             reserved: BTreeSet::new(),
             damaged: BTreeSet::new(),
             duplicated_gateways: BTreeSet::new(),
+            nodes_with_raft_rot: Vec::new(),
+            undecodable_volume: None,
+            last_round: Vec::new(),
             log_offsets: BTreeMap::new(),
             raft_groups: Vec::new(),
             link_rules: BTreeMap::new(),
@@ -133,26 +150,19 @@ impl Testbed {
         Ok(log.split_off(log.rfind(RESTART_MARKER).unwrap_or(0)))
     }
 
-    /// Fetches an admin report from the gateway that answers first.
-    pub async fn fetch_report<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
-        let requests = self
-            .workload
-            .clients
-            .iter()
-            .map(|client| Box::pin(client.get_report(path, &[])));
-        Ok(
-            timeout(REPORT_TIMEOUT, futures::future::select_ok(requests))
-                .await??
-                .0,
-        )
-    }
-
-    /// Returns the current Raft groups, or the last known ones if no gateway answers.
-    pub async fn get_raft_groups(&mut self) -> Vec<RaftGroup> {
-        if let Ok(status) = self.fetch_report::<Status>("status").await {
-            self.raft_groups = status.raft_groups;
-        }
-        self.raft_groups.clone()
+    /// Runs the CLI and records its output in the history. Dropping the future kills the command.
+    pub async fn run_command(&self, arguments: &[&str], limit: Duration) -> anyhow::Result<Output> {
+        let (history, command_line) = (&self.workload.history, arguments.join(" "));
+        history.record_note(format!("run `{command_line}`"));
+        let mut command = Command::from(self.cluster.create_command(arguments));
+        let output = timeout(limit, command.kill_on_drop(true).output())
+            .await
+            .with_context(|| format!("`{command_line}` does not end within {limit:?}"))??;
+        let [stdout, stderr] =
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        let words = Vec::from_iter(stdout.split_whitespace());
+        history.record_note(format!("{}: {stderr} {}", output.status, words.join(" ")));
+        Ok(output)
     }
 
     /// Reserves up to `count` random `candidates` that are not reserved yet.
@@ -184,11 +194,7 @@ impl Testbed {
             .filter(|(name, process)| {
                 let config_path = self.cluster.directory().join(format!("config/{name}.toml"));
                 let config_path = config_path.canonicalize().unwrap_or(config_path);
-                process.cmdline().is_ok_and(|arguments| {
-                    arguments
-                        .last()
-                        .is_some_and(|last| config_path.as_os_str() == last.as_str())
-                })
+                read_last_argument(process).is_some_and(|last| config_path.as_os_str() == &*last)
             })
             .collect()
     }
@@ -197,15 +203,36 @@ impl Testbed {
     pub fn kill_processes(&self, names: &[String]) -> Vec<String> {
         let running = Vec::from_iter(self.find_running(names).into_keys());
         if !running.is_empty() {
+            self.workload
+                .history
+                .record_note(format!("kill {}", running.join(" ")));
             self.cluster.run_dev("kill", &running);
         }
         running
     }
 
+    /// Kills `names` and deletes their data directories.
+    pub fn wipe_nodes(&mut self, names: &[String]) -> std::io::Result<()> {
+        self.kill_processes(names);
+        self.workload
+            .history
+            .record_note(format!("wipe {}", names.join(" ")));
+        self.damaged.extend(names.iter().cloned());
+        names
+            .iter()
+            .try_for_each(|name| self.get_machine(name).wipe_disk())
+    }
+
     /// Starts those of `names` that have exited. The health check reports one that exits again.
     pub fn start_processes(&self, names: &[String]) {
+        self.start_with_variables(names, &[]);
+    }
+
+    /// Like [`Self::start_processes`], with environment `variables` that override the configuration.
+    pub fn start_with_variables(&self, names: &[String], variables: &[(&str, &str)]) {
         let running = self.find_running(names);
         for name in names.iter().filter(|name| !running.contains_key(*name)) {
+            self.workload.history.record_note(format!("start {name}"));
             File::options()
                 .append(true)
                 .open(self.get_log_path(name))
@@ -213,10 +240,22 @@ impl Testbed {
                 .expect("cannot append to a server's log");
         }
         let directory = self.cluster.directory().to_string_lossy();
-        let arguments = ["dev", "start", "--dir", &directory]
-            .into_iter()
-            .chain(names.iter().map(String::as_str));
-        self.cluster.try_command(&Vec::from_iter(arguments));
+        let mut command = self
+            .cluster
+            .create_command(&["dev", "start", "--dir", &directory])
+            .args(names)
+            .envs(variables.iter().copied())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .expect("cannot start the CLI");
+        let deadline = Instant::now() + LISTEN_TIMEOUT;
+        while let Ok(None) = command.try_wait() {
+            if Instant::now() > deadline && self.find_running(names).len() == names.len() {
+                let _ = command.kill();
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     pub fn signal_processes(&self, names: &[String], signal: Signal) {
@@ -340,7 +379,8 @@ impl Testbed {
             .with_extension(format!("seed-{seed}.logs"));
         fs::rename(self.cluster.directory().join("logs"), &directory)?;
         for path in ["status", "volumes"] {
-            if let Ok(report) = self.fetch_report::<serde_json::Value>(path).await {
+            let request = self.query_gateways::<serde_json::Value>(path, &[]);
+            if let Ok(Ok(report)) = timeout(LAST_REPORT_TIMEOUT, request).await {
                 fs::write(
                     directory.join(path).with_extension("json"),
                     report.to_string(),
@@ -348,5 +388,17 @@ impl Testbed {
             }
         }
         Ok(directory)
+    }
+}
+
+/// The command line is also empty for a moment while a gateway restarts itself with `exec`.
+fn read_last_argument(process: &Process) -> Option<String> {
+    let deadline = Instant::now() + EXEC_TIMEOUT;
+    loop {
+        let argument = process.cmdline().ok()?.pop();
+        if argument.is_some() || !process.is_alive() || Instant::now() > deadline {
+            return argument;
+        }
+        std::thread::sleep(Duration::from_millis(5));
     }
 }

@@ -17,12 +17,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 use super::history::{Event, History};
+use super::write_methods::WriteMethod;
 use crate::Content;
 
 pub(super) const BUCKET: &str = "faults";
 /// Every key is this prefix and a zero-padded number, `KEY_LENGTH` bytes in all.
-pub(super) const KEY_PREFIX: &str = "file-";
-pub(super) const KEY_LENGTH: usize = KEY_PREFIX.len() + 6;
+const KEY_PREFIX: &str = "file-";
+const KEY_LENGTH: usize = KEY_PREFIX.len() + 6;
 const MIN_PART_LENGTH: usize = 5 << 20;
 /// Half of the reads go to this many latest keys, whose writes may still be running.
 const RECENT_KEY_COUNT: usize = 6;
@@ -36,6 +37,7 @@ pub(super) struct TestFile {
 }
 
 /// A multipart upload whose parts are stored.
+#[derive(Clone, Debug)]
 pub(super) struct PendingUpload {
     id: String,
     parts: Vec<UploadedPart>,
@@ -64,9 +66,10 @@ impl Workload {
             for is_writer in [true, true, false, false] {
                 let (workload, mut rng) = (self.clone(), StdRng::from_rng(rng));
                 tasks.spawn(async move {
+                    let mut own_files = Vec::new();
                     loop {
                         let max_pause_ms = if is_writer {
-                            workload.run_write(gateway, &mut rng).await;
+                            workload.run_write(gateway, &mut own_files, &mut rng).await;
                             1000
                         } else {
                             workload.run_read(gateway, &mut rng).await;
@@ -101,7 +104,8 @@ impl Workload {
         }
     }
 
-    async fn run_write(&self, gateway: usize, rng: &mut StdRng) {
+    /// Only `own_files` are copied or written again, so the files of a fault keep their chunks.
+    async fn run_write(&self, gateway: usize, own_files: &mut Vec<TestFile>, rng: &mut StdRng) {
         let length = match rng.random_range(0..500) {
             0 => rng.random_range(5 << 20..6 << 20),
             1..40 => rng.random_range(20_000..700_000),
@@ -114,13 +118,15 @@ impl Workload {
                 let sent_length = rng.random_range(0..file.length);
                 let _ = self.interrupt_upload(gateway, &file, sent_length).await;
             }
-            1..3 => {
-                let file = self.declare_file(length, gateway_count as u64);
-                let writes = file.content_seeds.iter().enumerate();
-                let race =
-                    join_all(writes.map(|(gateway, &seed)| self.put_file(gateway, &file, seed)));
-                // A paused gateway must not stall the writers of the others.
-                let _ = tokio::time::timeout(Duration::from_secs(5), race).await;
+            1..3 => self.race_writers(length).await,
+            18.. if !own_files.is_empty() => {
+                let file = &own_files[rng.random_range(0..own_files.len())];
+                let (file, method) = match rng.random_range(0..3) {
+                    0 => (file.clone(), WriteMethod::Put),
+                    1 => (file.clone(), WriteMethod::Multipart),
+                    _ => (self.declare_copy(file), WriteMethod::Copy(file.key.clone())),
+                };
+                self.write_file(gateway, &file, &method).await;
             }
             choice if choice < 6 || length > MIN_PART_LENGTH as u64 => {
                 let file = self.declare_file(length, 1);
@@ -135,8 +141,18 @@ impl Workload {
                     self.put_file((gateway + 1) % gateway_count, &file, file.content_seeds[0])
                         .await;
                 }
+                own_files.push(file);
             }
         }
+    }
+
+    /// Sends another content for one new key through each gateway.
+    pub async fn race_writers(&self, length: u64) {
+        let file = self.declare_file(length, self.clients.len() as u64);
+        let writes = file.content_seeds.iter().enumerate();
+        let race = join_all(writes.map(|(gateway, &seed)| self.put_file(gateway, &file, seed)));
+        // A paused gateway must not stall the writers of the others.
+        let _ = tokio::time::timeout(Duration::from_secs(5), race).await;
     }
 
     async fn run_read(&self, gateway: usize, rng: &mut StdRng) {
@@ -178,12 +194,23 @@ impl Workload {
 
     /// Records a new key that `writer_count` writers will send different contents for.
     pub fn declare_file(&self, length: u64, writer_count: u64) -> TestFile {
+        self.declare_key(length, |index| {
+            (0..writer_count)
+                .map(|writer| 100 * index + writer)
+                .collect()
+        })
+    }
+
+    /// Records a new key that will get the content of `source`.
+    pub fn declare_copy(&self, source: &TestFile) -> TestFile {
+        self.declare_key(source.length, |_| source.content_seeds.clone())
+    }
+
+    fn declare_key(&self, length: u64, derive_seeds: impl FnOnce(u64) -> Vec<u64>) -> TestFile {
         let mut files = self.files.lock();
         let index = files.len() as u64;
         let key = format!("{KEY_PREFIX}{index:06}");
-        let content_seeds: Vec<_> = (0..writer_count)
-            .map(|writer| 100 * index + writer)
-            .collect();
+        let content_seeds = derive_seeds(index);
         let event = Event::WriteStart {
             key: key.clone(),
             length,
@@ -245,7 +272,7 @@ impl Workload {
             .await
     }
 
-    async fn record_write(
+    pub async fn record_write(
         &self,
         gateway: usize,
         file: &TestFile,

@@ -1,0 +1,122 @@
+//! The operator's procedure of docs/recovery.md.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rand::Rng;
+use rand::rngs::StdRng;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::checker::{Violation, ViolationKind};
+use super::schedule::draw_duration;
+use super::testbed::Testbed;
+
+/// Longer than the command's own timeout for a group, so that it reports its error.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(240);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(200);
+
+#[derive(Deserialize)]
+struct Plan {
+    reachable_nodes: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Report {
+    is_complete: bool,
+    recovered_groups: Vec<String>,
+    losses: serde_json::Value,
+}
+
+impl Testbed {
+    /// Waits until every running node answers the preview. Returns false if there is nothing to recover.
+    pub async fn preview_recovery(&self) -> Result<bool, Violation> {
+        let running = Vec::from_iter(self.find_running(&self.nodes).into_keys());
+        let check_plan = async || {
+            self.require_running(&running)?;
+            let Some(Plan { reachable_nodes }) = self.run_recovery_command(&[]).await? else {
+                return Ok(false);
+            };
+            for name in &running {
+                ensure!(
+                    reachable_nodes.contains(name),
+                    "{name} does not answer `cluster recover`"
+                );
+            }
+            Ok(true)
+        };
+        (self.workload.history)
+            .wait_until(ViolationKind::NoRecovery, RETRY_TIMEOUT, check_plan)
+            .await
+    }
+
+    /// Recovers the lost groups. The `absent` nodes are started if the command reports losses without them.
+    pub async fn recover_groups(
+        &mut self,
+        absent: &[String],
+        rng: &mut StdRng,
+    ) -> Result<(), Violation> {
+        let mut options = vec!["--apply"];
+        let label = if absent.len() > self.profile.tolerance() {
+            match self.run_recovery_command::<Report>(&options).await {
+                Ok(Some(report)) if report.is_complete => "recoveries without some holders",
+                // The files of an unreadable volume are kept, and the shards still have its keys.
+                Ok(Some(report))
+                    if report.recovered_groups == ["cluster"] && rng.random_ratio(3, 4) =>
+                {
+                    options.push("--accept-data-loss");
+                    "recoveries that accepted an unreadable volume"
+                }
+                _ => {
+                    self.start_processes(absent);
+                    self.preview_recovery().await?;
+                    "recoveries continued after holders returned"
+                }
+            }
+        } else if rng.random_ratio(1, 3)
+            && timeout(
+                draw_duration(4000, rng),
+                self.run_recovery_command::<Report>(&options),
+            )
+            .await
+            .is_err()
+        {
+            "recoveries continued after an interruption"
+        } else if absent.is_empty() {
+            "recoveries with every holder"
+        } else {
+            "recoveries without some holders"
+        };
+        let complete_recovery = async || {
+            if let Some(report) = self.run_recovery_command::<Report>(&options).await? {
+                ensure!(
+                    report.is_complete,
+                    "`cluster recover` reports losses: {:.1000}",
+                    report.losses.to_string()
+                );
+            }
+            Ok(())
+        };
+        (self.workload.history)
+            .wait_until(ViolationKind::NoRecovery, RETRY_TIMEOUT, complete_recovery)
+            .await?;
+        self.counts.add_observations(label, 1);
+        Ok(())
+    }
+
+    /// Returns the output of `cluster recover`, or `None` if every group has a quorum and is open.
+    async fn run_recovery_command<T: DeserializeOwned>(
+        &self,
+        options: &[&str],
+    ) -> anyhow::Result<Option<T>> {
+        let arguments = [&["cluster", "recover", "--json"], options].concat();
+        let output = self.run_command(&arguments, COMMAND_TIMEOUT).await?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        if message.contains("still has a quorum") {
+            return Ok(None);
+        }
+        (serde_json::from_slice(&output.stdout).ok().map(Some))
+            .with_context(|| format!("`cluster recover` failed: {message}"))
+    }
+}
