@@ -8,41 +8,20 @@ import json
 import subprocess
 import tarfile
 from hashlib import sha256
-from pathlib import Path
 
 import pytest
 from obspy import UTCDateTime
 from obspy.clients.fdsn import Client
 
-from support.cluster import (
-    COMMAND_TIMEOUT_SECONDS,
-    iterate_free_addresses,
-    start_cluster,
-    wait_until,
-)
+from support.cluster import COMMAND_TIMEOUT_SECONDS, start_cluster, wait_until
+from support.format_fixture import FIXTURE_PATH, extract_fixture
 from support.records import MANIFEST_COPY, list_records
 from support.s3 import MIB, expect_error, generate_bytes, read_object
-
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
 
 
 @pytest.fixture(scope="module")
 def fixture_directory(tmp_path_factory):
-    """The extracted archive, with a new address for every process."""
-    directory = tmp_path_factory.mktemp("format-1")
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(directory, filter="data")
-    for name in ["config", "logs"]:
-        (directory / "cluster" / name).mkdir()
-    state_path = directory / "cluster" / "dev.json"
-    state = json.loads(state_path.read_text())
-    addresses = iterate_free_addresses()
-    for member in state["members"]:
-        member["address"] = next(addresses)
-        if member["admin_address"]:
-            member["admin_address"] = next(addresses)
-    state_path.write_text(json.dumps(state))
-    return directory
+    return extract_fixture(tmp_path_factory.mktemp("format-1"))
 
 
 @pytest.fixture(scope="module")

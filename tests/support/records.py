@@ -50,12 +50,8 @@ def corrupt_records(cluster: Cluster, records: Iterable[Record], slot_indices: r
                     file.write(bytes(32))
 
 
-def rebuild_catalog(cluster: Cluster) -> dict:
-    """Delete every replica of the catalog, recover it, and return the report of the recovery."""
-    cluster.run_dev_command("kill", "--all")
-    for path in cluster.directory.glob("data/*/raft/replicas/catalog*"):
-        shutil.rmtree(path)
-    nodes = [node["name"] for node in cluster.description["nodes"]]
+def recover_cluster(cluster: Cluster, nodes: list[str], *options: str) -> dict:
+    """Start `nodes`, run a recovery with `options`, and return its report."""
     cluster.run_dev_command("start", *nodes)
 
     def are_all_nodes_reachable() -> bool:
@@ -64,6 +60,15 @@ def rebuild_catalog(cluster: Cluster) -> dict:
         return False
 
     wait_until(are_all_nodes_reachable, "every node answers")
-    report = cluster.get_report("cluster", "recover", "--apply")
+    return cluster.get_report("cluster", "recover", "--apply", *options)
+
+
+def rebuild_catalog(cluster: Cluster) -> dict:
+    """Delete every replica of the catalog, recover it, and return the report of the recovery."""
+    cluster.run_dev_command("kill", "--all")
+    for path in cluster.directory.glob("data/*/raft/replicas/catalog*"):
+        shutil.rmtree(path)
+    nodes = [node["name"] for node in cluster.description["nodes"]]
+    report = recover_cluster(cluster, nodes)
     cluster.run_dev_command("up")
     return report

@@ -39,7 +39,7 @@ pub use clast_raft::{GroupAssessment, QuorumState};
 use clast_rpc::{Client, FormatVersion, GatewayKeys};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::reconciler::spawn_reconciler;
+pub(crate) use self::reconciler::{describe_unreconciled_volumes, spawn_reconciler};
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};

@@ -63,12 +63,14 @@ async fn check_page(
         {
             report.losses.unreadable_objects.insert(manifest.into());
         }
+        // The scan has listed the object already if it could not restore its rows of the index.
+        let lacks_rows = report.losses.unindexed_objects.contains(&manifest.into());
         for attachment in &manifest.attachments {
             for volume in checker.retain_undecodable_chunks(&attachment.chunks) {
-                // The scan has listed the object if it could not restore its rows of the index.
-                if !report.losses.unindexed_objects.insert(manifest.into()) {
-                    report.unreconciled_volumes.insert(volume);
-                }
+                report.losses.unindexed_objects.insert(manifest.into());
+                report
+                    .unreconciled_volumes
+                    .extend(lacks_rows.then_some(volume));
             }
         }
     }

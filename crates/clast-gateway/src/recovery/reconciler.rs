@@ -19,6 +19,7 @@ use super::slot_files::{collect_evidence, get_witnessed_length, iter_live_nodes,
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use crate::context::{Context, is_assigned};
 use crate::read::Reader;
+use crate::status::format_names;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have
@@ -45,6 +46,16 @@ pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader) {
             }
         }
     });
+}
+
+/// Returns the status notice about unreconciled volumes, if there are any.
+pub(crate) fn describe_unreconciled_volumes(_: &Context, view: &ClusterView) -> Option<String> {
+    let volumes = view.volumes().filter(|volume| volume.is_unreconciled());
+    let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
+    Some(format!(
+        "Slot files that a recovery could not reach may hold more of these volumes: {ids}. Start \
+         any node that still has its disks from before the recovery."
+    ))
 }
 
 struct Reconciler {

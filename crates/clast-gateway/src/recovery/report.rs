@@ -90,9 +90,17 @@ impl Losses {
         *self == Self::default()
     }
 
+    /// Lists a range, unless one that is listed covers it.
     pub(super) fn add_range(&mut self, volume: VolumeId, Range { start, end }: Range<u64>) {
-        self.unreadable_ranges
-            .insert(VolumeRange { volume, start, end });
+        let bound = VolumeRange {
+            volume,
+            start,
+            end: u64::MAX,
+        };
+        let preceding = self.unreadable_ranges.range(..=bound).next_back();
+        if preceding.is_none_or(|range| range.volume != volume || range.end < end) {
+            self.unreadable_ranges.insert(VolumeRange { end, ..bound });
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::manifests::store_manifest;
-use super::publication::{check_not_pending, record_copy};
+use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
     BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
     PENDING_CHANGES, UNREFERENCED_CHUNKS,
@@ -143,6 +143,9 @@ impl Command for RestoreManifest {
         }
         if let Some(copy) = self.copy {
             record_copy(transaction, name, copy)?;
+        } else if self.recovery_epoch == OPEN_SHARD_EPOCH && outcome == RestoreOutcome::Inserted {
+            // The backfill may have passed the key.
+            request_copy(transaction, name)?;
         }
         CONFIRMED_MANIFESTS.put(transaction, name, &self.recovery_epoch)?;
         Ok(outcome)

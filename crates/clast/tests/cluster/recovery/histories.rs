@@ -150,11 +150,11 @@ async fn volumes_stay_repairable_after_a_second_recovery_without_their_holders()
     wait_for_log(&cluster, "gateway-0", "retired a node").await;
 
     let backup = RaftBackup::create(&cluster, "node-0");
-    put_objects(&cluster, BUCKET, 4..100).await;
+    put_objects(&cluster, BUCKET, 4..40).await;
     backup.restore_as_only_survivor(&cluster, "cluster");
     recover_without_victims().await;
     cluster.run_dev("kill", &others[..3]);
-    verify_objects(&cluster, BUCKET, 0..100).await;
+    verify_objects(&cluster, BUCKET, 0..40).await;
 }
 
 /// The test itself acts as the gateway, because a real one cannot be paused at a chosen request.

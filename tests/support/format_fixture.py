@@ -1,0 +1,26 @@
+"""The stopped cluster that an earlier binary wrote in format version 1."""
+
+import json
+import tarfile
+from pathlib import Path
+
+from support.cluster import iterate_free_addresses
+
+FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "format-1.tar.xz"
+
+
+def extract_fixture(directory: Path) -> Path:
+    """Extract the archive with a new address for every process, and return `directory`."""
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(directory, filter="data")
+    for name in ["config", "logs"]:
+        (directory / "cluster" / name).mkdir()
+    state_path = directory / "cluster" / "dev.json"
+    state = json.loads(state_path.read_text())
+    addresses = iterate_free_addresses()
+    for member in state["members"]:
+        member["address"] = next(addresses)
+        if member["admin_address"]:
+            member["admin_address"] = next(addresses)
+    state_path.write_text(json.dumps(state))
+    return directory

@@ -1,0 +1,44 @@
+"""A cluster that loses its metadata in format version 1 cannot activate version 2 beforehand."""
+
+import json
+import shutil
+from contextlib import suppress
+from hashlib import sha256
+
+from botocore.exceptions import ClientError
+
+from support.cluster import Cluster, wait_until
+from support.format_fixture import extract_fixture
+from support.records import recover_cluster
+from support.s3 import read_object
+
+
+def test_slot_files_of_format_1_are_recovered_when_their_holders_return(clast_binary, tmp_path):
+    expected = json.loads((extract_fixture(tmp_path) / "expected.json").read_text())["file_digests"]
+    cluster = Cluster(clast_binary, tmp_path / "cluster", {"CLAST_MAY_BOOTSTRAP": "true"})
+    for path in cluster.directory.glob("data/*/raft"):
+        shutil.rmtree(path)
+    # The gateway still knows the origin of the lost cluster, and no node does.
+    assert (cluster.directory / "data/gateway-0.peers").exists()
+
+    def read_digests() -> dict[str, str] | None:
+        client = cluster.create_client()
+        with suppress(ClientError):
+            listing = client.list_objects_v2(Bucket="archive").get("Contents", [])
+            keys = [entry["Key"] for entry in listing]
+            return {key: sha256(read_object(client, "archive", key)).hexdigest() for key in keys}
+        return None
+
+    def has_unreconciled_volumes() -> bool:
+        notices = cluster.get_report("status")["notices"]
+        return any(notice["kind"] == "unreconciled_volumes" for notice in notices)
+
+    try:
+        report = recover_cluster(cluster, ["node-0", "node-1", "node-2"], "--accept-data-loss")
+        assert report["object_count"] == 0
+        assert report["unreconciled_volumes"] == report["losses"]["unreadable_volumes"] != []
+        cluster.run_dev_command("up")
+        wait_until(lambda: read_digests() == expected, "every file is listed and readable")
+        wait_until(lambda: not has_unreconciled_volumes(), "every volume is reconciled")
+    finally:
+        cluster.run_dev_command("down")
