@@ -91,6 +91,15 @@ def test_every_key_gets_a_recorded_manifest_copy(cluster, expected):
     wait_until(lambda: count_copies() >= 2 * key_count, "the backfill has copied each key again")
 
 
+def test_reindexing_keeps_correct_answers(cluster):
+    wait_until(lambda: cluster.get_report("cluster", "format")["active_version"] > 1, "activation")
+    for current_count in [0, 2]:
+        report = cluster.get_report("waveform", "reindex", "s3://archive")
+        assert (report["corrected_count"], report["current_count"]) == (0, current_count)
+    for network in ["XA", "XB"]:
+        test_time_query_returns_the_stored_samples(cluster, network)
+
+
 def test_scrub_accepts_every_original_slot_file(cluster, fixture_directory):
     report = cluster.get_report("scrub", "--wait")
     assert (report["damaged_slot_count"], report["skipped_slot_count"]) == (0, 0)

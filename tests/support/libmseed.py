@@ -46,9 +46,11 @@ def clean_code(field: bytes) -> str:
 
 def parse_record(data: bytes, **options) -> MS3Record | None:
     try:
-        return MS3Record.parse(data, **options)
+        record = MS3Record.parse(data, **options)
     except MiniSEEDError:
         return None
+    # Before libmseed 3.5.5, some invalid fractions of a second overflow into the valid range.
+    return None if record.formatversion == 2 and record.starttime % 1000 else record
 
 
 def parse_isolated_record(piece: bytes, is_last: bool) -> MS3Record | None:
@@ -70,15 +72,18 @@ def list_records(data: bytes, is_served: Callable[[MS3Record], bool]) -> Iterato
     libmseed does not detect a truncated record that other bytes follow, and Clast mostly does.
     `is_served` decides only for such a record, and for those that it overlaps.
     """
-    starts = [match.start() for match in HEADER_START.finditer(data)]
+    starts = [match.start() for match in HEADER_START.finditer(data)] + [len(data)]
     position = damage_end = 0
-    for start, end in pairwise([*starts, len(data)]):
+    for index, (start, end) in enumerate(pairwise(starts)):
         if start < position:
             continue
         record = parse_isolated_record(data[start:end], end == len(data))
         is_optional = record is None or start < damage_end
         if record is None:
-            record = parse_record(data[start:])
+            pieces = [data[start:later_end] for later_end in starts[index + 2 : index + 5]]
+            candidates = [parse_isolated_record(piece, False) for piece in pieces]
+            served = (found for found in candidates if found is not None and is_served(found))
+            record = next(served, parse_record(data[start:]))
         elif end == len(data) and record.encoding < 0:
             is_optional |= not has_intact_samples(record)
         if record is None and data.startswith(b"MS", start):

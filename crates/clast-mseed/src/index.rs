@@ -159,6 +159,14 @@ impl FileIndex {
         index
     }
 
+    /// Returns whether both indices have the same series, times and amount of records. Their blocks
+    /// may differ, because those depend on the part boundaries.
+    pub fn has_same_records(&self, other: &Self) -> bool {
+        let [left, right] =
+            [self, other].map(|index| index.series.iter().map(|(id, series)| (id, &series.spans)));
+        self.summary.record_bytes == other.summary.record_bytes && left.eq(right)
+    }
+
     /// Creates an index from series whose spans are in any order.
     pub(crate) fn new(
         version: IndexVersion,

@@ -57,7 +57,11 @@ impl Time {
     /// Returns the 10 bytes of a big-endian miniSEED 2 time, which has units of 0.1 ms, and then
     /// the remaining microseconds, from -50 to 49.
     pub(crate) fn encode_version2(self) -> [u8; 11] {
-        let time = self.round_to_date_time() + TimeDelta::microseconds(50);
+        // libmseed rounds half a microsecond away from 1970.
+        let rounded = self
+            .add_nanoseconds(-i64::from(self.0 < 0))
+            .round_to_date_time();
+        let time = rounded + TimeDelta::microseconds(50);
         let microsecond = time.nanosecond() / 1000;
         let mut bytes = [0; 11];
         bytes[..2].copy_from_slice(&(time.year() as u16).to_be_bytes());
@@ -70,7 +74,7 @@ impl Time {
 
     /// Rounds to the nearest microsecond, the resolution of miniSEED 2 and the FDSN services.
     fn round_to_date_time(self) -> NaiveDateTime {
-        let rounded = self.0.saturating_add(500 * self.0.signum()) / 1000;
+        let rounded = self.0.saturating_add(500).div_euclid(1000);
         DateTime::from_timestamp_nanos(rounded.saturating_mul(1000)).naive_utc()
     }
 }

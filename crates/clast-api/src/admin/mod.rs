@@ -45,6 +45,7 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
         ("GET", ["buckets"]) => waveforms::list_marks(request).await,
         ("GET", ["buckets", "waveforms"]) => waveforms::get_mark(request).await,
         ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
+        ("POST", ["waveforms", "index"]) => waveforms::rebuild_index(request).await,
         ("POST", ["waveforms", "exclusion"]) => waveforms::set_exclusion(request).await,
         _ => route_administrator_request(request).await,
     }

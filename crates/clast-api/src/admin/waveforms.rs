@@ -2,7 +2,7 @@
 //! exclusion.
 
 use clast_gateway::waveform::{ExclusionCommand, MarkCommand, MarkReport};
-use clast_metadata::Permission;
+use clast_metadata::{FileName, Permission};
 use s3s::{HttpResponse, S3Result};
 
 use super::objects::find_manifest;
@@ -61,6 +61,15 @@ pub(super) async fn describe_index(request: &AdminRequest<'_>) -> S3Result<HttpR
     let manifest = find_manifest(request).await?;
     let report = request.gateway.describe_index(&manifest).await;
     encode_report(&report.map_s3_error()?)
+}
+
+pub(super) async fn rebuild_index(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let name: FileName = request.parse_command()?;
+    let requirement = Requirement::Bucket(&name.bucket, Permission::ReadWrite);
+    let caller = request.authorize(requirement).await?;
+    require_manifest(request.gateway, &name.bucket, &name.key).await?;
+    let outcome = request.gateway.objects().rebuild_index(&name, &caller.id);
+    encode_report(&outcome.await.map_s3_error()?)
 }
 
 pub(super) async fn set_exclusion(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

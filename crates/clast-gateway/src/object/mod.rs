@@ -19,6 +19,7 @@ mod manifest_copy;
 mod multipart;
 mod publication;
 mod redundancy;
+mod reindex;
 mod relocation;
 mod restoration;
 
@@ -41,6 +42,7 @@ pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCo
 pub use self::multipart::{
     Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
 };
+pub use self::reindex::ReindexOutcome;
 use crate::context::Context;
 use crate::read::{Reader, is_released};
 use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, Writer};

@@ -68,8 +68,7 @@ impl Objects {
         mut degraded: BTreeSet<ChunkAddress>,
         source: Option<&Manifest>,
     ) -> Result<Proposal, ObjectError> {
-        // The time also orders this revision after one that a recovery discarded while it was pending.
-        manifest.revision = Timestamp::now().0.max(manifest.revision + 1);
+        raise_revision(&mut manifest);
         let degraded_index_chunks = Vec::from_iter(
             (manifest.iter_chunks().skip(manifest.chunks.len()))
                 .filter(|chunk| degraded.contains(&chunk.address)),
@@ -103,4 +102,9 @@ impl Objects {
             secondary_rows: derive_rows(directory).await?,
         })
     }
+}
+
+pub(super) fn raise_revision(manifest: &mut Manifest) {
+    // The time also orders this revision after one that a recovery discarded while it was pending.
+    manifest.revision = Timestamp::now().0.max(manifest.revision + 1);
 }

@@ -110,22 +110,26 @@ async fn load_part_index(
     part: &Part,
     version: IndexVersion,
 ) -> Result<(u64, FileIndex), ObjectError> {
-    let Some(attachment) = find_index(&part.attachments) else {
-        return Ok((part.size, FileIndex::from_unrecognized(part.size)));
-    };
-    let bytes = read_attachment(
-        reader,
-        attachment,
-        0..attachment.get_size(),
-        INTERNAL_ACCESS_KEY,
-    )
-    .await?;
-    let mut index = run_job(move || FileIndex::decode(&bytes)).await?;
-    if index.version != version {
+    let mut index = load_index(reader, &part.attachments, part.size).await?;
+    if index.version != version && !part.attachments.is_empty() {
         let chunks = Arc::from(&part.chunks[..]);
         index = index_range(reader, chunks, 0..part.size, version, INTERNAL_ACCESS_KEY).await?;
     }
     Ok((part.size, index))
+}
+
+/// Returns the index among the `attachments` of `size` bytes of content.
+pub(crate) async fn load_index(
+    reader: &Reader,
+    attachments: &[Attachment],
+    size: u64,
+) -> Result<FileIndex, ObjectError> {
+    let Some(attachment) = find_index(attachments) else {
+        return Ok(FileIndex::from_unrecognized(size));
+    };
+    let range = 0..attachment.get_size();
+    let bytes = read_attachment(reader, attachment, range, INTERNAL_ACCESS_KEY).await?;
+    Ok(run_job(move || FileIndex::decode(&bytes)).await?)
 }
 
 /// Reads `range` of `chunks`, and indexes it as if it were a file.

@@ -140,7 +140,8 @@ impl BlockRead {
             let (bucket, key, range) = (&file.bucket, &file.key, block.get_range());
             tracing::error!(bucket, key, ?range, "a file disagrees with its time index");
             let message = format!(
-                "bytes {range:?} of {key:?} in bucket {bucket} disagree with the time index"
+                "bytes {range:?} of {key:?} in bucket {bucket} disagree with the time index; \
+                 `clast waveform reindex` corrects an index of version 1"
             );
             return Err(ObjectError::Unavailable(message).into());
         };

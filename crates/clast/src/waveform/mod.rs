@@ -1,5 +1,7 @@
 //! `clast waveform`.
 
+mod reindex;
+
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
@@ -26,6 +28,8 @@ pub enum WaveformCommand {
     Exclude(FileArguments),
     /// Show an excluded file in time queries again
     Include(FileArguments),
+    /// Read the files that an earlier release indexed, and correct their time indices
+    Reindex(reindex::ReindexArguments),
 }
 
 impl WaveformCommand {
@@ -34,6 +38,7 @@ impl WaveformCommand {
             Self::Get(arguments) => arguments.run().await,
             Self::Exclude(arguments) => arguments.set_exclusion(true).await,
             Self::Include(arguments) => arguments.set_exclusion(false).await,
+            Self::Reindex(arguments) => arguments.run().await,
         }
     }
 }
@@ -193,6 +198,12 @@ impl Report for IndexReport {
             "Time index\t{} miniSEED records in {} bytes{state}",
             self.record_count, self.indexed_bytes
         )?;
+        if self.index_version == Some(1) {
+            writeln!(
+                output,
+                "Index version\t1, which may omit unusual records; see `clast waveform reindex`"
+            )?;
+        }
         let channels = self.channels.iter().map(|found| {
             format!(
                 "{} {} {} to {}",
