@@ -159,6 +159,7 @@ impl UnregisteredGateway {
         crate::recovery::spawn_reconciler(&context, reader.clone());
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
+        crate::repair::spawn_range_releaser(&context, objects.clone());
         Ok(Arc::new(Gateway {
             activity: ActivityLog::spawn(&context, reader.clone()),
             context,

@@ -26,6 +26,7 @@ pub use self::report::{
     FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,
     ScrubReport, describe_findings, describe_scrub,
 };
+pub(crate) use self::unreadable::MAX_CONCURRENT_LOOKUP_COUNT;
 pub use self::unreadable::{UnreadableFile, UnreadableFilePage};
 use crate::context::Context;
 

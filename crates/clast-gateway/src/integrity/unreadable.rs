@@ -1,17 +1,16 @@
 //! Names the files that have a chunk in an undecodable range.
 
-use clast_metadata::{FileName, MAX_PAGE_LENGTH, MetadataError};
+use clast_metadata::{FileName, MAX_PAGE_LENGTH, Manifest, MetadataError};
+use clast_planner::VolumeId;
 use clast_planner::repair::find_undecodable_ranges;
-use clast_planner::{ChunkAddress, VolumeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
 
 use crate::Gateway;
-use crate::context::Context;
 
 /// The number of manifests that one scan holds in memory.
-pub(super) const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
+pub(crate) const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
 /// A file whose content or waveform index cannot be decoded in full.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,25 +31,6 @@ pub struct UnreadableFilePage {
     pub next: Option<UnreadableFile>,
 }
 
-/// Returns the addresses of the content and the attachments of the file `name`.
-pub(super) async fn list_file_chunks(
-    context: &Context,
-    name: &FileName,
-) -> Result<Vec<ChunkAddress>, MetadataError> {
-    let manifest = context
-        .metadata
-        .get_manifest(&name.bucket, &name.key)
-        .await?;
-    let chunks = manifest.iter().flat_map(|manifest| {
-        let attachments = manifest.attachments.iter();
-        manifest
-            .chunks
-            .iter()
-            .chain(attachments.flat_map(|attachment| attachment.chunks.iter()))
-    });
-    Ok(chunks.map(|chunk| chunk.address).collect())
-}
-
 impl Gateway {
     /// Examines one page of the files of the next undecodable volume after the position `start_after`.
     pub async fn list_unreadable_files(
@@ -66,7 +46,9 @@ impl Gateway {
                 .unwrap_or_default()
         };
         let examine_file = |name: FileName| async move {
-            let mut addresses = list_file_chunks(context, &name).await?;
+            let manifest = context.metadata.get_latest_manifest(name.clone()).await?;
+            let chunks = manifest.iter().flat_map(Manifest::iter_chunks);
+            let mut addresses = Vec::from_iter(chunks.map(|chunk| chunk.address));
             addresses.sort_unstable_by_key(|address| address.volume);
             let group = addresses
                 .chunk_by(|left, right| left.volume == right.volume)

@@ -85,12 +85,21 @@ async fn release_chunks(
         return Ok(());
     }
     let ranges = find_record_ranges(context.profile, volume, addresses);
+    release_ranges(context, volume, ranges).await
+}
+
+/// Marks `ranges` of `volume` as released, and deallocates them.
+pub(crate) async fn release_ranges(
+    context: &Context,
+    volume: &Volume,
+    ranges: RangeSet,
+) -> Result<(), MetadataError> {
     context
         .metadata
         .release_ranges(volume, ranges.clone())
         .await?;
     let view = context.cluster.refresh().await?;
-    if let Some(volume) = view.get_volume(id) {
+    if let Some(volume) = view.get_volume(volume.id) {
         deallocate_ranges(context, &view, volume, &ranges).await;
     }
     Ok(())

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, MetadataError, Rejection, Upload};
 use clast_planner::Timestamp;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
@@ -19,28 +20,43 @@ pub(super) async fn expire_uploads(
 ) -> Result<(), MetadataError> {
     let buckets = Vec::from_iter(context.cluster.get_view().buckets().cloned());
     for bucket in buckets {
-        let mut request = ListRequest {
-            bucket: bucket.name,
-            limit: MAX_PAGE_LENGTH,
-            ..ListRequest::default()
-        };
-        let mut id_marker = None;
-        while is_responsible(&context, bucket.created_at.0) {
-            let page = context.metadata.list_uploads(&request, id_marker).await?;
-            for upload in &page.items {
-                match abort_if_idle(&context, upload, &expired_count).await {
-                    Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
-                    result => result?,
-                }
+        let mut uploads = list_open_uploads(&context, bucket.name);
+        while is_responsible(&context, bucket.created_at.0)
+            && let Some(upload) = uploads.try_next().await?
+        {
+            match abort_if_idle(&context, &upload, &expired_count).await {
+                Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
+                result => result?,
             }
-            if page.next_marker.is_none() {
-                break;
-            }
-            request.start_after = page.next_marker;
-            id_marker = page.items.last().map(|upload| upload.id);
         }
     }
     Ok(())
+}
+
+/// Lists the open uploads of `bucket`, one page at a time.
+pub(crate) fn list_open_uploads(
+    context: &Context,
+    bucket: String,
+) -> BoxStream<'_, Result<Upload, MetadataError>> {
+    let request = ListRequest {
+        bucket,
+        limit: MAX_PAGE_LENGTH,
+        ..ListRequest::default()
+    };
+    let pages = stream::try_unfold(Some((request, None)), move |cursor| async move {
+        let Some((mut request, id_marker)) = cursor else {
+            return Ok::<_, MetadataError>(None);
+        };
+        let page = context.metadata.list_uploads(&request, id_marker).await?;
+        request.start_after = page.next_marker;
+        let id_marker = page.items.last().map(|upload| upload.id);
+        let cursor = request
+            .start_after
+            .is_some()
+            .then_some((request, id_marker));
+        Ok(Some((stream::iter(page.items).map(Ok), cursor)))
+    });
+    pages.try_flatten().boxed()
 }
 
 async fn abort_if_idle(

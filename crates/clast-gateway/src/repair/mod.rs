@@ -16,6 +16,7 @@
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
+//! | `unreferenced`, `references` | Release undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
 
 mod collector;
@@ -27,6 +28,7 @@ mod omission;
 mod pacer;
 mod planning;
 mod queue;
+mod references;
 mod reverification;
 mod scheduler;
 mod span;
@@ -34,6 +36,7 @@ mod stuck;
 mod sweep;
 mod throttle;
 mod transfer;
+mod unreferenced;
 
 use std::sync::Arc;
 
@@ -42,6 +45,7 @@ use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
 use clast_rpc::FormatVersion;
 
+pub(crate) use self::unreferenced::spawn_range_releaser;
 use crate::context::{Context, is_assigned, wait_for_view};
 
 /// Why the repair of a volume did not commit.
@@ -82,7 +86,7 @@ fn may_omit_ranges(context: &Context) -> bool {
     context.rpc.get_active_format() >= FormatVersion::V2
 }
 
-pub(crate) fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
+fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
     let delays = RepairDelays {
         repair_delay: context.config.repair_delay,
         site_outage_delay: context.config.site_outage_delay,

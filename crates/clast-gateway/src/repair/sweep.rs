@@ -21,6 +21,11 @@ const PAUSE_PER_VOLUME: Duration = Duration::from_millis(2);
 /// The mean number of this gateway's volumes that are examined without yielding to the runtime.
 const BATCH_LENGTH: usize = 64;
 
+/// Returns the pause between two passes over the volume table of `view`.
+pub(super) fn get_sweep_pause(view: &ClusterView) -> Duration {
+    MIN_PAUSE + PAUSE_PER_VOLUME * view.volume_count() as u32
+}
+
 pub(super) struct Sweep {
     remaining_volumes: Vec<VolumeId>,
     resume_time: Instant,
@@ -63,8 +68,7 @@ impl Sweep {
                     || !planner.plan_moves(volume, rng).is_empty()
             });
         if self.remaining_volumes.is_empty() {
-            self.resume_time =
-                Instant::now() + MIN_PAUSE + PAUSE_PER_VOLUME * view.volume_count() as u32;
+            self.resume_time = Instant::now() + get_sweep_pause(view);
         }
         volume.map(|volume| volume.id)
     }

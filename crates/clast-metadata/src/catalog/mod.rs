@@ -4,6 +4,7 @@
 
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
+pub(crate) mod copy_index;
 pub(crate) mod listing;
 pub(crate) mod manifests;
 pub(crate) mod publication;
@@ -17,6 +18,7 @@ pub(crate) mod uploads;
 pub(crate) mod volume_files;
 
 use backfill::{AdvanceBackfill, GetBackfillPage};
+use copy_index::ListVolumeCopies;
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
 use publication::{GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey};
@@ -76,6 +78,7 @@ crate::request::define_machine! {
         ListParts,
         ListUploads,
         ListVolumeFiles,
+        ListVolumeCopies,
         ListUnreferencedChunks,
     },
 }

@@ -14,6 +14,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
+use super::copy_index::index_copy;
 use super::manifests::store_manifest;
 use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
@@ -151,6 +152,7 @@ pub(super) fn record_copy(
 ) -> Outcome<KeyState> {
     let mut state = require_state(transaction, name)?;
     if state.get_version() == copy.version {
+        index_copy(transaction, name, &state.copy_chunks, &copy.chunks)?;
         state.copy_chunks = Arc::clone(&copy.chunks);
         MANIFEST_COPIES.put(transaction, name, &CopyChunks(copy.chunks))?;
     }

@@ -33,6 +33,8 @@ pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
 pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
 /// By volume, bucket and key.
 pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
+/// The offset and key of each segment in [`MANIFEST_COPIES`], by volume and offset.
+pub(super) const VOLUME_COPIES: Table<(u64, FileName)> = Table::new(31);
 /// Changes that are reserved but not published, by bucket and key.
 pub(super) const PENDING_CHANGES: Table<PendingChange> = Table::new(40);
 /// The copy of the published manifest and exclusion, by bucket and key.

@@ -1,11 +1,13 @@
 //! Calls about run-time settings, retired nodes and stuck volumes.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use clast_planner::{GatewayId, GatewaySession, Node, VolumeId};
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
+use crate::catalog::copy_index::ListVolumeCopies;
 use crate::catalog::volume_files::ListVolumeFiles;
 use crate::cluster::gateways::RenewLease;
 use crate::cluster::retirement::{NeedsRegistration, RetireNode};
@@ -65,6 +67,18 @@ impl<T: Transport> MetadataClient<T> {
         volumes: StuckVolumes,
     ) -> Result<()> {
         self.propose_to_cluster(ReportStuckVolumes { gateway, volumes })
+            .await
+    }
+
+    /// Lists the offsets and keys of the first manifest copies of `shard` in `range` of `volume`. After
+    /// a recovery, a listed key may have another copy or may not exist.
+    pub async fn list_volume_copies(
+        &self,
+        shard: u32,
+        volume: VolumeId,
+        range: Range<u64>,
+    ) -> Result<Vec<(u64, FileName)>> {
+        self.query_shard(shard, ListVolumeCopies { volume, range })
             .await
     }
 

@@ -6,14 +6,15 @@ use std::ops::Range;
 use clast_codec::{Profile, RankTracker};
 
 use super::{ChainPlanner, Exclusions, UnrepairableRange};
-use crate::{Membership, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume};
+use crate::{Membership, Node, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume};
 
 /// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
 /// quarantine must not make a volume unrepairable, and whatever it contributes is verified.
 pub fn is_usable(topology: &Topology, slot: &Slot) -> bool {
-    let holder = topology.get_node(slot.node);
-    slot.state == SlotState::Active
-        && holder.is_some_and(|node| node.is_up() && node.membership != Membership::Removed)
+    let is_reachable = |node: &Node| node.is_up() && node.membership != Membership::Removed;
+    slot.is_available(topology)
+        || (slot.state == SlotState::Active
+            && topology.get_node(slot.node).is_some_and(is_reachable))
 }
 
 /// Returns the unreleased ranges that more than `tolerance` slots lack and that satisfy `predicate`,

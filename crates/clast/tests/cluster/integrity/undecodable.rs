@@ -6,6 +6,7 @@ use std::fs;
 use clast_gateway::integrity::UnreadableFile;
 use clast_gateway::status::{Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
+use clast_node::record::{ChunkKind, parse_records};
 
 use super::fixture::{BUCKET, Fixture};
 use crate::slot_files::{overwrite_records, read_records};
@@ -135,5 +136,58 @@ async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the
     })
     .await;
     assert_eq!(fixture.find_polluted_holders().await, [""; 0]);
+    fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn an_undecodable_range_is_released_once_nothing_refers_to_it() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let records = fixture.get_records(&original);
+    let copy = records.last().unwrap();
+    assert_eq!(copy.identity().kind, ChunkKind::ManifestCopy);
+    fixture.invert_record_byte(&original, &[3, 4], records.len() - 1);
+    fixture.make_record_undecodable(&original, "destroy").await;
+
+    let copy_range = copy.identity().address.offset..original.committed_length;
+    wait_until(
+        "only the manifest copy of object 1 is released",
+        async || {
+            fixture
+                .reload_volume(&original)
+                .await
+                .released
+                .iter()
+                .eq([&copy_range])
+        },
+    )
+    .await;
+    let mut other_volumes = fixture.list_volumes().await;
+    other_volumes.retain(|volume| volume.id != original.id);
+    let mut other_records = other_volumes.iter().flat_map(|volume| {
+        parse_records(
+            &fixture.profile,
+            read_records(&fixture.get_slot_path(volume, 8)),
+        )
+    });
+    assert!(
+        other_records
+            .any(|record| record.unwrap().identity().chunk_hash == copy.identity().chunk_hash)
+    );
+    assert_eq!(fixture.list_unreadable_keys(), ["0"]);
+
+    let client = fixture.cluster.create_client(0);
+    client
+        .put_object(BUCKET, "0", fixture.objects[0].clone())
+        .await
+        .unwrap();
+    fixture.wait_until_safe().await;
+    assert!(
+        fixture
+            .reload_volume(&original)
+            .await
+            .retained_files
+            .is_empty()
+    );
+    assert_eq!(fixture.run_scrub().damaged_slot_count, 0);
     fixture.verify_objects().await;
 }
