@@ -28,6 +28,13 @@ are frozen in the whole volume while any range lacks more than `tolerance` slots
 could lower the rank. Damage is often found during the transfer, as in the first reproduction. That transfer is then repeated
 once with the old rows.
 
+That left one case, found by asking which fragments the collector could still delete: a holder that was replaced while the
+range was decodable, with a fresh row, and returns after the damage. The table has forgotten both its file and its row. Records
+carry their row, so the collector asks the node for it, audits the ranges in which the slots do not span it, and lists the file
+as *salvaged*. Repair uses it as a helper in place of a slot of its group that lacks the range. This also covers the retained
+files that a recovery forgets. Reads do not use such files, and all that are needed must be up together. In the first
+test the file then stayed on disk: it was listed and used between two views of the collector, which now remembers what it kept.
+
 Only the last file to which a range was written is retained, so repeated moves of a slot with a hole retain nothing more.
 Retained files are not trimmed to their ranges. A recovery from slot files prefers the file whose records end last, and
 would choose a trimmed file over a current one that omits the tail.

@@ -21,7 +21,7 @@ pub use ids::{
     VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
-pub use retained::RetainedFile;
+pub use retained::{RetainedFile, SalvagedFile};
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
 pub use volume::{Slot, SlotState, Transfer, Volume};

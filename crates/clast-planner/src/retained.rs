@@ -1,4 +1,4 @@
-//! Superseded slot files that are kept for the ranges which their replacements omit.
+//! Superseded slot files that are kept for ranges which the current slots lack.
 //!
 //! A transfer that omits a range keeps the row of its slot. A retained file therefore always has
 //! its slot's current row, and can be read or copied in place of that slot.
@@ -33,23 +33,37 @@ impl RetainedFile {
     }
 }
 
+/// A file that was superseded before a range became undecodable, and that adds to the rank there.
+/// The entry only tells repair where to look, and does not keep the file from being deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SalvagedFile {
+    /// The file.
+    pub id: SlotFileId,
+    /// The node that has it.
+    pub node: NodeId,
+    /// The row of its records, which its slot may no longer have.
+    #[serde(with = "serde_bytes")]
+    pub row: Vec<u8>,
+}
+
 impl<M> Volume<M> {
     /// Makes the file of `transfer` current, and retains the previous one for the omitted ranges.
     /// The caller updates the matrix.
     pub fn replace_slot(&mut self, transfer: &Transfer) {
-        let damaged = transfer.omitted.difference(&self.released);
-        let ranges = damaged.difference(&self.get_omitted_ranges(transfer.slot));
-        let slot = &mut self.slots[transfer.slot.as_usize()];
-        self.retained_files.push(RetainedFile {
-            slot: transfer.slot,
-            node: slot.node,
-            generation: slot.generation,
-            ranges,
-        });
-        *slot = Slot {
-            damaged,
+        let replacement = Slot {
+            damaged: transfer.omitted.difference(&self.released),
             ..Slot::new(transfer.node, transfer.generation)
         };
+        let previous = std::mem::replace(&mut self.slots[transfer.slot.as_usize()], replacement);
+        let ranges = transfer
+            .omitted
+            .difference(&self.get_omitted_ranges(transfer.slot));
+        self.retained_files.push(RetainedFile {
+            slot: transfer.slot,
+            node: previous.node,
+            generation: previous.generation,
+            ranges,
+        });
         self.prune_retained_files();
     }
 

@@ -7,8 +7,8 @@ use clast_codec::Matrix;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GatewaySession, Generation, NodeId, RangeSet, RetainedFile, SlotFileId, SlotIndex, Topology,
-    VolumeEpoch, VolumeId, WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, RetainedFile, SalvagedFile, SlotFileId,
+    SlotIndex, Topology, VolumeEpoch, VolumeId, WriteEpoch,
 };
 
 /// Whether a slot's file exists. Independent of whether its node is reachable.
@@ -102,6 +102,9 @@ pub struct Volume<M = Arc<Matrix>> {
     /// The superseded files that may hold records which their slots lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retained_files: Vec<RetainedFile>,
+    /// Other superseded files in which records of an undecodable range were found.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub salvaged_files: Vec<SalvagedFile>,
 }
 
 impl<M> Volume<M> {
@@ -118,6 +121,7 @@ impl<M> Volume<M> {
             released: RangeSet::default(),
             transfers: Vec::new(),
             retained_files: Vec::new(),
+            salvaged_files: Vec::new(),
         }
     }
 
@@ -134,6 +138,7 @@ impl<M> Volume<M> {
             released: self.released,
             transfers: self.transfers,
             retained_files: self.retained_files,
+            salvaged_files: self.salvaged_files,
         }
     }
 

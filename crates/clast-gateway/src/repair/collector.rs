@@ -2,20 +2,22 @@
 //!
 //! Generations are issued only by committed commands and are never reused. If a linearizable read
 //! shows that a generation has been issued and is not a slot, a transfer or a retained file, it
-//! can never be used again, and deleting its file is safe however late the request arrives.
+//! can never become current, and deleting its file is safe however late the request arrives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::MetadataError;
 use clast_node::protocol::{DeleteSlot, ListSlots, SlotError};
-use clast_planner::Node;
+use clast_planner::{Node, NodeId, VolumeId};
 use clast_rpc::{CallError, Payload};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::is_assigned;
+use super::salvage::salvage_file;
+use crate::audit::AuditError;
 use crate::context::{Context, get_peer};
 
 /// Batches deletions, and lets reads that were planned on the old generation finish.
@@ -29,7 +31,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_NODE_COUNT: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
-enum CollectError {
+pub(super) enum CollectError {
+    #[error(transparent)]
+    Audit(#[from] AuditError),
     #[error(transparent)]
     Node(#[from] CallError<SlotError>),
     #[error(transparent)]
@@ -40,11 +44,16 @@ pub(super) async fn run_collector(context: Arc<Context>) {
     let mut views = context.cluster.subscribe();
     let mut previous = context.cluster.get_view();
     let mut pending_nodes = BTreeSet::new();
+    let mut salvaged_nodes = BTreeMap::<VolumeId, BTreeSet<NodeId>>::new();
     let mut full_scan_time = Instant::now();
     loop {
         let view = Arc::clone(&views.borrow_and_update());
         let superseded = view.find_superseded_files(&previous);
         pending_nodes.extend(superseded.nodes);
+        for id in view.diff_volumes(&previous) {
+            // The change may have made its salvaged files unnecessary.
+            pending_nodes.extend(salvaged_nodes.remove(&id).unwrap_or_default());
+        }
         // A node that returns from retirement still has the files of its former slots.
         let nodes = view.topology().nodes().map(|node| node.id);
         pending_nodes.extend(nodes.filter(|&node| previous.topology().get_node(node).is_none()));
@@ -75,29 +84,46 @@ pub(super) async fn run_collector(context: Arc<Context>) {
             .map(|node| async { (collect_node(&context, &node).await, node) })
             .buffer_unordered(MAX_CONCURRENT_NODE_COUNT);
         while let Some((result, node)) = results.next().await {
-            if let Err(error) = result {
-                tracing::debug!(node = node.name, %error, "slot file collection will be retried");
-            } else {
-                pending_nodes.remove(&node.id);
+            match result {
+                Ok(volumes) => {
+                    pending_nodes.remove(&node.id);
+                    for id in volumes {
+                        salvaged_nodes.entry(id).or_default().insert(node.id);
+                    }
+                }
+                Err(error) => {
+                    tracing::debug!(node = node.name, %error, "slot file collection will be retried")
+                }
             }
         }
     }
 }
 
-async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError> {
+/// Returns the volumes of the files that `node` keeps because they are salvaged.
+async fn collect_node(context: &Context, node: &Node) -> Result<Vec<VolumeId>, CollectError> {
     let peer = get_peer(node);
     let (mut summaries, _) = context
         .rpc
         .call(&peer, &ListSlots, Payload::empty(), REQUEST_TIMEOUT)
         .await?;
     let cached_view = context.cluster.get_view();
-    summaries.retain(|summary| cached_view.is_deletable(summary.slot_file));
+    summaries.retain(|summary| cached_view.is_superseded(summary.slot_file));
     if summaries.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let view = context.cluster.refresh().await?;
-    summaries.retain(|summary| view.is_deletable(summary.slot_file));
+    summaries.retain(|summary| view.is_superseded(summary.slot_file));
+    let (mut salvaged_volumes, mut last_error) = (Vec::new(), None);
     for summary in summaries {
+        // A file that cannot be examined is kept, and does not delay the others.
+        let result = salvage_file(context, &view, node, summary).await;
+        if result.map_err(|error| last_error = Some(error)) != Ok(false) {
+            salvaged_volumes.push(summary.slot_file.volume);
+            continue;
+        }
+        if !view.is_deletable(summary.slot_file) {
+            continue;
+        }
         let slot_file = summary.slot_file;
         context
             .rpc
@@ -117,5 +143,5 @@ async fn collect_node(context: &Context, node: &Node) -> Result<(), CollectError
             "deleted a superseded slot file"
         );
     }
-    Ok(())
+    last_error.map_or(Ok(salvaged_volumes), Err)
 }

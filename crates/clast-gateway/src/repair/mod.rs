@@ -18,6 +18,7 @@
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
 //! | `unreferenced`, `references` | Release undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
+//! | `salvage` | Keep those of them that have fragments of an undecodable range |
 
 mod collector;
 mod coordinator;
@@ -30,6 +31,7 @@ mod planning;
 mod queue;
 mod references;
 mod reverification;
+mod salvage;
 mod scheduler;
 mod span;
 mod stuck;

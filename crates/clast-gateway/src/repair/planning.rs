@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target, apply_targets, check_repairable,
-    choose_newcomers, draw_targets, find_ranges_beyond_tolerance, find_unrepairable_ranges,
-    list_draining_slots,
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target,
+    apply_targets, check_repairable, choose_newcomers, draw_targets, find_ranges_beyond_tolerance,
+    find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use parking_lot::Mutex;
@@ -121,19 +121,26 @@ impl TargetPlanner {
             .audit_volume(context, topology, volume)
             .await;
         let cleared = reverified.clear_marks(volume);
+        let planner = ChainPlanner {
+            profile,
+            topology,
+            volume: &cleared,
+            exclusions: &Exclusions::default(),
+        };
         let can_improve = |index: SlotIndex| {
+            let (slot, row) = (
+                &volume.slots[index.as_usize()],
+                volume.matrix.row(index.as_usize()),
+            );
+            let unrepairable = find_unrepairable_ranges(profile, topology, &cleared, row);
+            if planner.can_restore_range(index, &unrepairable, &reverified.files) {
+                return Ok(true);
+            }
             check_repairable(profile, topology, &cleared, index)?;
-            let unrepairable = find_unrepairable_ranges(profile, topology, &cleared, index);
             if !unrepairable.is_empty() && !may_omit_ranges(context) {
                 return Err(RepairError::FormatInactive);
             }
-            let slot = &volume.slots[index.as_usize()];
-            Ok(!slot.is_available(topology)
-                || unrepairable != slot.damaged
-                || reverified
-                    .retained_files
-                    .iter()
-                    .any(|file| file.slot == index))
+            Ok(!slot.is_available(topology) || unrepairable != slot.damaged)
         };
         let mut last_error = None;
         slots.retain(|&slot| {

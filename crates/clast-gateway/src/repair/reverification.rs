@@ -1,4 +1,4 @@
-//! Finds intact data in lost slots, damaged ranges and retained files.
+//! Finds intact data in lost slots, damaged ranges and superseded files.
 //!
 //! Marks of loss and damage are never withdrawn, and disks that are absent for a minute can set more
 //! of them than a volume tolerates. What passes a new audit may serve as a helper, and is still replaced.
@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use clast_planner::repair::find_ranges_beyond_tolerance;
+use clast_planner::repair::{AuditedFiles, find_ranges_beyond_tolerance};
 use clast_planner::{
     NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Topology, Volume,
     VolumeId,
@@ -15,7 +15,7 @@ use clast_planner::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::audit::{AuditSubject, get_batch_length};
+use crate::audit::{AuditError, AuditSubject, get_batch_length};
 use crate::context::{Context, get_peer};
 use crate::integrity::inspect_file;
 
@@ -24,11 +24,11 @@ const RESULT_LIFETIME: Duration = Duration::from_hours(1);
 /// Lets a hard disk search a whole slot for the end of one run of damage.
 const SEARCH_TIMEOUT: Duration = Duration::from_hours(4);
 
-/// The marked and retained ranges that have passed an audit.
+/// The marked ranges and superseded files that have passed an audit.
 #[derive(Default)]
 pub(super) struct ReverifiedRanges {
     slots: BTreeMap<SlotIndex, RangeSet>,
-    pub retained_files: Vec<RetainedFile>,
+    pub files: AuditedFiles,
 }
 
 impl ReverifiedRanges {
@@ -52,7 +52,7 @@ fn get_marked_ranges(volume: &Volume, slot: &Slot) -> RangeSet {
     ranges
 }
 
-/// Audits marked and retained ranges, and remembers those that passed.
+/// Audits marked ranges and superseded files, and remembers the ranges that passed.
 #[derive(Default)]
 pub(super) struct Reverifier {
     results: Mutex<HashMap<SlotFileId, (Instant, RangeSet)>>,
@@ -69,33 +69,48 @@ impl Reverifier {
     ) -> ReverifiedRanges {
         (self.results.lock()).retain(|_, (time, _)| time.elapsed() < RESULT_LIFETIME);
         let needed = &find_ranges_beyond_tolerance(context.profile, topology, volume);
-        let audit_file = |slot_file: SlotFileId, node: NodeId, ranges: RangeSet| async move {
+        let audit_file = |slot_file: SlotFileId, node: NodeId, row: Vec<u8>, ranges: RangeSet| async move {
             let subject = AuditSubject {
                 peer: get_peer(topology.get_node(node).filter(|node| node.is_up())?),
                 slot_file,
-                row: volume.matrix.row(slot_file.slot.as_usize()),
+                row: &row,
                 volume,
             };
             self.find_valid_ranges(context, &subject, ranges.intersection(needed))
                 .await
         };
+        let get_row = |slot: SlotIndex| volume.matrix.row(slot.as_usize()).to_vec();
         let slot_audits = volume.iter_slots().map(|(index, slot)| async move {
             let ranges =
                 get_marked_ranges(volume, slot).difference(&volume.get_omitted_ranges(index));
-            Some((
-                index,
-                audit_file(volume.get_slot_file(index), slot.node, ranges).await?,
-            ))
+            let audit = audit_file(
+                volume.get_slot_file(index),
+                slot.node,
+                get_row(index),
+                ranges,
+            );
+            Some((index, audit.await?))
         });
         let retained_audits = volume.retained_files.iter().map(|file| async move {
-            let ranges = audit_file(file.get_id(volume.id), file.node, file.ranges.clone()).await?;
+            let (id, row) = (file.get_id(volume.id), get_row(file.slot));
+            let ranges = audit_file(id, file.node, row, file.ranges.clone()).await?;
             Some(RetainedFile { ranges, ..*file })
         });
-        let (slots, retained_files) =
-            tokio::join!(join_all(slot_audits), join_all(retained_audits));
+        let salvaged_audits = volume.salvaged_files.iter().map(|file| async move {
+            let ranges = audit_file(file.id, file.node, file.row.clone(), needed.clone()).await?;
+            Some((file.clone(), ranges))
+        });
+        let (slots, retained, salvaged) = tokio::join!(
+            join_all(slot_audits),
+            join_all(retained_audits),
+            join_all(salvaged_audits)
+        );
         ReverifiedRanges {
             slots: slots.into_iter().flatten().collect(),
-            retained_files: retained_files.into_iter().flatten().collect(),
+            files: AuditedFiles {
+                retained: retained.into_iter().flatten().collect(),
+                salvaged: salvaged.into_iter().flatten().collect(),
+            },
         }
     }
 
@@ -113,13 +128,10 @@ impl Reverifier {
     ) -> Option<RangeSet> {
         let (time, verified) = self.results.lock().get(&subject.slot_file).cloned().unzip();
         let mut verified = verified.unwrap_or_default().intersection(&ranges);
-        add_verified_ranges(
-            context,
-            subject,
-            ranges.difference(&verified),
-            &mut verified,
-        )
-        .await;
+        let unverified = ranges.difference(&verified);
+        if let Err(error) = add_verified_ranges(context, subject, unverified, &mut verified).await {
+            tracing::debug!(slot_file = ?subject.slot_file, %error, "audit failed");
+        }
         if verified.is_empty() {
             return None;
         }
@@ -130,28 +142,26 @@ impl Reverifier {
 }
 
 /// Adds the valid parts of `ranges` to `verified`, until the node fails to answer.
-async fn add_verified_ranges(
+pub(super) async fn add_verified_ranges(
     context: &Context,
     subject: &AuditSubject<'_>,
     ranges: RangeSet,
     verified: &mut RangeSet,
-) {
+) -> Result<(), AuditError> {
     let batch_length = get_batch_length(context.profile);
     for mut range in ranges.iter() {
         while !range.is_empty() {
-            let result = inspect_file(
+            let inspection = inspect_file(
                 context,
                 subject,
                 range.clone(),
                 batch_length,
                 SEARCH_TIMEOUT,
             )
-            .await;
-            let Ok(inspection) = result else {
-                return;
-            };
+            .await?;
             verified.extend(inspection.damaged.find_gaps(range.start..inspection.end));
             range.start = inspection.end;
         }
     }
+    Ok(())
 }

@@ -103,7 +103,8 @@ impl Scheduler {
         let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
         for &id in &volumes {
             if let Some((volume, previous)) = self.view.get_volume(id).zip(previous.get_volume(id))
-                && has_new_damage(volume, previous)
+                && (has_new_damage(volume, previous)
+                    || volume.salvaged_files != previous.salvaged_files)
             {
                 self.queue.clear_backoff(id);
             }

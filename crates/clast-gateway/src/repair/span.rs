@@ -8,7 +8,7 @@ use clast_node::protocol::{
     BeginTrace, ChainError, ChainHop, ChainPlan, ChainTarget, EndTrace, RecordSpan, TraceId,
     run_chain,
 };
-use clast_planner::repair::{Chain, RangePlan, Target};
+use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::try_join_all;
@@ -44,8 +44,9 @@ impl SpanFailure {
 pub(super) struct Span<'a> {
     pub coordinator: &'a Coordinator,
     pub view: Arc<ClusterView>,
-    /// A slot that is copied from a retained file names that file here.
+    /// The volume with `substitutions` applied.
     pub volume: Arc<Volume>,
+    pub substitutions: Vec<Substitution>,
     pub plan: RangePlan,
     /// The targets that no chain of `plan` produces.
     pub omitted_slots: Vec<SlotIndex>,
@@ -240,7 +241,7 @@ impl Span<'_> {
         let hops = chain.hops.iter().map(|hop| ChainHop {
             peer: get_peer(self.get_node(hop.node)),
             site: self.get_node(hop.node).site,
-            slot_file: self.volume.get_slot_file(hop.slot),
+            slot_file: self.get_helper_file(hop.slot),
             row: self.volume.matrix.row(hop.slot.as_usize()).to_vec(),
             weights: hop.weights.clone(),
         });
@@ -284,6 +285,11 @@ impl Span<'_> {
             .topology()
             .get_node(id)
             .expect("the span was planned from this view")
+    }
+
+    fn get_helper_file(&self, slot: SlotIndex) -> SlotFileId {
+        let substitution = self.substitutions.iter().find(|source| source.slot == slot);
+        substitution.map_or(self.volume.get_slot_file(slot), |source| source.file)
     }
 
     fn get_staged_file(&self, target: &Target) -> SlotFileId {

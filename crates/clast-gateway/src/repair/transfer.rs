@@ -175,13 +175,14 @@ impl<'a> GroupTransfer<'a> {
         };
         self.check_fresh_rows(&view, volume, &partial)?;
         let (plan, mut volume) = (partial.plan, Arc::clone(volume));
-        for (index, source) in partial.substitutions {
-            Arc::make_mut(&mut volume).slots[index.as_usize()] = source;
+        for substitution in &partial.substitutions {
+            substitution.apply_to(Arc::make_mut(&mut volume));
         }
         let traced_chains = plan.chains.iter().filter(|_| is_traced);
         Ok(Span {
             coordinator: self.coordinator,
             traces: traced_chains.map(|_| TraceId(rand::random())).collect(),
+            substitutions: partial.substitutions,
             omitted_slots: partial.omitted_slots,
             volume,
             view,
@@ -201,6 +202,7 @@ impl<'a> GroupTransfer<'a> {
             |transfer: &Transfer| transfer.row != volume.matrix.row(transfer.slot.as_usize());
         if volume.transfers.iter().any(is_fresh)
             && !(partial.omitted_slots.is_empty()
+                && partial.substitutions.is_empty()
                 && find_ranges_beyond_tolerance(profile, view.topology(), volume).is_empty())
         {
             return Err(RepairError::ExactRowsRequired);
@@ -241,7 +243,7 @@ impl<'a> GroupTransfer<'a> {
             .map(PartialPlan::from)
             .or_else(|error| {
                 if may_omit_ranges(context) {
-                    planner.plan_partial_range(targets, range, &self.reverified.retained_files)
+                    planner.plan_partial_range(targets, range, &self.reverified.files)
                 } else {
                     Err(error)
                 }

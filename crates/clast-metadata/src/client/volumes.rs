@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use clast_codec::Matrix;
 use clast_planner::{
-    GatewaySession, Generation, NodeId, RangeSet, SlotFileId, Volume, VolumeEpoch, VolumeId,
-    WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Volume, VolumeEpoch,
+    VolumeId, WriteEpoch,
 };
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
-use crate::cluster::slots::{MarkRangeDamaged, MarkSlotsLost};
+use crate::cluster::slots::{AddSalvagedFile, MarkRangeDamaged, MarkSlotsLost};
 use crate::cluster::volume_store::VolumeFence;
 use crate::cluster::volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -132,6 +132,11 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn mark_range_damaged(&self, file: SlotFileId, range: Range<u64>) -> Result<()> {
         self.propose_to_cluster(MarkRangeDamaged { file, range })
             .await
+    }
+
+    /// Lists `file` in its volume, as a source for the repair of undecodable ranges.
+    pub async fn add_salvaged_file(&self, file: SalvagedFile) -> Result<()> {
+        self.propose_to_cluster(AddSalvagedFile { file }).await
     }
 
     /// Seals a volume and replaces its transfers with one for each of `targets`, in order.

@@ -43,7 +43,7 @@ use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
 use shutdown::AnnounceShutdown;
-use slots::{ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
+use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -80,6 +80,7 @@ crate::request::define_machine! {
         ReleaseRanges,
         MarkSlotsLost,
         MarkRangeDamaged,
+        AddSalvagedFile,
         RecordFinding,
         LiftQuarantine,
         RequestScrub,

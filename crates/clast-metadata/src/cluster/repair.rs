@@ -8,7 +8,9 @@ use std::mem;
 use std::sync::Arc;
 
 use clast_codec::Profile;
-use clast_planner::{Generation, Membership, RangeSet, Transfer, Volume, VolumeEpoch, VolumeId};
+use clast_planner::{
+    Generation, Membership, RangeSet, Slot, Transfer, Volume, VolumeEpoch, VolumeId,
+};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
@@ -154,6 +156,9 @@ impl Command for CommitRepair {
                 );
                 Arc::make_mut(&mut matrix).set_row(index, &transfer.row);
                 volume.replace_slot(&transfer);
+            }
+            if volume.slots.iter().all(Slot::is_intact) {
+                volume.salvaged_files.clear();
             }
             let previous_matrix =
                 mem::replace(&mut volume.matrix, retain_matrix(transaction, &matrix)?);

@@ -5,14 +5,14 @@
 use std::ops::Range;
 
 use clast_codec::Profile;
-use clast_planner::{NodeId, Slot, SlotFileId, SlotState, VolumeId};
+use clast_planner::{NodeId, SalvagedFile, Slot, SlotFileId, SlotState, VolumeId};
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::{Identity, Role};
+use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, StoredVolume, get_next_generation};
 use super::volume_store::{interrupt_volume, load_volume, modify_volume, seal_volume};
-use crate::error::Outcome;
+use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::{ExpectedSlot, ExpectedSlotState, NodeSlots, Rejection};
 
@@ -106,6 +106,37 @@ impl Command for MarkRangeDamaged {
                     slot.damaged.insert(range);
                 }
                 seal_volume(volume);
+            }
+            Ok(())
+        })?;
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AddSalvagedFile {
+    pub file: SalvagedFile,
+}
+
+impl Command for AddSalvagedFile {
+    type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V2
+    }
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
+        let SalvagedFile { id, row, .. } = &self.file;
+        ensure_argument!(
+            id.slot.as_usize() < profile.slot_count() && row.len() == profile.symbol_count(),
+            "slot {} with {} coefficients does not fit the profile",
+            id.slot,
+            row.len()
+        );
+        modify_volume(transaction, id.volume, |volume| {
+            if !volume.salvaged_files.contains(&self.file) {
+                volume.salvaged_files.insert(0, self.file);
+                volume.salvaged_files.truncate(profile.slot_count());
             }
             Ok(())
         })?;

@@ -145,7 +145,7 @@ impl ChainPlanner<'_> {
     }
 
     /// Returns the first edge of a damaged range after `range.start`, or `range.end`.
-    fn find_damage_boundary(&self, range: &Range<u64>) -> u64 {
+    pub(super) fn find_damage_boundary(&self, range: &Range<u64>) -> u64 {
         self.volume
             .iter_slots()
             .flat_map(|(slot, _)| self.iter_damage(slot))
@@ -155,7 +155,7 @@ impl ChainPlanner<'_> {
             .fold(range.end, u64::min)
     }
 
-    fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
+    pub(super) fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
         self.volume
             .iter_slots()
             .filter(|&(index, slot)| {

@@ -47,7 +47,7 @@ pub enum EvacuationError {
 }
 
 /// Returns whether `node` may have fragments of an undecodable range of `volume` that a drain would
-/// leave behind: it is down, or its retained file is still being copied.
+/// leave behind: it is down, it has a salvaged file, or its retained file is still being copied.
 pub fn holds_needed_fragments(
     profile: Profile,
     topology: &Topology,
@@ -58,6 +58,13 @@ pub fn holds_needed_fragments(
         .retained_files
         .iter()
         .filter(|file| file.node == node.id);
+    if volume
+        .salvaged_files
+        .iter()
+        .any(|file| file.node == node.id)
+    {
+        return !find_undecodable_ranges(profile, topology, volume).is_empty();
+    }
     if node.is_up() {
         return retained_files.any(|file| {
             volume

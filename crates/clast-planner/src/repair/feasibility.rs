@@ -94,14 +94,13 @@ pub fn find_undecodable_ranges(profile: Profile, topology: &Topology, volume: &V
     find_rank_deficient_ranges(profile, volume, |_, slot| is_usable(topology, slot))
 }
 
-/// Returns the ranges in which the usable slots do not span the row of `slot`.
+/// Returns the ranges in which the usable slots do not span `row`.
 pub fn find_unrepairable_ranges(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
-    slot: SlotIndex,
+    row: &[u8],
 ) -> RangeSet {
-    let row = volume.matrix.row(slot.as_usize());
     find_ranges(
         profile,
         volume,
@@ -138,7 +137,7 @@ pub fn list_active_transfers(
         let is_blocked_range_repair = slot.node == transfer.node
             && slot.is_available(topology)
             && !volume.has_all_slots(topology)
-            && find_unrepairable_ranges(profile, topology, volume, transfer.slot) == slot.damaged;
+            && find_unrepairable_ranges(profile, topology, volume, &transfer.row) == slot.damaged;
         topology.is_readable(transfer.node)
             && !is_blocked_range_repair
             && check_repairable(profile, topology, volume, transfer.slot).is_ok()

@@ -36,7 +36,7 @@ pub use feasibility::{
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};
-pub use partial::PartialPlan;
+pub use partial::{AuditedFiles, PartialPlan, Substitution};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
 pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};
 

@@ -1,17 +1,56 @@
-//! Plans a range in which the helpers span only some of the targets.
+//! Plans a range in which the current slots span only some of the targets.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::{Chain, ChainPlanner, Hop, RangePlan, Target, UnrepairableRange, is_usable};
-use crate::{RetainedFile, Slot, SlotIndex};
+use crate::{NodeId, RangeSet, RetainedFile, SalvagedFile, Slot, SlotFileId, SlotIndex, Volume};
+
+/// Superseded files, each with only those ranges that have passed an audit (I5).
+#[derive(Clone, Debug, Default)]
+pub struct AuditedFiles {
+    /// The retained files.
+    pub retained: Vec<RetainedFile>,
+    /// The salvaged files.
+    pub salvaged: Vec<(SalvagedFile, RangeSet)>,
+}
+
+impl AuditedFiles {
+    fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let retained = self.retained.iter().map(|file| &file.ranges);
+        let salvaged = self.salvaged.iter().map(|(_, ranges)| ranges);
+        retained.chain(salvaged).flat_map(RangeSet::iter)
+    }
+}
+
+/// A superseded file that a hop reads instead of a slot which lacks the range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Substitution {
+    /// The slot that the hop names. It is in the same group as that of `file`.
+    pub slot: SlotIndex,
+    /// The file.
+    pub file: SlotFileId,
+    /// The node that has the file.
+    pub node: NodeId,
+    /// The row of the file.
+    pub row: Vec<u8>,
+}
+
+impl Substitution {
+    /// Gives the slot of `volume` the node, generation and row of the file.
+    pub fn apply_to(&self, volume: &mut Volume) {
+        volume.slots[self.slot.as_usize()] = Slot::new(self.node, self.file.generation);
+        Arc::make_mut(&mut volume.matrix).set_row(self.slot.as_usize(), &self.row);
+    }
+}
 
 /// The chains for those targets that can be produced over one range.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartialPlan {
     /// The range and its chains.
     pub plan: RangePlan,
-    /// The slots whose hop reads a retained file, with that file.
-    pub substitutions: Vec<(SlotIndex, Slot)>,
+    /// The superseded files that the chains may read.
+    pub substitutions: Vec<Substitution>,
     /// The targets that are in no chain.
     pub omitted_slots: Vec<SlotIndex>,
 }
@@ -27,8 +66,8 @@ impl From<RangePlan> for PartialPlan {
 }
 
 impl ChainPlanner<'_> {
-    /// Like [`Self::plan_range`], but a target that damage makes unrepairable is copied from one of
-    /// `retained_files`, whose ranges must have passed an audit (I5), or else omitted.
+    /// Like [`Self::plan_range`], but also uses `files`, and omits a target that damage makes
+    /// unrepairable even so.
     ///
     /// Fails if the helpers would not suffice even without damage. The whole rest of the slot would
     /// be omitted then, so the transfer waits for them instead.
@@ -36,62 +75,154 @@ impl ChainPlanner<'_> {
         &self,
         targets: &[Target],
         mut range: Range<u64>,
-        retained_files: &[RetainedFile],
+        files: &AuditedFiles,
     ) -> Result<PartialPlan, UnrepairableRange> {
-        let retained_ranges = retained_files.iter().flat_map(|file| file.ranges.iter());
-        range.end = retained_ranges
-            .flat_map(|retained| [retained.start, retained.end])
+        range.end = files
+            .iter_ranges()
+            .flat_map(|audited| [audited.start, audited.end])
             .filter(|&edge| edge > range.start)
-            .fold(range.end, u64::min);
-        let (mut spanned, mut unspanned) = (targets.to_vec(), Vec::new());
-        let mut partial = loop {
-            match self.plan_range(&spanned, range.clone()) {
-                Ok(plan) => break PartialPlan::from(plan),
-                // No slot is damaged in an empty range.
-                Err(error) if self.plan_range(&spanned, 0..0).is_err() => return Err(error),
-                Err(error) => {
-                    unspanned.extend(spanned.extract_if(.., |target| target.slot == error.slot))
-                }
-            }
-        };
-        for target in unspanned {
-            let slot = target.slot;
-            let Some(source) =
-                self.find_retained_source(&target, &partial.plan.range, retained_files)
-            else {
-                partial.omitted_slots.push(slot);
+            .fold(self.find_damage_boundary(&range), u64::min);
+        let (mut copies, mut substitutions, mut recoded_targets) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for target in targets.iter().cloned() {
+            let Some(source) = self.find_retained_source(&target, &range, files) else {
+                recoded_targets.push(target);
                 continue;
             };
             let hop = Hop {
-                slot,
+                slot: source.slot,
                 node: source.node,
                 weights: vec![vec![1]],
             };
-            partial.plan.chains.push(Chain {
+            copies.push(Chain {
                 hops: vec![hop],
                 targets: vec![target],
             });
-            partial.substitutions.push((slot, source));
+            substitutions.push(source);
         }
-        Ok(partial)
+        // Both kinds of file could claim one slot, so salvaged files wait for the next repair.
+        let mut volume = self.volume.clone();
+        if substitutions.is_empty() {
+            substitutions = self.assign_salvaged_files(&range, files);
+            substitutions
+                .iter()
+                .for_each(|source| source.apply_to(&mut volume));
+        }
+        let (planner, mut omitted_slots) = (
+            ChainPlanner {
+                volume: &volume,
+                ..*self
+            },
+            Vec::new(),
+        );
+        loop {
+            match planner.plan_range(&recoded_targets, range.clone()) {
+                Ok(mut plan) => {
+                    plan.chains.extend(copies);
+                    return Ok(PartialPlan {
+                        plan,
+                        substitutions,
+                        omitted_slots,
+                    });
+                }
+                // No slot is damaged in an empty range.
+                Err(error) if self.plan_range(&recoded_targets, 0..0).is_err() => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    recoded_targets.retain(|target| target.slot != error.slot);
+                    omitted_slots.push(error.slot);
+                }
+            }
+        }
     }
 
-    /// A retained file is only copied and never combined, because its node may also hold another
-    /// slot of the volume, and a chain can visit a node only once.
+    /// Returns whether `files` let a transfer produce a range of `slot` that is in `unrepairable`.
+    pub fn can_restore_range(
+        &self,
+        slot: SlotIndex,
+        unrepairable: &RangeSet,
+        files: &AuditedFiles,
+    ) -> bool {
+        let targets = [Target {
+            slot,
+            node: self.volume.slots[slot.as_usize()].node,
+            row: self.volume.matrix.row(slot.as_usize()).to_vec(),
+        }];
+        for mut range in unrepairable
+            .intersection(&files.iter_ranges().collect())
+            .iter()
+        {
+            while !range.is_empty()
+                && let Ok(partial) = self.plan_partial_range(&targets, range.clone(), files)
+            {
+                if partial.omitted_slots.is_empty() {
+                    return true;
+                }
+                range.start = partial.plan.range.end;
+            }
+        }
+        false
+    }
+
+    /// A retained file is copied and not combined, which saves its fragments before the range has
+    /// enough rank, and works although its node may also hold another slot of the volume.
     fn find_retained_source(
         &self,
         target: &Target,
         range: &Range<u64>,
-        retained_files: &[RetainedFile],
-    ) -> Option<Slot> {
-        let file = retained_files
+        files: &AuditedFiles,
+    ) -> Option<Substitution> {
+        let mut retained = files.retained.iter();
+        let file = retained.find(|file| file.slot == target.slot && file.ranges.covers(range))?;
+        let source = Substitution {
+            slot: file.slot,
+            file: file.get_id(self.volume.id),
+            node: file.node,
+            row: self.volume.matrix.row(file.slot.as_usize()).to_vec(),
+        };
+        (self.allows_substitution(&source, range)
+            && self.exclusions.allows_edge(file.node, target.node))
+        .then_some(source)
+    }
+
+    /// Gives each salvaged file a slot of its group that is no helper. Rows never leave the span of
+    /// their group, so a file for which there is no such slot adds no rank.
+    fn assign_salvaged_files(&self, range: &Range<u64>, files: &AuditedFiles) -> Vec<Substitution> {
+        let helpers = self.list_helpers(range).into_iter();
+        let mut assigned = Vec::from_iter(helpers.map(|helper| (helper.slot, helper.node)));
+        let mut substitutions = Vec::new();
+        for (file, _) in files
+            .salvaged
             .iter()
-            .find(|file| file.slot == target.slot && file.ranges.covers(range))?;
-        let source = Slot::new(file.node, file.generation);
-        let damaged = self.exclusions.ranges.get(&file.slot);
-        let is_excluded = self.exclusions.helpers.contains(&file.node)
-            || !self.exclusions.allows_edge(file.node, target.node)
-            || damaged.is_some_and(|damaged| damaged.overlaps(range));
-        (is_usable(self.topology, &source) && !is_excluded).then_some(source)
+            .filter(|(_, ranges)| ranges.covers(range))
+        {
+            let group = self.profile.group_of(file.id.slot.as_usize());
+            let mut candidates = self.profile.group_slots(group).map(|index| Substitution {
+                slot: SlotIndex::from_usize(index),
+                file: file.id,
+                node: file.node,
+                row: file.row.clone(),
+            });
+            // A chain can visit a node only once.
+            let source = candidates.find(|source| {
+                assigned
+                    .iter()
+                    .all(|&(slot, node)| slot != source.slot && node != source.node)
+                    && self.allows_substitution(source, range)
+            });
+            assigned.extend(source.as_ref().map(|source| (source.slot, source.node)));
+            substitutions.extend(source);
+        }
+        substitutions
+    }
+
+    fn allows_substitution(&self, source: &Substitution, range: &Range<u64>) -> bool {
+        let damaged = self.exclusions.ranges.get(&source.slot);
+        is_usable(
+            self.topology,
+            &Slot::new(source.node, source.file.generation),
+        ) && !self.exclusions.helpers.contains(&source.node)
+            && !damaged.is_some_and(|damaged| damaged.overlaps(range))
     }
 }

@@ -129,7 +129,12 @@ impl Cluster {
     }
 
     fn find_unrepairable_ranges(&self, slot: u16) -> RangeSet {
-        find_unrepairable_ranges(self.profile, &self.topology, &self.volume, SlotIndex(slot))
+        find_unrepairable_ranges(
+            self.profile,
+            &self.topology,
+            &self.volume,
+            self.volume.matrix.row(slot.into()),
+        )
     }
 
     fn get_planner(&self) -> ChainPlanner<'_> {

@@ -23,7 +23,11 @@ fn only_the_targets_that_the_survivors_do_not_span_are_omitted() {
     for (range, omitted_count) in [(0..100, 0), (UNDECODABLE, 16), (200..VOLUME_LENGTH, 0)] {
         let planner = cluster.get_planner();
         let partial = planner
-            .plan_partial_range(&targets, range.start..VOLUME_LENGTH, &[])
+            .plan_partial_range(
+                &targets,
+                range.start..VOLUME_LENGTH,
+                &AuditedFiles::default(),
+            )
             .unwrap();
         assert!(
             partial
@@ -47,7 +51,7 @@ fn a_transfer_waits_instead_of_omitting_the_rest_of_the_slot() {
         assert!(
             cluster
                 .get_planner()
-                .plan_partial_range(&targets, range, &[])
+                .plan_partial_range(&targets, range, &AuditedFiles::default())
                 .is_err()
         );
     }
@@ -58,16 +62,20 @@ fn a_retained_file_is_copied_over_its_audited_range_while_its_node_is_up() {
     let mut cluster = create_cluster();
     let targets = &cluster.draw_due_targets(None, 0)[8..9];
     // The node has since received slot 9.
-    let retained_files = [crate::RetainedFile {
+    let retained = vec![crate::RetainedFile {
         slot: SlotIndex(8),
         node: NodeId(9),
         generation: Generation(0),
         ranges: vec![(100, 150)].into(),
     }];
+    let files = AuditedFiles {
+        retained,
+        salvaged: Vec::new(),
+    };
     let plan_range = |cluster: &Cluster| {
         cluster
             .get_planner()
-            .plan_partial_range(targets, UNDECODABLE, &retained_files)
+            .plan_partial_range(targets, UNDECODABLE, &files)
             .unwrap()
     };
     let partial = plan_range(&cluster);
@@ -78,9 +86,37 @@ fn a_retained_file_is_copied_over_its_audited_range_while_its_node_is_up() {
             .eq([(NodeId(9), NodeId(8), 1)])
     );
     assert_eq!(
-        partial.substitutions,
-        [(SlotIndex(8), Slot::new(NodeId(9), Generation(0)))]
+        partial.substitutions[0].file,
+        files.retained[0].get_id(cluster.volume.id)
     );
     cluster.fail_holders([9]);
     assert_eq!(plan_range(&cluster).omitted_slots, [SlotIndex(8)]);
+}
+
+#[test]
+fn a_salvaged_file_with_a_former_row_of_an_intact_slot_restores_its_neighbours() {
+    let mut cluster = create_cluster();
+    cluster.volume.slots[46].damaged.insert(UNDECODABLE);
+    let targets = &cluster.draw_due_targets(None, 0)[16..];
+    let group_rows = Vec::from_iter((40..47).map(|index| cluster.volume.matrix.row(index)));
+    let row = clast_codec::draw_combination(&group_rows, &mut cluster.rng);
+    let id = cluster.volume.get_slot_file(SlotIndex(40));
+    let file = crate::SalvagedFile {
+        id,
+        node: cluster.add_node(5),
+        row,
+    };
+    let (planner, mut files) = (cluster.get_planner(), AuditedFiles::default());
+    let undecodable = RangeSet::from_iter([UNDECODABLE]);
+    let partial = planner.plan_partial_range(targets, UNDECODABLE, &files);
+    assert_eq!(partial.unwrap().omitted_slots, [46, 47].map(SlotIndex));
+
+    files.salvaged.push((file, undecodable.clone()));
+    assert!(planner.can_restore_range(SlotIndex(46), &undecodable, &files));
+    assert!(!planner.can_restore_range(SlotIndex(8), &undecodable, &files));
+    let partial = planner
+        .plan_partial_range(targets, UNDECODABLE, &files)
+        .unwrap();
+    partial.substitutions[0].apply_to(&mut cluster.volume);
+    assert_eq!(partial.plan, cluster.plan_and_verify(targets, UNDECODABLE));
 }

@@ -191,3 +191,26 @@ async fn an_undecodable_range_is_released_once_nothing_refers_to_it() {
     assert_eq!(fixture.run_scrub().damaged_slot_count, 0);
     fixture.verify_objects().await;
 }
+
+#[tokio::test]
+async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_the_record() {
+    let (fixture, original) = start_cluster("fresh").await;
+    let (cluster, holder) = (&fixture.cluster, &original.slots[8].node);
+    cluster.run_dev("kill", &[holder]);
+    cluster.wait_until_repaired().await;
+    let volume = fixture.reload_volume(&original).await;
+    assert_ne!(volume.slots[8].coefficients, original.slots[8].coefficients);
+    // Slots 4, 5 and 8 keep the record, so both files of slot 8 are needed.
+    fixture.invert_record_byte(&volume, &[0, 1, 2, 3, 6, 7], 0);
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    assert_eq!(fixture.list_unreadable_keys(), ["0"]);
+
+    cluster.run_dev("start", &[holder]);
+    fixture.wait_until_safe().await;
+    wait_until("the superseded file is collected", async || {
+        !fixture.get_slot_path(&original, 8).exists()
+    })
+    .await;
+    assert_eq!(fixture.find_polluted_holders().await, [""; 0]);
+    fixture.verify_objects().await;
+}
