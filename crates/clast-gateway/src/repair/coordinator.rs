@@ -160,7 +160,12 @@ impl Coordinator {
             "repair committed"
         );
         self.planner.reverifier.discard_results(id);
-        if has_restored_nothing(&planned, &omitted) {
+        // Damage that was found meanwhile explains an omission, and the next plan accounts for it.
+        let view = context.cluster.get_view();
+        let is_explained = view
+            .get_volume(id)
+            .is_some_and(|volume| has_new_damage(volume, &planned));
+        if !is_explained && has_restored_nothing(&planned, &omitted) {
             return Err(RepairError::NothingRestored);
         }
         Ok(())

@@ -43,8 +43,14 @@ struct Scheduler {
     sweep: Sweep,
     stuck_reasons: StuckReasons,
     tasks: JoinSet<Result<(), RepairError>>,
-    /// The volume and start time of each task.
-    running_volumes: HashMap<task::Id, (VolumeId, Timestamp)>,
+    running_volumes: HashMap<task::Id, Attempt>,
+}
+
+struct Attempt {
+    volume: VolumeId,
+    start_time: Timestamp,
+    /// Whether a change since `start_time` may let a retry do more.
+    is_outdated: bool,
 }
 
 pub(super) async fn run_scheduler(context: Arc<Context>) {
@@ -107,12 +113,18 @@ impl Scheduler {
                     || volume.salvaged_files != previous.salvaged_files)
             {
                 self.queue.clear_backoff(id);
+                for attempt in self.running_volumes.values_mut() {
+                    attempt.is_outdated |= attempt.volume == id;
+                }
             }
         }
         let mut changed_nodes = diff_node_states(&self.view, &previous);
         if !changed_nodes.is_empty() {
             // The node may be the newcomer or the helper that a failed repair lacked.
             self.queue.clear_all_backoffs();
+            for attempt in self.running_volumes.values_mut() {
+                attempt.is_outdated = true;
+            }
             volumes.extend(&self.degraded_volumes);
             volumes.extend(self.stuck_reasons.lock().keys());
         }
@@ -195,11 +207,20 @@ impl Scheduler {
         let task = self
             .tasks
             .spawn(async move { coordinator.repair_volume(volume).await });
-        self.running_volumes.insert(task.id(), (volume, start_time));
+        self.running_volumes.insert(
+            task.id(),
+            Attempt {
+                volume,
+                start_time,
+                is_outdated: false,
+            },
+        );
     }
 
     fn is_running(&self, volume: VolumeId) -> bool {
-        self.running_volumes.values().any(|&(id, _)| id == volume)
+        self.running_volumes
+            .values()
+            .any(|attempt| attempt.volume == volume)
     }
 
     async fn finish_repair(
@@ -222,7 +243,11 @@ impl Scheduler {
             Ok((task, result)) => (task, result.err().map(|error| error.to_string())),
             Err(error) => (error.id(), Some(error.to_string())),
         };
-        let (volume, start_time) = self
+        let Attempt {
+            volume,
+            start_time,
+            is_outdated,
+        } = self
             .running_volumes
             .remove(&task)
             .expect("every task has a volume");
@@ -240,7 +265,7 @@ impl Scheduler {
                 }
                 self.queue
                     .record_failure(volume, start_time, Timestamp::now());
-                if is_deferred {
+                if is_deferred && !is_outdated {
                     self.queue.defer_volume(volume, Timestamp::now());
                 }
             }
