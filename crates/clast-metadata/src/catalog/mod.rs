@@ -7,6 +7,7 @@ pub(crate) mod chunk_ref;
 pub(crate) mod copy_index;
 pub(crate) mod listing;
 pub(crate) mod manifests;
+mod pending;
 pub(crate) mod publication;
 pub(crate) mod recovery;
 pub(crate) mod release;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::chunk_ref::packed;
 use super::copy_index::index_copy;
 use super::manifests::store_manifest;
+use super::pending::{delete_pending, list_pending_names, put_pending};
 use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
@@ -141,7 +142,7 @@ fn reserve_change(
     let manifest = &change.manifest;
     store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
     transaction.roll_back();
-    PENDING_CHANGES.put(transaction, manifest.get_name(), change)
+    put_pending(transaction, change)
 }
 
 /// Records `copy` as that of the key `name`, if it has the key's version.
@@ -170,7 +171,7 @@ pub(super) fn request_copy(transaction: &mut Transaction, name: &FileName) -> Ou
             secondary_rows: Vec::new(),
             exclusion: get_exclusion(transaction, &name.bucket, &name.key)?,
         };
-        PENDING_CHANGES.put(transaction, name, &change)?;
+        put_pending(transaction, &change)?;
     }
     Ok(())
 }
@@ -277,7 +278,7 @@ impl Command for PublishKey {
         if let Some(change) = PENDING_CHANGES.get(transaction, name)?
             && KeyVersion::new(&change.manifest, change.exclusion) == self.copy.version
         {
-            PENDING_CHANGES.delete(transaction, name)?;
+            delete_pending(transaction, name)?;
             let manifest = &change.manifest;
             store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
             if change.exclusion != Exclusion::default() {
@@ -308,9 +309,6 @@ impl Query for ListPendingKeys {
     type Response = Vec<FileName>;
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<FileName>> {
-        (PENDING_CHANGES.scan_prefix(view, (), ())?)
-            .take(MAX_PAGE_LENGTH)
-            .map(|change| Ok(change?.manifest.get_name()))
-            .collect()
+        list_pending_names(view, MAX_PAGE_LENGTH)
     }
 }

@@ -9,10 +9,11 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::manifests::store_manifest;
+use super::pending::{delete_pending, list_pending_names};
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
     BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
-    PENDING_CHANGES, UNREFERENCED_CHUNKS,
+    UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::uploads::close_upload;
@@ -84,10 +85,9 @@ impl Command for BeginCatalogRecovery {
             UNREFERENCED_CHUNKS.delete(transaction, address)?;
         }
         if transaction.get_format_version() >= FormatVersion::V2 {
-            for change in PENDING_CHANGES.scan_all(transaction, ())? {
+            for name in list_pending_names(transaction, usize::MAX)? {
                 // The backfill then covers a key that `request_copy` had made pending.
-                let name = change.manifest.get_name();
-                PENDING_CHANGES.delete(transaction, &name)?;
+                delete_pending(transaction, &name)?;
                 MANIFEST_COPIES.delete(transaction, &name)?;
             }
             BACKFILL_CURSOR.delete(transaction, ())?;

@@ -1,5 +1,7 @@
 //! The tables of a catalog shard. The prefixes are part of the stored format.
 
+use std::collections::BTreeSet;
+
 use clast_codec::Hash;
 use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
 pub(super) const VOLUME_COPIES: Table<(u64, FileName)> = Table::new(31);
 /// Changes that are reserved but not published, by bucket and key.
 pub(super) const PENDING_CHANGES: Table<PendingChange> = Table::new(40);
+/// The keys of [`PENDING_CHANGES`], by one byte of their hash.
+pub(super) const PENDING_NAMES: Table<BTreeSet<FileName>> = Table::new(39);
 /// The copy of the published manifest and exclusion, by bucket and key.
 pub(super) const MANIFEST_COPIES: Table<CopyChunks> = Table::new(41);
 /// One row once the backfill has started.

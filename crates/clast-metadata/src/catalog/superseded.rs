@@ -14,6 +14,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
+use super::pending::list_pending_names;
 use super::release::ChunkSet;
 use super::schema::{
     MANIFESTS, PENDING_CHANGES, REPLACEMENT_CHUNKS, SUPERSEDED_CHUNKS, SUPERSEDED_QUEUE,
@@ -163,8 +164,8 @@ impl Query for FindChunkReferences {
             }
         };
         if start_after == FileName::default() {
-            for change in PENDING_CHANGES.scan_prefix(view, (), ())? {
-                add_references(&change?.manifest);
+            for name in list_pending_names(view, usize::MAX)? {
+                add_references(&PENDING_CHANGES.get_referenced(view, name)?.manifest);
             }
         }
         let files = ListVolumeFiles {

@@ -112,6 +112,27 @@ async fn reserved_key_is_invisible_and_excludes_other_writers() {
 }
 
 #[tokio::test]
+async fn index_lists_exactly_the_pending_keys() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    // More keys than the index has rows, so that some share one.
+    let keys = (0..).map(|index| index.to_string());
+    let keys = keys.filter(|key| client.compute_shard(BUCKET, key) == 0);
+    let mut states = Vec::new();
+    for key in keys.take(300) {
+        states.push(reserve_key(client, build_write(&key, [1])).await);
+    }
+    for state in states.split_off(150) {
+        publish_state(client, &state).await;
+    }
+    let mut expected = Vec::from_iter(states.iter().map(|state| state.manifest.get_name()));
+    let mut names = client.list_pending_keys(0).await.unwrap();
+    expected.sort();
+    names.sort();
+    assert_eq!(names, expected);
+}
+
+#[tokio::test]
 async fn exclusion_takes_effect_at_its_publication() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
