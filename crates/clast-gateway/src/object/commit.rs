@@ -99,7 +99,9 @@ impl Objects {
             let degraded = self.find_degraded_chunks(chunks, evidence).await?;
             if degraded.is_empty() {
                 // A client that disconnects now does not delay the publication or a restoration.
-                let commit = self.clone().commit_proposal(proposal, completed);
+                let commit = self
+                    .clone()
+                    .commit_proposal(proposal, check_time, completed);
                 return start_detached_task(commit).await;
             }
             evidence = Evidence::ConfirmedSince(check_time);
@@ -109,16 +111,17 @@ impl Objects {
         Err(describe_exhausted_attempts())
     }
 
+    /// `check_time` is the start of the last check of the chunks, which can take minutes.
     async fn commit_proposal(
         self,
         mut proposal: Proposal,
+        check_time: Instant,
         completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
         proposal.manifest.created_at = Timestamp::now();
         if !self.can_reserve() {
             return self.commit_in_format1(proposal, completed).await;
         }
-        let check_time = Instant::now();
         let state = self.reserve_key(&mut proposal, &completed).await?;
         let created = state.manifest.write_id == proposal.manifest.write_id;
         let manifest = if created {
