@@ -5,8 +5,8 @@ use clast_mseed::IndexVersion;
 use serde::{Deserialize, Serialize};
 
 use super::commit::Proposal;
+use super::publication::compute_next_revision;
 use super::redundancy::Evidence;
-use super::restoration::raise_revision;
 use super::{ObjectError, Objects};
 use crate::waveform::derive_rows;
 use crate::waveform::ingest::{StoredIndex, index_range, load_index, store_index};
@@ -68,7 +68,7 @@ impl Objects {
     async fn replace_index(&self, state: KeyState, index: StoredIndex) -> Result<(), ObjectError> {
         let (name, expected) = (state.manifest.get_name(), state.get_version());
         let mut manifest = state.manifest;
-        raise_revision(&mut manifest);
+        manifest.revision = compute_next_revision(manifest.revision);
         manifest.attachment_revision = manifest.revision;
         manifest.attachments = index.attachments;
         let mut proposal = Proposal {

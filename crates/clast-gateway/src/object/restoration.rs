@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest};
-use clast_planner::{ChunkAddress, Timestamp, VolumeId};
+use clast_planner::{ChunkAddress, VolumeId};
 
 use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use super::publication::compute_next_revision;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
@@ -87,7 +88,7 @@ impl Objects {
         mut degraded: BTreeSet<ChunkAddress>,
         source: Option<&Manifest>,
     ) -> Result<Proposal, ObjectError> {
-        raise_revision(&mut manifest);
+        manifest.revision = compute_next_revision(manifest.revision);
         let degraded_index_chunks = Vec::from_iter(
             (manifest.iter_chunks().skip(manifest.chunks.len()))
                 .filter(|chunk| degraded.contains(&chunk.address)),
@@ -121,9 +122,4 @@ impl Objects {
             secondary_rows: derive_rows(directory).await?,
         })
     }
-}
-
-pub(super) fn raise_revision(manifest: &mut Manifest) {
-    // The time also orders this revision after one that a recovery discarded while it was pending.
-    manifest.revision = Timestamp::now().0.max(manifest.revision + 1);
 }

@@ -14,17 +14,20 @@ async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
     run_recovery(cluster, &["--apply", "--accept-data-loss"])
 }
 
+async fn are_volumes_reconciled(cluster: &TestCluster) -> bool {
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    (volumes.iter()).all(|volume| !volume.is_unreconciled || volume.committed_length == 0)
+}
+
 /// Waits until `bucket` lists exactly the objects `indices` and every volume is whole again.
 async fn wait_until_adopted(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
     let client = cluster.create_client(0);
     wait_until(
         "every key is listed and every volume is reconciled",
         async || {
-            let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
             let listing = client.list_objects(bucket, "").await;
             listing.is_ok_and(|objects| objects.len() == indices.clone().count())
-                && (volumes.iter())
-                    .all(|volume| !volume.is_unreconciled || volume.committed_length == 0)
+                && are_volumes_reconciled(cluster).await
         },
     )
     .await;
@@ -62,6 +65,39 @@ async fn keys_return_after_a_recovery_of_their_shard_alone() {
 
     remount_volumes(&cluster, &nodes[3..]);
     wait_until_adopted(&cluster, BUCKET, 0..4).await;
+}
+
+#[tokio::test]
+async fn returning_volume_does_not_undo_a_later_exclusion() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let (nodes, client) = (list_running_nodes(&cluster), cluster.create_client(0));
+    let url = format!("s3://{BUCKET}/day");
+    let store_excluded_file = async || {
+        wait_until("the file is stored and excluded", async || {
+            let write = client.put_object(BUCKET, "day", build_miniseed_record("BHZ"));
+            write.await.is_ok()
+                && (cluster.try_command(&["waveform", "exclude", &url]).status).success()
+        })
+        .await;
+    };
+    store_excluded_file().await;
+    cluster.run_command(&["waveform", "include", &url]);
+    cluster.run_dev("kill", &["--all"]);
+    delete_replicas(&cluster, &nodes, "catalog");
+    rename_directories(&cluster, &nodes[3..], "volumes", "unmounted");
+    assert_eq!(accept_data_loss(&cluster, &nodes).await["object_count"], 0);
+    cluster.run_dev("start", &["gateway-0"]);
+    store_excluded_file().await;
+
+    remount_volumes(&cluster, &nodes[3..]);
+    wait_until("every volume is reconciled", async || {
+        are_volumes_reconciled(&cluster).await
+    })
+    .await;
+    let index: Value = cluster
+        .get_report("waveforms/index", &[("bucket", BUCKET), ("key", "day")])
+        .await;
+    assert_eq!(index["excluded"], true, "{index}");
 }
 
 #[tokio::test]
