@@ -35,3 +35,8 @@ which returns one round trip. No latency was measured for either change.
   stores one more copy of every older key instead: 72 KiB for a short manifest in the default profile.
 - A gateway that has not yet learned of the activation can still send a format 1 insert. The shard marks that
   key as pending, so that it gets a recorded copy even if the backfill has passed it.
+- A recovery can discard a reservation whose copy is durable but not committed, and a later recovery of `cluster` can find that
+  copy. The key may have been written again by then. Comparing the writes' times would make the choice depend on clocks, so a
+  manifest carries its shard's recovery epoch. A gateway learns it from one refused reservation.
+- The background task first published every reservation. If the write had failed because its holders were lost, that listed an
+  unreadable key, which `aws s3 sync` skips. It now checks a new key's chunks first.

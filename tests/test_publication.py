@@ -7,7 +7,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from support.cluster import wait_until
-from support.records import rebuild_catalog
+from support.records import collect_new_records, corrupt_records, list_records, rebuild_catalog
 from support.s3 import NO_RETRIES, expect_error, generate_bytes, read_object
 from support.waveforms import Archive, generate_samples
 
@@ -31,11 +31,24 @@ def try_put(client, bucket: str, key: str, data: bytes) -> str:
     return "OK"
 
 
-def set_faults(cluster, gateway: str, names: list[str]) -> None:
-    """Replace the faults of `gateway`, which needs a build with the feature `fault-injection`."""
-    path = cluster.directory / "config" / f"{gateway}.tmp"
-    path.write_text(json.dumps(dict.fromkeys(names, True)))
-    path.rename(path.with_suffix(".faults"))
+def set_faults(cluster, names: list[str]) -> None:
+    """Replace the faults of both gateways, which need a build with `fault-injection`."""
+    for index in range(2):
+        path = cluster.directory / "config" / f"gateway-{index}.tmp"
+        path.write_text(json.dumps(dict.fromkeys(names, True)))
+        path.rename(path.with_suffix(".faults"))
+
+
+def abandon_writes(cluster, fault: str, bucket: str, keys: list[str]) -> None:
+    """Set `fault`, let it fail a write of each key, and kill the gateway of these writes."""
+    set_faults(cluster, [fault])
+    # A running process would notice the fault only after a delay.
+    cluster.run_dev_command("kill", "gateway-0")
+    cluster.run_dev_command("start", "gateway-0")
+    writer = cluster.create_client(0, NO_RETRIES)
+    for key in keys:
+        wait_until(lambda key=key: fault in try_put(writer, bucket, key, b"first"), "it fails")
+    cluster.run_dev_command("kill", "gateway-0")
 
 
 def test_changes_without_a_manifest_copy_are_not_seen(cluster):
@@ -60,24 +73,33 @@ def test_changes_without_a_manifest_copy_are_not_seen(cluster):
 
 
 @pytest.mark.parametrize("fault", ["fail_manifest_copy", "fail_publication"])
-def test_key_of_a_dead_writer_is_finished_by_other_gateways(cluster, bucket, fault):
-    writer, other_client = (cluster.create_client(index, NO_RETRIES) for index in range(2))
-    set_faults(cluster, "gateway-0", [fault])
-    cluster.run_dev_command("kill", "gateway-0")
-    cluster.run_dev_command("start", "gateway-0")
-    for key in ["abandoned", "contested"]:
-        wait_until(
-            lambda key=key: fault in try_put(writer, bucket, key, b"first"), "the write fails"
-        )
-    cluster.run_dev_command("kill", "gateway-0")
-    set_faults(cluster, "gateway-0", [])
-
+def test_key_of_a_dead_writer_is_finished_by_other_gateways(cluster, other_client, bucket, fault):
+    abandon_writes(cluster, fault, bucket, ["abandoned", "contested"])
+    assert list_keys(other_client, bucket) == set()
+    set_faults(cluster, [])
     with expect_error(409, "ObjectAlreadyExists"):
         other_client.put_object(Bucket=bucket, Key="contested", Body=b"second")
     assert read_object(other_client, bucket, "contested") == b"first"
     cluster.run_dev_command("start", "gateway-0")
     wait_until(lambda: "abandoned" in list_keys(other_client, bucket), "the key is published")
     assert read_object(other_client, bucket, "abandoned") == b"first"
+
+
+def test_unreadable_key_of_a_dead_writer_stays_invisible(cluster, other_client, bucket):
+    with collect_new_records(cluster) as records:
+        abandon_writes(cluster, "fail_manifest_copy", bucket, ["lost"])
+    corrupt_records(cluster, records, range(9))
+    set_faults(cluster, [])
+    cluster.run_dev_command("start", "gateway-0")
+    logs = list(cluster.directory.glob("logs/gateway-*"))
+    wait_until(
+        lambda: any(f'"{bucket}" is unreadable' in path.read_text() for path in logs),
+        "a gateway has tried to publish the key",
+    )
+    assert list_keys(other_client, bucket) == set()
+    other_client.put_object(Bucket=bucket, Key="lost", Body=b"first")
+    assert read_object(other_client, bucket, "lost") == b"first"
+    wait_until(lambda: not records & list_records(cluster), "the lost chunk is released")
 
 
 def test_winners_of_races_survive_a_recovery(cluster, bucket):

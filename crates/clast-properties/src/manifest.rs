@@ -65,6 +65,7 @@ fn build_manifest() -> Vec<u8> {
         attachments: Vec::new(),
         revision: 0,
         attachment_revision: 0,
+        recovery_epoch: 0,
         mac: [0; 32],
     })
 }

@@ -2,6 +2,7 @@
 //! if it is absent, and publish the winning manifest.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use clast_codec::hash_file;
@@ -140,14 +141,17 @@ impl Objects {
         completed: &Option<CompletedParts>,
     ) -> Result<KeyState, ObjectError> {
         let (metadata, name) = (&self.context.metadata, proposal.manifest.get_name());
+        let shard = metadata.compute_shard(&name.bucket, &name.key);
+        let recovery_epoch = &self.recovery_epochs[shard as usize];
         for _ in 0..MAX_ATTEMPT_COUNT {
+            proposal.manifest.recovery_epoch = recovery_epoch.load(Ordering::Relaxed);
             let insert = self.build_insert(proposal);
             let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
             let result = metadata.reserve_key(insert, completed.clone()).await;
             // Each of these answers is final, so no duplicate of the command can succeed either.
             let is_refused = match &result {
                 Ok(Reservation::Decided(state)) => state.manifest.write_id != write_id,
-                Ok(Reservation::SupersededChunks(_)) | Err(MetadataError::Rejected(_)) => true,
+                Ok(_) | Err(MetadataError::Rejected(_)) => true,
                 Err(_) => false,
             };
             if is_refused {
@@ -157,6 +161,10 @@ impl Objects {
             let superseded = match result? {
                 Reservation::Decided(state) => return self.authenticate_state(&name, *state),
                 Reservation::SupersededChunks(addresses) => addresses.into_iter().collect(),
+                Reservation::StaleRecoveryEpoch(epoch) => {
+                    recovery_epoch.fetch_max(epoch, Ordering::Relaxed);
+                    continue;
+                }
             };
             let relocation = self.relocate_chunks(&mut proposal.manifest, &superseded, None);
             proposal.owned_chunks.extend(relocation.await?);
@@ -223,6 +231,7 @@ impl Draft<'_> {
             attachments: self.index.attachments,
             revision: 0,
             attachment_revision: 0,
+            recovery_epoch: 0,
             mac: [0; 32],
         };
         Ok(Proposal {

@@ -67,6 +67,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         attachments,
         revision,
         attachment_revision,
+        recovery_epoch,
         mac: _,
     } = manifest;
     let ObjectAttributes {
@@ -85,9 +86,10 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     input.add_map(user_metadata);
     input.add_checksum(checksum);
     input.add_attachments(attachments);
-    // A first revision has the MAC of format 1.
-    if (*revision, *attachment_revision) != (0, 0) {
-        input.add_numbers(&[*revision, *attachment_revision]);
+    // With the defaults of these fields, a manifest has the MAC of format 1.
+    let added_numbers = [*revision, *attachment_revision, u64::from(*recovery_epoch)];
+    if added_numbers != [0; 3] {
+        input.add_numbers(&added_numbers);
     }
     input.0.finalize()
 }
@@ -220,6 +222,7 @@ mod tests {
             attachments: Vec::new(),
             revision: 0,
             attachment_revision: 0,
+            recovery_epoch: 0,
             mac: [0; 32],
         };
         sign_manifest(&MAC_KEY, &mut manifest);
@@ -227,7 +230,8 @@ mod tests {
         assert!(verify_manifest(&MAC_KEY, "ab", "other", &manifest).is_err());
         assert!(verify_manifest(&[8; 32], "ab", "c", &manifest).is_err());
 
-        let alterations: [fn(&mut Manifest); 6] = [
+        let alterations: [fn(&mut Manifest); 7] = [
+            |manifest| manifest.recovery_epoch = 1,
             |manifest| manifest.revision = 1,
             |manifest| manifest.attachment_revision = 1,
             |manifest| (manifest.bucket, manifest.key) = ("a".into(), "bc".into()),

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::FileName;
+use clast_metadata::{FileName, KeyState, Manifest};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
+use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::is_assigned;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
@@ -98,13 +100,34 @@ impl Objects {
         }
     }
 
+    /// A client that synchronizes a directory skips a listed key. So a new key stays invisible while it
+    /// is unreadable, until its holders return or another write restores it.
+    async fn publish_unless_lost(&self, state: KeyState) -> Result<(), ObjectError> {
+        let (metadata, manifest) = (&self.context.metadata, &state.manifest);
+        let published = metadata.get_manifest(&manifest.bucket, &manifest.key);
+        if published.await?.is_none() {
+            let mut chunks = Vec::from_iter(manifest.iter_chunks());
+            let degraded = self
+                .find_degraded_chunks(chunks.clone(), Evidence::None)
+                .await?;
+            chunks.retain(|chunk| degraded.contains(&chunk.address));
+            if let Some(cause) = self.find_read_error(chunks, INTERNAL_ACCESS_KEY).await? {
+                let Manifest { bucket, key, .. } = manifest;
+                return Err(ObjectError::Unavailable(format!(
+                    "the unacknowledged key {key:?} of bucket {bucket:?} is unreadable: {cause}"
+                )));
+            }
+        }
+        self.publish_state(state).await.map(drop)
+    }
+
     /// Attempts all of `names`, and returns the first error.
     async fn publish_keys(&self, names: Vec<FileName>) -> Result<(), ObjectError> {
         let publish_key = |name: FileName| async move {
             match self.load_state(&name).await {
                 // It has been logged, and no client can read it.
                 Err(ObjectError::Unauthentic) => Ok(()),
-                state => self.publish_state(state?).await.map(drop),
+                state => self.publish_unless_lost(state?).await,
             }
         };
         let results = stream::iter(names).map(publish_key);

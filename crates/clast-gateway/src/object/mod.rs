@@ -24,6 +24,7 @@ mod relocation;
 mod restoration;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -70,12 +71,16 @@ pub struct Objects {
     manifests: Arc<ManifestCache>,
     copy_retries: TaskTracker,
     check_permits: Arc<Semaphore>,
+    /// The last recovery epoch that each shard has reported.
+    recovery_epochs: Arc<[AtomicU32]>,
 }
 
 impl Objects {
     /// Creates the object layer on top of the write and read paths, and starts its background work.
     pub fn new(context: Arc<Context>, writer: Arc<Writer>, reader: Reader) -> Self {
+        let shards = 0..context.metadata.raft().get_catalog_shard_count();
         let objects = Self {
+            recovery_epochs: shards.map(|_| AtomicU32::new(0)).collect(),
             context,
             writer,
             reader,

@@ -1,7 +1,8 @@
 //! Inserts manifest copies into restored shards, and chooses among the copies of one key.
 //!
 //! Only the winner of a key is ever copied (I8), so its copies are revisions of one write, and the
-//! highest is kept. A key has copies of two writes only if an earlier recovery lost the first.
+//! highest is kept. A key has copies of two writes only if an earlier recovery lost or discarded the
+//! first, so the second has a higher recovery epoch. Format 1 left only their times to compare.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -152,7 +153,11 @@ impl Rebuild<'_> {
 /// Returns whether `copied` replaces the manifest `existing` of its key.
 fn takes_precedence(copied: &Manifest, existing: &Manifest, existing_has_copy: bool) -> bool {
     let get_rank = |manifest: &Manifest| {
-        let write = (manifest.created_at, manifest.write_id);
+        let write = (
+            manifest.recovery_epoch,
+            manifest.created_at,
+            manifest.write_id,
+        );
         (write, manifest.revision, manifest.mac)
     };
     let is_confirmed = existing_has_copy || existing.write_id == copied.write_id;

@@ -18,7 +18,7 @@ use super::copy_index::index_copy;
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names, put_pending};
 use super::release::{ChunkSet, queue_unused_by_key};
-use super::schema::{EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
+use super::schema::{EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
 use super::superseded::find_superseded;
 use super::uploads::complete_open_upload;
@@ -97,6 +97,8 @@ pub enum Reservation {
     Decided(Box<KeyState>),
     /// The key is still absent, because no new manifest may refer to these chunks.
     SupersededChunks(Vec<ChunkAddress>),
+    /// The key is still absent, because its manifest needs this `recovery_epoch`.
+    StaleRecoveryEpoch(u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -207,6 +209,10 @@ impl Command for ReserveKey {
         let (manifest, name) = (&insert.manifest, insert.manifest.get_name());
         if let Some(state) = load_state(transaction, &name)? {
             return Ok(Reservation::Decided(Box::new(state)));
+        }
+        let recovery_epoch = LAST_RECOVERY_EPOCH.get(transaction, ())?.unwrap_or(0);
+        if manifest.recovery_epoch < recovery_epoch {
+            return Ok(Reservation::StaleRecoveryEpoch(recovery_epoch));
         }
         let superseded = find_superseded(transaction, manifest)?;
         if !superseded.is_empty() {

@@ -12,8 +12,8 @@ use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
-    BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
-    UNREFERENCED_CHUNKS,
+    BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS,
+    OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::uploads::close_upload;
@@ -91,6 +91,7 @@ impl Command for BeginCatalogRecovery {
                 MANIFEST_COPIES.delete(transaction, &name)?;
             }
             BACKFILL_CURSOR.delete(transaction, ())?;
+            LAST_RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)?;
         }
         RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
     }

@@ -53,6 +53,8 @@ pub(super) const SUPERSEDED_CHUNKS: Table<()> = Table::new(44);
 pub(super) const SUPERSEDED_QUEUE: Table<SupersededChunk> = Table::new(45);
 /// The chunks of revised manifests, by hash and address. The hash determines the shard.
 pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
+/// One row once the shard has been recovered in format 2.
+pub(super) const LAST_RECOVERY_EPOCH: Table<u32> = Table::new(60);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

@@ -17,7 +17,7 @@ use wildmatch::WildMatch;
 
 use super::publication::{check_not_pending, request_copy};
 use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, SECONDARY_ROWS};
-use super::types::is_first_revision;
+use super::types::is_zero;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::table::{Key, StringPrefix};
@@ -47,7 +47,7 @@ pub struct ObjectRow {
     /// When the object was stored.
     pub created_at: Timestamp,
     /// The [`Manifest::attachment_revision`] that the row was derived from.
-    #[serde(default, skip_serializing_if = "is_first_revision")]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub attachment_revision: u64,
     /// The row.
     pub row: SecondaryRow,

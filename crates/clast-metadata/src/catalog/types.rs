@@ -92,11 +92,14 @@ pub struct Manifest {
     /// Derived data.
     pub attachments: Vec<Attachment>,
     /// 0 at first, and higher after each replacement of degraded chunks.
-    #[serde(default, skip_serializing_if = "is_first_revision")]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u64,
     /// The `revision` that last rebuilt `attachments`. Secondary rows are valid for one such value.
-    #[serde(default, skip_serializing_if = "is_first_revision")]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub attachment_revision: u64,
+    /// The last recovery of the key's shard before the write. It orders two writes without a clock.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub recovery_epoch: u32,
     /// A gateway's MAC over the other fields.
     #[serde(with = "serde_bytes")]
     pub mac: [u8; 32],
@@ -116,8 +119,8 @@ impl Manifest {
     }
 }
 
-pub(super) fn is_first_revision(revision: &u64) -> bool {
-    *revision == 0
+pub(super) fn is_zero<T: Copy + Into<u64>>(number: &T) -> bool {
+    (*number).into() == 0
 }
 
 /// A manifest to insert if its key is absent.

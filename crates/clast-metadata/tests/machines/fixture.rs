@@ -209,6 +209,7 @@ pub fn build_insert(bucket: &str, key: &str, chunks: Arc<[ChunkRef]>) -> Manifes
         write_id: "00".repeat(16).parse().unwrap(),
         revision: 0,
         attachment_revision: 0,
+        recovery_epoch: 0,
         mac: [5; 32],
     };
     ManifestInsert {

@@ -219,7 +219,10 @@ async fn recovery_discards_a_pending_completion_without_releasing_it() {
     client.finish_recovery(group, 1).await.unwrap();
     let rejection = expect_rejection(client.get_upload(&upload).await);
     assert_eq!(rejection, Rejection::NoSuchUpload);
-    let later = build_write("key", [2]);
+    let mut later = build_write("key", [2]);
+    let refusal = client.reserve_key(later.clone(), None).await;
+    assert_eq!(refusal, Ok(Reservation::StaleRecoveryEpoch(1)));
+    later.manifest.recovery_epoch = 1;
     assert_eq!(
         reserve_key(client, later.clone()).await.manifest,
         later.manifest

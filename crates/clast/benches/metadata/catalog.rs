@@ -105,6 +105,7 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
             }],
             revision: 0,
             attachment_revision: 0,
+            recovery_epoch: 0,
             mac: rng.random(),
         },
         owned_chunks: chunks,
