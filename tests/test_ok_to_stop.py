@@ -97,3 +97,8 @@ def test_upgrade_at_full_speed_keeps_the_margin(old_cluster):
     keys = [entry["Key"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
     assert len(keys) >= 9
     assert all(read_object(client, "archive", key) == data for key in keys)
+
+    # In an upgrade, the last node has not run the new program yet, so the old format is active.
+    stop_process(cluster, names[0], signal.SIGTERM)
+    nodes = cluster.get_report("status")["nodes"]
+    assert [node["is_up"] for node in nodes if node["name"] == names[0]] == [False]
