@@ -85,6 +85,8 @@ def test_supervisor_survives_a_hangup_and_restarts_a_terminated_node(clast_binar
         try:
             assert supervisor.stderr
             assert any("is listening" in line for line in supervisor.stderr)
+            second = subprocess.run(command, cwd=tmp_path, timeout=EXIT_TIMEOUT_SECONDS)
+            assert second.returncode == 1
             children_path = Path(f"/proc/{supervisor.pid}/task/{supervisor.pid}/children")
             first_child = children_path.read_text()
             supervisor.stderr.close()

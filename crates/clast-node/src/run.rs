@@ -131,13 +131,13 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         }
     };
     let result = tokio::select! {
-           () = shutdown.cancelled() => {
-    announce_shutdown(&node, &metadata, address).await;
-    Ok(())
-    }
-           error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
-           Err(error) = join_and_deallocate => Err(error.into()),
-       };
+        () = shutdown.cancelled() => {
+            announce_shutdown(&node, &metadata, address).await;
+            Ok(())
+        }
+        error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
+        Err(error) = join_and_deallocate => Err(error.into()),
+    };
     drop(server);
     host.shut_down().await;
     result

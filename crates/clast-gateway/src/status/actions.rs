@@ -45,7 +45,7 @@ fn advise_on_queries(report: &StatusReport) -> Option<String> {
     report.raft_groups.iter().find_map(|group| {
         let (leader, error) = group.leader.as_ref().zip(group.query_error.as_ref())?;
         Some(format!(
-            "Read the log of {leader}, which leads {} and fails its queries: {error}.",
+            "If this lasts, restart {leader}, which leads {} and fails its queries: {error}.",
             group.name
         ))
     })

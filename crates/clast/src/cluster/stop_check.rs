@@ -95,7 +95,7 @@ impl Report for StopReport {
         {
             Some((loss_margin, quorum_margin)) => writeln!(
                 output,
-                "It is safe to stop. Every volume then survives {loss_margin} more losses, and every quorum {quorum_margin}."
+                "It is safe to stop. That leaves a loss margin of {loss_margin} and a quorum margin of {quorum_margin}."
             )?,
             None => writeln!(output, "It is not safe to stop.")?,
         }

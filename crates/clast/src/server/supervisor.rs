@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, CommandFactory};
-use clast_rpc::{Bundle, Role};
+use clast_rpc::{Bundle, Role, bind_listener};
 use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -47,6 +47,15 @@ impl SupervisorArguments {
         );
         let nodes = (0..self.bundles.len()).map(|index| self.prepare_node(index));
         let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
+        // Each node reports its own failures, but a second start would retry them indefinitely.
+        if nodes
+            .iter()
+            .all(|node| bind_listener(node.address).is_err())
+        {
+            bind_listener(self.listen).with_context(|| {
+                format!("cannot listen on {} or the following ports", self.listen)
+            })?;
+        }
         let shutdown = crate::runtime::create_shutdown_token()?;
         super::signals::handle_reload_signals(|name| write_log(&format!("ignoring {name}")))?;
         join_all(nodes.iter().map(|node| node.supervise(&shutdown))).await;
@@ -63,11 +72,12 @@ impl SupervisorArguments {
         );
         let port = u16::try_from(usize::from(self.listen.port()) + index)
             .context("--listen leaves too few ports for the bundles")?;
+        let address = SocketAddr::new(self.listen.ip(), port);
         let mut arguments: Vec<OsString> = vec![
             "node".into(),
             "--bundle".into(),
             path.into(),
-            format!("--listen={}", SocketAddr::new(self.listen.ip(), port)).into(),
+            format!("--listen={address}").into(),
             "--data-directories".into(),
             self.data_root.join(&identity.name).into(),
         ];
@@ -78,6 +88,7 @@ impl SupervisorArguments {
             .context("invalid NODE_OPTIONS after --")?;
         Ok(NodeProcess {
             name: identity.name,
+            address,
             program: std::env::current_exe()?,
             arguments,
         })
@@ -86,6 +97,7 @@ impl SupervisorArguments {
 
 struct NodeProcess {
     name: String,
+    address: SocketAddr,
     program: PathBuf,
     arguments: Vec<OsString>,
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_planner::placement::place_volume;
+use clast_planner::repair::find_rank_deficient_ranges;
 use clast_planner::{
-    Liveness, Membership, Node, NodeId, RangeSet, Slot, SlotFileId, SlotIndex, SlotState,
-    Timestamp, Topology, Volume,
+    Liveness, Membership, Node, NodeId, SlotFileId, SlotState, Timestamp, Topology, Volume,
 };
 
 use super::StopFindingKind::{
@@ -57,12 +57,10 @@ impl Observations {
         if let Err(error) =
             place_volume(self.profile, &remaining, |_| true, |_| 0, &mut rand::rng())
         {
-            let findings = if self.request.require_writes {
-                &mut report.reasons
-            } else {
-                &mut report.warnings
-            };
-            findings.push(WritesStop.with_message(format!("Writes would stop: {error}.")));
+            report.add_finding(
+                self.request.require_writes,
+                WritesStop.with_message(format!("Writes would stop: {error}.")),
+            );
         }
         report.warnings.extend(self.describe_unavailable_nodes());
         report.is_safe = report.reasons.is_empty();
@@ -192,16 +190,14 @@ impl Observations {
             )));
         }
         if let Some(ids) = format_names(&undecodable_ids) {
-            let findings = if self.request.ignore_undecodable {
-                &mut report.warnings
-            } else {
-                &mut report.reasons
-            };
-            findings.push(Undecodable.with_message(format!(
-                "These volumes have a range that their holders cannot decode: {ids}. \
+            report.add_finding(
+                !self.request.ignore_undecodable,
+                Undecodable.with_message(format!(
+                    "These volumes have a range that their holders cannot decode: {ids}. \
                  `clast integrity unreadable` lists the files, and --ignore-undecodable leaves \
                  those ranges out."
-            )));
+                )),
+            );
         }
     }
 
@@ -217,49 +213,39 @@ impl Observations {
             let group = survey.description.group;
             let margin = survey.compute_quorum_margin(|name| !live_names.contains(name));
             report.quorum_margin = Some(margin.min(report.quorum_margin.unwrap_or(margin)));
-            let reason = if survey.description.leader.is_none() {
-                MetadataUnavailable.with_message(format!("The Raft group {group} has no leader."))
-            } else if let Some(error) = query_error {
-                MetadataUnavailable
-                    .with_message(format!("The Raft group {group} fails queries: {error}."))
-            } else if margin < required_margin {
-                let inactive_voters = format_names(&survey.list_inactive_voters())
-                    .map(|names| format!(" These voters are down or have not rejoined: {names}."));
-                QuorumMargin.with_message(format!(
-                    "The quorum margin of {group} would be {margin}, but must be at least {required_margin}.{}",
-                    inactive_voters.unwrap_or_default()
-                ))
-            } else {
+            let Some(leader) = &survey.description.leader else {
+                let message = format!("The Raft group {group} has no leader.");
+                report
+                    .reasons
+                    .push(MetadataUnavailable.with_message(message));
                 continue;
             };
-            report.reasons.push(reason);
+            if let Some(error) = query_error {
+                // Stopping the leader that fails them is the remedy.
+                let message = format!("The Raft group {group} fails queries: {error}.");
+                report.add_finding(
+                    !self.request.names.contains(leader),
+                    MetadataUnavailable.with_message(message),
+                );
+            }
+            if margin < required_margin {
+                let inactive_voters = format_names(&survey.list_inactive_voters())
+                    .map(|names| format!(" These voters are down or have not rejoined: {names}."));
+                report.reasons.push(QuorumMargin.with_message(format!(
+                    "The quorum margin of {group} would be {margin}, but must be at least {required_margin}.{}",
+                    inactive_voters.unwrap_or_default()
+                )));
+            }
         }
     }
 }
 
-/// Returns the ranges that the slots which satisfy `is_counted` cannot decode.
-fn find_rank_deficient_ranges(
-    profile: Profile,
-    volume: &Volume,
-    is_counted: impl Fn(SlotIndex, &Slot) -> bool,
-) -> RangeSet {
-    let damaged = volume.slots.iter().flat_map(|slot| slot.damaged.iter());
-    let mut edges = Vec::from_iter(
-        damaged
-            .flat_map(|range| [range.start, range.end])
-            .chain([0, volume.committed_length]),
-    );
-    edges.sort_unstable();
-    let ranges = edges
-        .windows(2)
-        .map(|pair| pair[0]..pair[1])
-        .filter(|range| {
-            let slots = volume
-                .iter_slots()
-                .filter(|&(index, slot)| is_counted(index, slot) && !slot.damaged.overlaps(range));
-            let indices = Vec::from_iter(slots.map(|(index, _)| index.as_usize()));
-            indices.len() + profile.tolerance() < profile.slot_count()
-                && volume.matrix.select_rows(indices).compute_rank() < profile.symbol_count()
-        });
-    ranges.collect()
+impl StopReport {
+    fn add_finding(&mut self, is_reason: bool, finding: StopFinding) {
+        if is_reason {
+            self.reasons.push(finding);
+        } else {
+            self.warnings.push(finding);
+        }
+    }
 }

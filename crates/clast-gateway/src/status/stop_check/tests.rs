@@ -145,9 +145,21 @@ fn both_voter_sets_of_a_membership_change_keep_their_margin() {
 }
 
 #[test]
-fn a_gateway_needs_only_another_gateway() {
+fn only_its_leader_may_stop_while_a_group_fails_queries() {
     let mut fixture = Fixture::new(Profile::SMALL);
     fixture.observations.groups[0].query_error = Some("checksum mismatch".into());
+    assert_eq!(fixture.list_reasons(&["node-18"]), [MetadataUnavailable]);
+    assert_eq!(fixture.list_reasons(&["node-19"]), []);
+    assert_eq!(
+        fixture.list_reasons(&["node-17", "node-18", "node-19"]),
+        [QuorumMargin]
+    );
+}
+
+#[test]
+fn a_gateway_needs_only_another_gateway() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    fixture.observations.groups[0].survey.description.leader = None;
     assert_eq!(fixture.list_reasons(&["node-9"]), [MetadataUnavailable]);
     assert_eq!(fixture.list_reasons(&["gateway-0"]), []);
     fixture.observations.has_other_gateway = false;
