@@ -147,7 +147,8 @@ fn describe_cluster(
         .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
     let durability =
         durability::assess_durability(context.profile, topology, view.volumes().map(AsRef::as_ref));
-    let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes);
+    let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes)
+        .filter(|_| durability.unreadable_volume_count + unrepairable_volume_count == 0);
     let mut report = StatusReport {
         verdict: Verdict::default(),
         notices: notices::list_notices(context, &view),
