@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 
+use clast_metadata::{MetadataError, Rejection};
 use clast_node::protocol::Deallocate;
-use clast_planner::{Generation, RangeSet, SlotState, Transfer, Volume};
+use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
 use clast_rpc::Payload;
 
 use super::span::HOP_TIMEOUT;
@@ -14,33 +15,38 @@ use crate::context::{Context, get_peer};
 /// The omitted ranges of each staged generation that has any.
 pub(super) type Omissions = BTreeMap<Generation, RangeSet>;
 
-/// Removes the unaudited records that failed chains may have left in the omitted `ranges`.
+/// Removes the unaudited records that failed chains may have left in the omitted ranges of the staged
+/// `generations` of volume `id`.
 ///
-/// A failure is tolerated, because neither scrub nor repair reads an omitted range.
+/// The ranges come from the volume table, because no coordinator fills those. Any other may have been
+/// filled and committed by one that took over, before this request arrives.
+///
+/// A node's failure is tolerated, because neither scrub nor repair reads an omitted range.
 pub(super) async fn deallocate_omitted_ranges(
     context: &Context,
-    volume: &Volume,
-    transfer: &Transfer,
-    ranges: RangeSet,
-) {
-    let view = context.cluster.get_view();
-    let Some(node) = view.topology().get_node(transfer.node) else {
-        return;
-    };
-    let request = Deallocate {
-        history: context.get_history(),
-        slot_file: volume.get_transfer_file(transfer),
-        write_epoch: volume.current_write_epoch(),
-        ranges,
-    };
-    let peer = get_peer(node);
-    if let Err(error) = context
-        .rpc
-        .call(&peer, &request, Payload::empty(), HOP_TIMEOUT)
-        .await
-    {
-        tracing::warn!(node = node.name, %error, "cannot deallocate omitted ranges");
+    id: VolumeId,
+    generations: &[Generation],
+) -> Result<(), MetadataError> {
+    let view = context.cluster.refresh().await?;
+    let volume = view.get_volume(id).ok_or(Rejection::NoSuchVolume(id))?;
+    for transfer in &volume.transfers {
+        if generations.contains(&transfer.generation)
+            && let Some(node) = view.topology().get_node(transfer.node)
+        {
+            let request = Deallocate {
+                history: context.get_history(),
+                slot_file: volume.get_transfer_file(transfer),
+                write_epoch: volume.current_write_epoch(),
+                ranges: transfer.omitted.clone(),
+            };
+            let peer = get_peer(node);
+            let call = (context.rpc).call(&peer, &request, Payload::empty(), HOP_TIMEOUT);
+            if let Err(error) = call.await {
+                tracing::warn!(node = node.name, %error, "cannot deallocate omitted ranges");
+            }
+        }
     }
+    Ok(())
 }
 
 /// Returns whether every transfer of `volume` only rewrote a slot on its holder with the same damage.

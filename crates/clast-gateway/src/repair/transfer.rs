@@ -298,14 +298,11 @@ impl<'a> GroupTransfer<'a> {
 
     /// Records the omitted ranges, without which the commit would count the slots as complete (I2).
     async fn commit_omissions(self) -> Result<Omissions, RepairError> {
-        for transfer in &self.transfers {
-            if let Some(ranges) = self.omitted.get(&transfer.generation).cloned() {
-                deallocate_omitted_ranges(&self.coordinator.context, self.volume, transfer, ranges)
-                    .await;
-            }
-        }
         if !self.omitted.is_empty() {
             self.commit_checkpoint().await?;
+            let (context, id) = (&self.coordinator.context, self.volume.id);
+            let generations = Vec::from_iter(self.omitted.keys().copied());
+            deallocate_omitted_ranges(context, id, &generations).await?;
         }
         Ok(self.omitted)
     }
