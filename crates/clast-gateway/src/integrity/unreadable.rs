@@ -1,4 +1,7 @@
 //! Names the files that have a chunk in an undecodable range.
+//!
+//! That includes keys that a failed write has left pending. No listing shows them, but they keep their
+//! ranges from being released until they are uploaded again.
 
 use clast_metadata::{FileName, MAX_PAGE_LENGTH, Manifest, MetadataError};
 use clast_planner::VolumeId;
@@ -46,7 +49,11 @@ impl Gateway {
                 .unwrap_or_default()
         };
         let examine_file = |name: FileName| async move {
-            let manifest = context.metadata.get_latest_manifest(name.clone()).await?;
+            let mut manifest = context.metadata.get_latest_manifest(name.clone()).await?;
+            if manifest.is_none() {
+                let state = context.metadata.get_key_state(name.clone()).await?;
+                manifest = state.map(|state| state.manifest);
+            }
             let chunks = manifest.iter().flat_map(Manifest::iter_chunks);
             let mut addresses = Vec::from_iter(chunks.map(|chunk| chunk.address));
             addresses.sort_unstable_by_key(|address| address.volume);
@@ -67,10 +74,15 @@ impl Gateway {
                 continue;
             }
             let previous = (id.0 == start_after.volume).then_some(start_after.name);
-            let names = context
-                .metadata
-                .list_volume_files(id, previous.unwrap_or_default())
-                .await?;
+            let previous = previous.unwrap_or_default();
+            let mut names = (context.metadata.list_volume_files(id, previous.clone())).await?;
+            for shard in 0..context.metadata.raft().get_catalog_shard_count() {
+                let pending_names = context.metadata.list_pending_keys(shard).await?;
+                names.extend(pending_names.into_iter().filter(|name| *name > previous));
+            }
+            names.sort_unstable();
+            names.dedup();
+            names.truncate(MAX_PAGE_LENGTH);
             let next = match names.get(MAX_PAGE_LENGTH - 1).cloned() {
                 Some(name) => UnreadableFile { name, volume: id.0 },
                 None => UnreadableFile {

@@ -3,10 +3,12 @@
 
 use std::fs;
 
+use clast_client::Request;
 use clast_gateway::integrity::UnreadableFile;
 use clast_gateway::status::{Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
 use clast_node::record::{ChunkKind, parse_records};
+use http::Method;
 
 use super::fixture::{BUCKET, Fixture};
 use crate::slot_files::{overwrite_records, read_records};
@@ -213,4 +215,27 @@ async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_
     .await;
     assert_eq!(fixture.find_polluted_holders().await, [""; 0]);
     fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn a_pending_key_with_an_undecodable_chunk_is_named() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let (cluster, client) = (&fixture.cluster, fixture.cluster.create_client(0));
+    let gateways = ["gateway-0", "gateway-1"];
+    for gateway in gateways {
+        cluster.set_fault(gateway, "fail_manifest_copy", true);
+    }
+    // A restarted gateway has read its faults.
+    cluster.run_dev("kill", &gateways);
+    cluster.run_dev("start", &gateways);
+    let request = Request::for_object(Method::PUT, BUCKET, "copy")
+        .with_header("x-amz-copy-source", format!("{BUCKET}/0"))
+        .with_body(Vec::new());
+    wait_until("the copy fails after its reservation", async || {
+        format!("{:?}", client.send_request(&request).await).contains("fail_manifest_copy")
+    })
+    .await;
+    fixture.invert_record_byte(&original, &[0, 1, 2, 3, 4, 5], 0);
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    assert_eq!(fixture.list_unreadable_keys(), ["0", "copy"]);
 }
