@@ -16,6 +16,7 @@ use super::schema::{
     OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
+use super::superseded::requeue_superseded_chunks;
 use super::uploads::close_upload;
 use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_availability, check_recovery_epoch};
@@ -141,6 +142,7 @@ impl Command for RestoreManifest {
         store_manifest(transaction, manifest, &self.insert.secondary_rows, profile)?;
         if outcome == RestoreOutcome::Inserted {
             forget_copy(transaction, name)?;
+            requeue_superseded_chunks(transaction, manifest)?;
         }
         if let Some(copy) = self.copy {
             record_copy(transaction, name, copy)?;

@@ -42,8 +42,29 @@ pub(super) fn supersede_chunks(
 ) -> Outcome<()> {
     let [before, after] =
         [previous, revised].map(|manifest| BTreeSet::from_iter(manifest.iter_addresses()));
-    let write_id = revised.write_id;
-    for &address in before.difference(&after) {
+    queue_searches(
+        transaction,
+        before.difference(&after).copied(),
+        revised.write_id,
+    )
+}
+
+/// Repeats the search for the superseded chunks of the `restored` manifest, which then gets a revision.
+/// They may have been released while its key was missing from the catalog.
+pub(super) fn requeue_superseded_chunks(
+    transaction: &mut Transaction,
+    restored: &Manifest,
+) -> Outcome<()> {
+    let addresses = find_superseded(transaction, restored)?;
+    queue_searches(transaction, addresses, restored.write_id)
+}
+
+fn queue_searches(
+    transaction: &mut Transaction,
+    addresses: impl IntoIterator<Item = ChunkAddress>,
+    write_id: UniqueId,
+) -> Outcome<()> {
+    for address in addresses {
         SUPERSEDED_CHUNKS.put(transaction, address, &())?;
         let entry = SupersededChunk { address, write_id };
         SUPERSEDED_QUEUE.put(transaction, (address, write_id), &entry)?;

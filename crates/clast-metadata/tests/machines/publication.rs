@@ -189,6 +189,24 @@ async fn superseded_chunk_is_released_only_after_its_last_reference() {
 }
 
 #[tokio::test]
+async fn returning_copy_is_restored_if_its_shared_chunk_was_released() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let source = reserve_key(client, build_write("source", [1, 2])).await;
+    publish_state(client, &source).await;
+    publish_state(client, &reserve_revision(client, &source, 3).await).await;
+    assert!(resolve_superseded_chunks(client).await.is_empty());
+    assert_eq!(fixture.list_released_offsets().await, [1]);
+
+    // The retry of a restore answers `Present` instead of `Inserted`.
+    *fixture.groups.skips_retries.lock() = true;
+    let copy = build_write("copy", [1, 2]);
+    let restoration = client.restore_manifest(OPEN_SHARD_EPOCH, copy, None, None);
+    restoration.await.unwrap();
+    assert_eq!(resolve_superseded_chunks(client).await, ["copy"]);
+}
+
+#[tokio::test]
 async fn recovery_discards_a_pending_completion_without_releasing_it() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
