@@ -63,3 +63,13 @@ refers to a part of it, the cluster has unreadable data anyway. References move 
 they are searched in that order. Manifest copies are not referenced by any manifest, so the catalog indexes them by volume, and
 they are stored again first. A volume that a recovery could not read in full is never released, because its keys may be missing
 from the catalog.
+
+## Late requests
+
+A review found these by reading. None was seen in a running cluster.
+
+| Interleaving | Change |
+|---|---|
+| A paused coordinator deallocates a range that it omitted, after another has resumed the same generation, filled the range and committed it | Only ranges that the volume table lists as omitted are deallocated |
+| The search finds no reference, the holders return, a write that was in progress is acknowledged, and then the release arrives | The release compares the volume's epoch and the revisions of its unreadable holders. Testing the rank again would miss a second outage |
+| A key is missing because its manifest copy is in an unreconciled volume, and its chunks are in an undecodable range of another | Nothing is released while an unreconciled volume has an undecodable range. Waiting for every mark would cover the scan of a returned volume too, but some marks are never lifted |

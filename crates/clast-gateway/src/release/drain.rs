@@ -85,24 +85,8 @@ async fn release_chunks(
         return Ok(());
     }
     let ranges = find_record_ranges(context.profile, volume, addresses);
-    release_ranges(context, volume, ranges).await
-}
-
-/// Marks `ranges` of `volume` as released, and deallocates them.
-pub(crate) async fn release_ranges(
-    context: &Context,
-    volume: &Volume,
-    ranges: RangeSet,
-) -> Result<(), MetadataError> {
-    context
-        .metadata
-        .release_ranges(volume, ranges.clone())
-        .await?;
-    let view = context.cluster.refresh().await?;
-    if let Some(volume) = view.get_volume(volume.id) {
-        deallocate_ranges(context, &view, volume, &ranges).await;
-    }
-    Ok(())
+    (context.metadata.release_ranges(volume, ranges.clone())).await?;
+    deallocate_ranges(context, id, &ranges).await
 }
 
 /// Returns the records at `addresses`. An address that its write epoch does not cover is omitted:
@@ -123,13 +107,17 @@ fn find_record_ranges<M>(
     ranges
 }
 
-/// Asks each live holder once. One that misses the request catches up from the volume table.
-async fn deallocate_ranges(
+/// Asks each live holder of volume `id` once to free the released `ranges`. One that misses the request
+/// catches up from the volume table.
+pub(crate) async fn deallocate_ranges(
     context: &Context,
-    view: &ClusterView,
-    volume: &Volume,
+    id: VolumeId,
     ranges: &RangeSet,
-) {
+) -> Result<(), MetadataError> {
+    let view = context.cluster.refresh().await?;
+    let Some(volume) = view.get_volume(id) else {
+        return Ok(());
+    };
     // Whole released ranges also free the disk blocks that straddle two records.
     let mut merged = RangeSet::default();
     for range in volume
@@ -165,6 +153,7 @@ async fn deallocate_ranges(
         });
     }
     join_all(calls).await;
+    Ok(())
 }
 
 #[cfg(test)]

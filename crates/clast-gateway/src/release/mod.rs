@@ -14,7 +14,7 @@ use std::time::Duration;
 use clast_metadata::MetadataError;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use self::drain::release_ranges;
+pub(crate) use self::drain::deallocate_ranges;
 pub(crate) use self::expiry::list_open_uploads;
 pub(crate) use self::pending::{AbandonedChunks, PendingChunk, queue_abandoned_chunks};
 use crate::context::{Context, is_assigned};

@@ -32,6 +32,11 @@ impl ReferenceSearch<'_> {
         let metadata = &self.context.metadata;
         let known_keys = Vec::from_iter(mem::take(&mut self.referring_keys));
         self.examine_keys(known_keys).await?;
+        if !self.ranges.is_empty() {
+            // In an outage this decides nearly every volume, without a pass over all uploads for each.
+            let names = metadata.list_volume_files(self.volume, FileName::default());
+            self.examine_keys(names.await?).await?;
+        }
         if self.ranges.is_empty() {
             return Ok(());
         }

@@ -1,14 +1,17 @@
 //! Releases the undecodable ranges to which nothing refers, which makes their volumes healthy again.
 //!
-//! A request that is still writing may have chunks in such a range. It checks them before its commit,
-//! and fails as it would have without the release.
+//! A request that is still writing may have chunks in such a range. It checks them before its
+//! acknowledgement, and the release is rejected if that check may have passed since the search.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
+use clast_codec::Profile;
 use clast_metadata::{ClusterView, FileName};
-use clast_planner::repair::{RepairSchedule, find_rank_deficient_ranges, is_usable};
+use clast_planner::repair::{
+    RepairSchedule, find_rank_deficient_ranges, find_undecodable_ranges, is_usable,
+};
 use clast_planner::{RangeSet, Timestamp, Volume, VolumeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::coop::consume_budget;
@@ -19,7 +22,7 @@ use super::{build_schedule, is_assigned, may_omit_ranges};
 use crate::context::Context;
 use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::object::{ObjectError, Objects};
-use crate::release::release_ranges;
+use crate::release::deallocate_ranges;
 
 /// Starts the task, which stops at shutdown.
 pub(crate) fn spawn_range_releaser(context: &Arc<Context>, objects: Objects) {
@@ -28,6 +31,20 @@ pub(crate) fn spawn_range_releaser(context: &Arc<Context>, objects: Objects) {
         objects,
     };
     context.spawn(releaser.run_passes());
+}
+
+/// Returns whether an unreconciled volume has an undecodable range. The catalog then lacks the keys
+/// whose manifest copies are there, and their chunks can be in any volume.
+async fn may_lack_keys(profile: Profile, view: &ClusterView) -> bool {
+    for volume in view.volumes() {
+        consume_budget().await;
+        if volume.is_unreconciled()
+            && !find_undecodable_ranges(profile, view.topology(), volume).is_empty()
+        {
+            return true;
+        }
+    }
+    false
 }
 
 struct RangeReleaser {
@@ -42,6 +59,7 @@ impl RangeReleaser {
         loop {
             let (view, start_time) = (context.cluster.get_view(), Instant::now());
             let schedule = build_schedule(context, &view);
+            let may_release = !may_lack_keys(context.profile, &view).await;
             let mut previous_keys = std::mem::take(&mut referring_keys);
             for volume in view.volumes() {
                 consume_budget().await;
@@ -51,7 +69,7 @@ impl RangeReleaser {
                 }
                 let keys = previous_keys.remove(&volume.id).unwrap_or_default();
                 match self
-                    .release_unreferenced_ranges(&view, volume, ranges, keys)
+                    .release_unreferenced_ranges(&view, volume, ranges, keys, may_release)
                     .await
                 {
                     Ok(keys) => drop(referring_keys.insert(volume.id, keys)),
@@ -93,6 +111,7 @@ impl RangeReleaser {
         volume: &Volume,
         undecodable: RangeSet,
         referring_keys: BTreeSet<FileName>,
+        may_release: bool,
     ) -> Result<BTreeSet<FileName>, ObjectError> {
         let mut search = ReferenceSearch {
             context: &self.context,
@@ -109,9 +128,12 @@ impl RangeReleaser {
             &undecodable
         };
         self.replace_manifest_copies(volume.id, copy_ranges).await?;
-        if !search.ranges.is_empty() {
-            let byte_count = search.ranges.total_length();
-            release_ranges(&self.context, volume, search.ranges).await?;
+        if may_release && !search.ranges.is_empty() {
+            let (metadata, byte_count) = (&self.context.metadata, search.ranges.total_length());
+            metadata
+                .release_undecodable_ranges(view.topology(), volume, search.ranges.clone())
+                .await?;
+            deallocate_ranges(&self.context, volume.id, &search.ranges).await?;
             tracing::warn!(volume = %volume.id, byte_count, "released undecodable ranges to which no file refers");
         }
         for name in &search.referring_keys {

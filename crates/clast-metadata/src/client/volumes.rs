@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use clast_codec::Matrix;
 use clast_planner::{
-    GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Volume, VolumeEpoch,
-    VolumeId, WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Topology, Volume,
+    VolumeEpoch, VolumeId, WriteEpoch,
 };
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use crate::cluster::slots::{AddSalvagedFile, MarkRangeDamaged, MarkSlotsLost};
+use crate::cluster::undecodable::ReleaseUndecodableRanges;
 use crate::cluster::volume_store::VolumeFence;
 use crate::cluster::volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -98,6 +99,32 @@ impl<T: Transport> MetadataClient<T> {
             volume: volume.id,
             ranges,
             write_epoch: is_fenced.then(|| volume.current_write_epoch()),
+        })
+        .await
+    }
+
+    /// Like [`Self::release_ranges`], for `ranges` that a write in progress may use if they become
+    /// complete again. Also fails with a conflict if the epoch of `volume` has changed, or the entry of
+    /// a holder that is unreadable in `topology`.
+    pub async fn release_undecodable_ranges(
+        &self,
+        topology: &Topology,
+        volume: &Volume,
+        ranges: RangeSet,
+    ) -> Result<()> {
+        let node_revisions = (volume.iter_nodes())
+            .filter_map(|node| topology.get_node(node))
+            .filter(|node| !node.is_readable())
+            .map(|node| (node.id, node.revision))
+            .collect();
+        self.propose_to_cluster(ReleaseUndecodableRanges {
+            release: ReleaseRanges {
+                volume: volume.id,
+                ranges,
+                write_epoch: Some(volume.current_write_epoch()),
+            },
+            epoch: volume.epoch,
+            node_revisions,
         })
         .await
     }

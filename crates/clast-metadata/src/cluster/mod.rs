@@ -19,6 +19,7 @@ pub(crate) mod shutdown;
 pub(crate) mod slots;
 pub(crate) mod stuck_volumes;
 pub(crate) mod types;
+pub(crate) mod undecodable;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
 pub(crate) mod waveform_marks;
@@ -45,6 +46,7 @@ use settings::{GetSettings, ReplaceSettings};
 use shutdown::AnnounceShutdown;
 use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use stuck_volumes::ReportStuckVolumes;
+use undecodable::ReleaseUndecodableRanges;
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
     SetTemplateMatrix,
@@ -78,6 +80,7 @@ crate::request::define_machine! {
         SealVolume,
         AdvanceLengths,
         ReleaseRanges,
+        ReleaseUndecodableRanges,
         MarkSlotsLost,
         MarkRangeDamaged,
         AddSalvagedFile,

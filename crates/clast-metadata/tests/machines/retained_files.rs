@@ -72,3 +72,50 @@ async fn a_transfer_that_omits_a_range_cannot_change_the_row() {
         Rejection::InvalidArgument(_)
     ));
 }
+
+#[tokio::test]
+async fn an_undecodable_range_is_not_released_after_a_holder_returned_or_a_repair_committed() {
+    let fixture = Fixture::start().await;
+    let (client, id) = (&fixture.client, fixture.create_volume(2048).await.id);
+    let set_liveness = async |liveness| {
+        let view = fixture.load_view().await;
+        let holder = view.get_volume(id).unwrap().slots[1].node;
+        let update = NodeUpdate {
+            liveness: Some(liveness),
+            ..NodeUpdate::new(view.topology().get_node(holder).unwrap())
+        };
+        assert_eq!(client.update_nodes(vec![update]).await, Ok(vec![true]));
+        fixture.load_view().await
+    };
+    let release_range = async |view: &ClusterView| {
+        let (volume, ranges) = (view.get_volume(id).unwrap(), vec![(0, 512)].into());
+        client
+            .release_undecodable_ranges(view.topology(), volume, ranges)
+            .await
+    };
+    let down = Liveness::Down {
+        since: Timestamp(5),
+    };
+    let first_outage = set_liveness(down).await;
+    set_liveness(Liveness::Up).await;
+    let second_outage = set_liveness(down).await;
+    assert_eq!(
+        expect_rejection(release_range(&first_outage).await),
+        Rejection::Conflict
+    );
+
+    let volume = second_outage.get_volume(id).unwrap();
+    replace_slot(&fixture, volume, 4, volume.matrix.row(0), &[])
+        .await
+        .unwrap();
+    assert_eq!(
+        expect_rejection(release_range(&second_outage).await),
+        Rejection::Conflict
+    );
+
+    release_range(&*fixture.load_view().await).await.unwrap();
+    assert_eq!(
+        fixture.reload_volume(volume).await.released,
+        vec![(0, 512)].into()
+    );
+}
