@@ -129,10 +129,10 @@ async fn second_cluster_leaves_the_slot_files_of_the_first_alone() {
 async fn volumes_stay_repairable_after_a_second_recovery_without_their_holders() {
     let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"]).await;
     let nodes = list_running_nodes(&cluster);
-    // With nine nodes, whole sites hold whole groups, so placeholders recur.
+    // A placeholder is named after its slot and the site of its group, so these names recur.
     let file = cluster.load_cluster_file();
     let site_nodes = file.nodes.into_iter().filter(|node| node.site == "site-2");
-    let victims = Vec::from_iter(site_nodes.map(|node| node.name));
+    let victims = Vec::from_iter(site_nodes.take(2).map(|node| node.name));
     let others = Vec::from_iter(nodes.iter().filter(|node| !victims.contains(node)));
     let recover_without_victims = async || {
         cluster.run_dev("start", &others);
