@@ -3,7 +3,7 @@
 //! The volume is reconciled, then scanned for manifest copies, and only then loses its mark, so
 //! another gateway can repeat every step after a crash.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use clast_metadata::{
@@ -32,6 +32,7 @@ pub(super) async fn adopt_files(
     let (id, volume) = (evidence.id, reconciled.volume);
     let view = context.cluster.refresh().await?;
     if reconciled.is_decodable {
+        let undecodable = reconciled.holes.undecodable.clone();
         let (losses, key_id) = restore_keys(context, reader, &volume, reconciled.holes).await?;
         for name in &losses.conflicting_objects {
             tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
@@ -43,16 +44,11 @@ pub(super) async fn adopt_files(
                 .update_security(UpdateSecurity::RotateTagKey(key_id)))
             .await?;
         }
-        let witnesses = evidence
-            .files
-            .iter()
-            .filter(|file| file.witnessed_length.is_some());
-        let witnessed_slots = BTreeSet::from_iter(witnesses.map(|file| file.id.slot));
-        // The failed read of a healthy volume was transient, or its damage is not committed yet.
-        let may_read_more =
-            witnessed_slots.len() < volume.slots.len() || volume.is_healthy(view.topology());
-        if may_read_more
-            && !(losses.unreadable_ranges.is_empty() && losses.unindexed_objects.is_empty())
+        // Outside the holes, a read may succeed next time.
+        let mut unread_ranges = losses.unreadable_ranges.iter();
+        if unread_ranges.any(|range| !undecodable.overlaps(&(range.start..range.end)))
+            || !losses.unindexed_objects.is_empty()
+            || !losses.unreadable_objects.is_empty()
         {
             return Ok(());
         }

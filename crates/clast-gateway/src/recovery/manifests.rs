@@ -103,10 +103,9 @@ impl Rebuild<'_> {
                 let losses = &mut self.report.lock().losses;
                 losses.conflicting_objects.insert(manifest.into());
             }
-            // Clients of an open shard may have seen `existing`, or restored it from the original.
-            let is_permitted = epoch != OPEN_SHARD_EPOCH
-                || (existing.write_id == manifest.write_id && is_readable(self.context, manifest));
-            if !is_permitted || !takes_precedence(manifest, &existing, has_copy) {
+            if !takes_precedence(manifest, &existing, has_copy)
+                || (epoch == OPEN_SHARD_EPOCH && !self.permit_open_replacement(manifest, &existing))
+            {
                 self.unindexed.lock().remove(&manifest.mac);
                 return Ok(());
             }
@@ -114,6 +113,20 @@ impl Rebuild<'_> {
             self.unindexed.lock().remove(&existing.manifest.mac);
             replaced = Some(existing);
         }
+    }
+
+    /// Returns whether `copied` may replace `existing`, which clients of an open shard may have seen
+    /// or restored. If neither is readable, the key is reported, so that the copy is tried again.
+    fn permit_open_replacement(&self, copied: &Manifest, existing: &Manifest) -> bool {
+        if existing.write_id != copied.write_id {
+            return false;
+        }
+        let is_permitted = is_readable(self.context, copied);
+        if !is_permitted && !is_readable(self.context, existing) {
+            let losses = &mut self.report.lock().losses;
+            losses.unreadable_objects.insert(copied.into());
+        }
+        is_permitted
     }
 
     async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {

@@ -90,10 +90,22 @@ impl Reconciler {
         }
         self.candidates
             .retain(|&id, _| is_candidate(context, &view, id));
+        let mut has_reconciled_volume = false;
         for id in view.diff_volumes(&self.view) {
             if is_candidate(context, &view, id) {
                 self.candidates.entry(id).or_default();
             }
+            let [was_marked, is_marked] = [&self.view, &view].map(|view| {
+                view.get_volume(id)
+                    .is_some_and(|volume| volume.is_unreconciled())
+            });
+            has_reconciled_volume |= was_marked && !is_marked;
+        }
+        if has_reconciled_volume {
+            // The keys of a candidate may have waited for chunks of that volume.
+            self.candidates
+                .values_mut()
+                .for_each(|candidate| candidate.retry = None);
         }
         self.view = view;
     }

@@ -146,10 +146,8 @@ impl Command for RestoreManifest {
         }
         if let Some(copy) = self.copy {
             record_copy(transaction, name, copy)?;
-        } else if self.recovery_epoch == OPEN_SHARD_EPOCH && outcome == RestoreOutcome::Inserted {
-            // The backfill may have passed the key.
-            request_copy(transaction, name)?;
         }
+        request_missing_copy(transaction, self.recovery_epoch, name)?;
         CONFIRMED_MANIFESTS.put(transaction, name, &self.recovery_epoch)?;
         Ok(outcome)
     }
@@ -179,8 +177,21 @@ impl Command for RestoreExclusion {
             return Ok(());
         }
         forget_copy(transaction, &name)?;
-        EXCLUSIONS.put(transaction, name, &exclusion)
+        EXCLUSIONS.put(transaction, &name, &exclusion)?;
+        request_missing_copy(transaction, self.recovery_epoch, &name)
     }
+}
+
+/// Has the key `name` of an open shard copied if it needs that, because the backfill may have passed
+/// it. An earlier request is withdrawn, because its publication would undo the restore.
+fn request_missing_copy(transaction: &mut Transaction, epoch: u32, name: &FileName) -> Outcome<()> {
+    if epoch == OPEN_SHARD_EPOCH {
+        delete_pending(transaction, name)?;
+        if !MANIFEST_COPIES.contains(transaction, name)? {
+            request_copy(transaction, name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Removes the recorded copy of a key whose version has changed.

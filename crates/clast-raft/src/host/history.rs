@@ -18,9 +18,8 @@ const HISTORY_FILE: &str = "history";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct HistoryRecord {
-    /// The [`BootstrapId::origin`] of the cluster that the node has joined, twice, so that damage
-    /// cannot turn it into that of another cluster.
-    origins: Option<(u64, u64)>,
+    /// The [`BootstrapId::origin`] of the cluster that the node has joined.
+    origin: Option<u64>,
     fences: Vec<FenceTicket>,
 }
 
@@ -69,8 +68,7 @@ impl Host {
                 Ok(None) => continue,
                 Ok(Some(record)) => {
                     self.peers.fences.receive_tickets(record.fences).await;
-                    let intact = record.origins.filter(|(first, second)| first == second);
-                    origins.extend(intact.map(|(origin, _)| (origin, path)));
+                    origins.extend(record.origin.map(|origin| (origin, path)));
                 }
                 Err(error) => tracing::warn!(%error, "ignoring an unreadable history file"),
             }
@@ -99,7 +97,7 @@ impl Host {
     pub(super) async fn store_history(&self) {
         let mut written_record = self.history.written_record.lock().await;
         let record = HistoryRecord {
-            origins: self.history.get_origin().map(|origin| (origin, origin)),
+            origin: self.history.get_origin(),
             fences: self.peers.fences.list_tickets(),
         };
         if written_record.as_ref() == Some(&record) {
