@@ -136,14 +136,14 @@ impl Store {
             .open()?;
         let log = open_keyspace(&database, "log")?;
         let directory = directory.to_owned();
-        if let Some(version) = read_value(&log, FORMAT_VERSION_KEY)?
-            && version != FORMAT_VERSION
-        {
+        let version = read_value(&log, FORMAT_VERSION_KEY)?;
+        if let Some(version) = version.filter(|&version| version != FORMAT_VERSION) {
             return Err(StoreError::UnsupportedFormat { directory, version });
         }
         let log_sequence = BatchSequence::open(log.clone(), LOG_RING_PREFIX)?;
         let batch_count = log_sequence.get_batch_count();
-        let durable_count = Watermark::read(&directory).unwrap_or_default().batch_count;
+        let mut watermark = Watermark::read(&directory).unwrap_or_default();
+        let durable_count = watermark.batch_count;
         if batch_count < durable_count {
             return Err(StoreError::Corrupt(format!(
                 "the log has {batch_count} of its {durable_count} durable write batches"
@@ -153,13 +153,14 @@ impl Store {
         let state_sequence = BatchSequence::open(state.clone(), STATE_RING_PREFIX)?;
         let view = load_view(&database, state)?;
         check_log(&log, &view, batch_count > 0)?;
+        watermark.log_id = read_log_state(&log)?.last_log_id;
         let closed = CancellationToken::new();
         let store = Self {
             current_view: watch::Sender::new(view),
             pinned_range: watch::Sender::default(),
             damage: watch::Sender::default(),
             state_sequence: state_sequence.into(),
-            log_sequence: (log_sequence, WatermarkFile::open(&directory)?).into(),
+            log_sequence: (log_sequence, WatermarkFile::open(&directory, watermark)?).into(),
             directory,
             log,
             database,
@@ -167,9 +168,12 @@ impl Store {
             _closed_guard: closed.clone().drop_guard(),
             closed,
         };
-        let mut batch = store.database.batch();
-        batch.insert(&store.log, FORMAT_VERSION_KEY, encode(&FORMAT_VERSION));
-        store.commit_log_batch(batch, read_log_state(&store.log)?.last_log_id)?;
+        // An existing store needs no free space in order to open.
+        if version.is_none() {
+            let mut batch = store.database.batch();
+            batch.insert(&store.log, FORMAT_VERSION_KEY, encode(&FORMAT_VERSION));
+            store.commit_log_batch(batch, None)?;
+        }
         store.sync_log()?;
         Ok(store)
     }

@@ -54,14 +54,14 @@ pub(super) struct WatermarkFile {
 }
 
 impl WatermarkFile {
-    pub(super) fn open(directory: &Path) -> Result<Self, StoreError> {
+    pub(super) fn open(directory: &Path, value: Watermark) -> Result<Self, StoreError> {
         let path = directory.join(FILE_NAME);
         let file = (File::options().create(true).truncate(false).write(true))
             .open(&path)
             .map_err(StoreError::for_path(&path))?;
         let value = Watermark {
             boot_id: BOOT_ID.clone(),
-            ..Watermark::default()
+            ..value
         };
         Ok(Self { path, file, value })
     }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::{CATALOG, Cluster, VOTER_COUNT, list_paths, wait_until};
@@ -141,6 +142,28 @@ async fn gaps_from_before_an_upgrade_are_found_on_a_majority_with_its_leader() {
     for key in &keys {
         cluster.assert_value(CATALOG, key, b"value").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_that_cannot_apply_an_entry_is_rebuilt_without_losing_the_quorum() {
+    // In format 1 a rebuilt replica takes no part in a cold start, so a lost quorum would not return.
+    let cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    let (replicas, nodes) = (list_replicas(&cluster), select_majority(&cluster).await);
+    let keys: Vec<_> = nodes
+        .iter()
+        .map(|node| format!("failed-by/node-{node}"))
+        .collect();
+    join_all(
+        keys.iter()
+            .map(|key| cluster.put_value(CATALOG, key, b"value")),
+    )
+    .await;
+    join_all(
+        keys.iter()
+            .map(|key| cluster.assert_value(CATALOG, key, b"value")),
+    )
+    .await;
+    wait_until_rebuilt(&cluster, &replicas, &nodes).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,23 +3,28 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use clast_raft::{Candidate, MachineError, ReadView, StateMachine, Transaction};
+use clast_raft::{Candidate, MachineError, ReadView, StateMachine, StoreError, Transaction};
 use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{Identity, Role};
 
-/// The machine of the node `NAME` loses its first write of the key `lost-by/NAME`, as a damaged
-/// journal would.
+/// The machine of the node `NAME` imitates damage once: it loses the write of the key `lost-by/NAME`,
+/// or fails at that of `failed-by/NAME`.
 pub struct KeyValueMachine {
-    lost_key: String,
-    has_lost_key: AtomicBool,
+    node_name: String,
+    has_had_fault: AtomicBool,
 }
 
 impl KeyValueMachine {
     pub fn new(node_name: &str) -> Self {
         Self {
-            lost_key: format!("lost-by/{node_name}"),
-            has_lost_key: AtomicBool::new(false),
+            node_name: node_name.to_owned(),
+            has_had_fault: AtomicBool::new(false),
         }
+    }
+
+    fn take_fault(&self, key: &str, prefix: &str) -> bool {
+        key.strip_prefix(prefix) == Some(&self.node_name)
+            && !self.has_had_fault.swap(true, Ordering::Relaxed)
     }
 }
 
@@ -48,7 +53,10 @@ impl StateMachine for KeyValueMachine {
         transaction: &mut Transaction,
     ) -> Result<Vec<u8>, MachineError> {
         let (key, value) = decode_put(command)?;
-        if key != self.lost_key || self.has_lost_key.swap(true, Ordering::Relaxed) {
+        if self.take_fault(&key, "failed-by/") {
+            return Err(StoreError::Corrupt(key).into());
+        }
+        if !self.take_fault(&key, "lost-by/") {
             transaction.put(key.as_bytes(), &value);
         }
         Ok(Vec::new())
