@@ -161,6 +161,7 @@ def time_reports(timer: Timer) -> None:
     volume = json.loads(timer.time_command("volume list --json", RUN_COUNT))[0]["id"]
     timer.time_commands(
         *["status", "bucket list", "key list", "integrity findings", "scrub --status"],
+        *["integrity unreadable", "cluster format", "cluster ok-to-stop node-0"],
         *[f"volume show {volume}", f"volume files {volume}", f"ls s3://{BUCKET}"],
         run_count=RUN_COUNT,
     )
@@ -214,6 +215,7 @@ def run_waveforms(timer: Timer, arguments: argparse.Namespace) -> None:
         layout.write_file(Path("source"))
         timer.time_commands(f"put source {url}", f"stat {url}")
         timer.time_commands(f"waveform exclude {url}", f"waveform include {url}")
+        timer.time_command(f"waveform reindex {url}")
         [window] = layout.draw_windows(1)
         for resource in ["query", "queryauth"]:
             path = f"/fdsnws/dataselect/1/{resource}?{window.format_query()}"
