@@ -244,7 +244,8 @@ fn is_complete(bytes: &[u8], header: &Header<'_>, length: usize, boundary: Bound
     let interior = &bytes[1..bytes.len().min(length + SIGNATURE_LENGTH - 1)];
     length <= bytes.len()
         && find_signature(interior, header.rules, |signature| {
-            signature.is_distinct_from_samples()
+            // Readers assume Steim-1 without blockette 1000, which does not resemble a header.
+            !can_be_confirmed || signature.is_distinct_from_samples()
         })
         .is_none()
 }
@@ -264,7 +265,7 @@ fn has_valid_checksum(record: &[u8]) -> bool {
 fn find_signature(
     bytes: &[u8],
     rules: IndexVersion,
-    predicate: fn(Signature<'_>) -> bool,
+    predicate: impl Fn(Signature<'_>) -> bool,
 ) -> Option<usize> {
     const BATCH_LENGTH: usize = 256;
     let may_have_signature = |batch: &[u8; BATCH_LENGTH + 7]| {
@@ -283,5 +284,5 @@ fn find_signature(
         .step_by(BATCH_LENGTH)
         .filter(|&start| bytes[start..].first_chunk().is_none_or(may_have_signature))
         .flat_map(|start| start..bytes.len().min(start + BATCH_LENGTH))
-        .find(|&offset| Signature::parse(&bytes[offset..], rules).is_some_and(predicate))
+        .find(|&offset| Signature::parse(&bytes[offset..], rules).is_some_and(&predicate))
 }

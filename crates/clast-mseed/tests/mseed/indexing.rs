@@ -254,3 +254,13 @@ fn blocks_of_a_version_1_index_are_split_by_its_rules() {
         assert!(found.iter().all(|record| record.header.sample_rate == 1.0));
     }
 }
+
+#[test]
+fn truncated_record_without_a_length_field_does_not_hide_the_next_one() {
+    let mut records = [0, 100, 200].map(|second| build_version2("A", second));
+    records[0][46..48].fill(0);
+    records[1][13..15].fill(0);
+    let file = [&records[0][..100], &records[1], &[0; 28], &records[2]].concat();
+    let index = index_bytes(&file).unwrap();
+    assert!(query_index(&index, &file, Interval::ALL) == records[1..]);
+}
