@@ -10,6 +10,7 @@ mod history;
 mod inject;
 mod manifest_copies;
 mod plan;
+mod processes;
 mod raft_rot;
 mod recovery;
 mod repeated_writes;
@@ -113,8 +114,9 @@ pub fn run_schedules(
                 Err(_) => Some("the harness panicked".to_owned()),
             };
             failed_seeds.extend(failure.is_some().then_some(schedule.seed));
-            let verdict =
-                failure.map_or("passed".to_owned(), |failure| format!("FAILED: {failure}"));
+            let verdict = failure.map_or("passed".to_owned(), |failure| {
+                format!("FAILED: {}", failure.replace('\n', " "))
+            });
             println!(
                 "seed {} ({:.0?}): {verdict}",
                 schedule.seed,
