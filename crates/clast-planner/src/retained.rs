@@ -14,7 +14,8 @@ use crate::{
 pub struct RetainedFile {
     /// The slot.
     pub slot: SlotIndex,
-    /// The former holder, which may be down or retired.
+    /// The former holder, which may be down or retired. The default ID means that a recovery found no
+    /// file of the slot, so that none has this generation.
     pub node: NodeId,
     /// The version of the file.
     pub generation: Generation,

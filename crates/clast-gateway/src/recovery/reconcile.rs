@@ -214,12 +214,23 @@ impl Evidence {
             };
             slot.witnessed_length = slot.witnessed_length.max(witnessed_length);
         }
-        for file in self.iter_unreachable_retained_files() {
+        let retained_files = self.iter_unreachable_retained_files();
+        for file in retained_files.filter(|file| !self.has_original_file(file)) {
             slots[file.slot.as_usize()]
                 .retained
                 .extend(file.ranges.iter());
         }
         slots
+    }
+
+    /// Returns whether `retained` stands for the file of an unknown holder that has returned since.
+    fn has_original_file(&self, retained: &RetainedFile) -> bool {
+        retained.node == NodeId::default()
+            && self.files.iter().any(|file| {
+                file.id.slot == retained.slot
+                    && file.id.generation < retained.generation
+                    && file.witnessed_length.is_some()
+            })
     }
 
     fn can_retain_file(&self, matrix: &Matrix, file: &VerifiedFile) -> bool {

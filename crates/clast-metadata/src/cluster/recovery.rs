@@ -254,6 +254,12 @@ pub(super) fn complete_slots(
     Ok(volume)
 }
 
+const PLACEHOLDER_PREFIX: &str = "(unknown holder ";
+
+pub(super) fn is_placeholder(view: &ReadView, id: NodeId) -> Outcome<bool> {
+    Ok((NODES.get(view, id)?).is_some_and(|node| node.name.starts_with(PLACEHOLDER_PREFIX)))
+}
+
 /// Returns the removed node that stands for the unknown holder of slot `index`. It is in the site of
 /// the slot's group, so that repair puts the slot there.
 fn register_placeholder(
@@ -279,7 +285,7 @@ fn register_placeholder(
             emptiest.ok_or(Rejection::NoSuchNode)?
         }
     };
-    let name = format!("(unknown holder {site}/{index})");
+    let name = format!("{PLACEHOLDER_PREFIX}{site}/{index})");
     if let Some(registration) = NODE_REGISTRATIONS.get(transaction, &name)? {
         return Ok(NodeId(registration.id));
     }

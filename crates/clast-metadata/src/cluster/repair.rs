@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_planner::{
-    Generation, Membership, RangeSet, Slot, Transfer, Volume, VolumeEpoch, VolumeId,
+    Generation, Membership, NodeId, RangeSet, Slot, Transfer, Volume, VolumeEpoch, VolumeId,
 };
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::FormatVersion;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
 use super::placement::{check_placement, check_recipients};
+use super::recovery::is_placeholder;
 use super::schema::{MATRICES, REPAIR_COUNTERS, StoredVolume, issue_generation};
 use super::volume_store::{VolumeFence, modify_volume, release_matrix, retain_matrix};
 use crate::error::{Outcome, ensure_argument};
@@ -156,6 +157,11 @@ impl Command for CommitRepair {
                 );
                 Arc::make_mut(&mut matrix).set_row(index, &transfer.row);
                 volume.replace_slot(&transfer);
+            }
+            for file in &mut volume.retained_files {
+                if is_placeholder(transaction, file.node)? {
+                    file.node = NodeId::default();
+                }
             }
             if volume.slots.iter().all(Slot::is_intact) {
                 volume.salvaged_files.clear();

@@ -188,3 +188,21 @@ fn superseded_files_that_fill_a_hole_are_retained_whether_reachable_or_not() {
         evidence.entry = Some(Arc::new(volume));
     }
 }
+
+#[test]
+fn hole_is_releasable_once_the_files_of_unknown_holders_have_returned() {
+    let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
+    let placeholders = (4..9).map(|slot| RetainedFile {
+        slot: SlotIndex(slot),
+        node: NodeId::default(),
+        generation: Generation(20),
+        ranges: vec![(40, 60)].into(),
+    });
+    Arc::make_mut(evidence.entry.as_mut().unwrap()).retained_files = placeholders.collect();
+    for (file_count, releasable) in [(9, vec![(40, 60)]), (4, vec![])] {
+        evidence.files.truncate(file_count);
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(reconciled.is_provisional, releasable.is_empty());
+        assert_eq!(list_bounds(&reconciled.holes.releasable), releasable);
+    }
+}

@@ -55,6 +55,51 @@ async fn unreadable_volumes_return_with_their_keys_after_a_recovery_from_a_stale
 }
 
 #[tokio::test]
+async fn released_range_is_confirmed_by_holders_that_return_after_their_replacement() {
+    let layout = ["--nodes=16", "--sites=4", "--volume-size=64MiB"];
+    let cluster = start_cluster(&[OPTIONS, layout].concat()).await;
+    cluster.disable_rebalancing();
+    // The chunks of the repeated write are released.
+    put_objects(&cluster, BUCKET, 3..5).await;
+    let stat: Value = cluster
+        .get_report("stat", &[("bucket", BUCKET), ("key", "4")])
+        .await;
+    let path = format!("volumes/{}", stat["volumes"][0]);
+    let fetch_volume = async || cluster.get_report::<VolumeReport>(&path, &[]).await;
+    wait_until("every holder has deallocated the chunks", async || {
+        let volume = fetch_volume().await;
+        volume.released.first().is_some_and(|range| {
+            (0..volume.slots.len()).all(|slot| {
+                let offset = SLOT_HEADER_LENGTH + range.start as usize;
+                fs::read(get_slot_path(&cluster, &volume, slot))
+                    .is_ok_and(|bytes| bytes[offset] == 0)
+            })
+        })
+    })
+    .await;
+    let holders = cluster.get_holders(BUCKET, "4").await;
+    let absent = [2, 5, 6, 7, 8].map(|slot| holders[slot].clone());
+    let mut nodes = list_running_nodes(&cluster);
+    nodes.retain(|node| !absent.contains(node));
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    accept_data_loss(&cluster, &nodes).await;
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_until("the slots are replaced", async || {
+        let slots = fetch_volume().await.slots;
+        slots.iter().all(|slot| nodes.contains(&slot.node))
+    })
+    .await;
+    assert!(fetch_volume().await.is_unreconciled);
+
+    cluster.run_dev("start", &absent);
+    wait_until("the verdict is safe", async || {
+        cluster.get_report::<Value>("status", &[]).await["verdict"]["safety"] == "safe"
+    })
+    .await;
+    verify_objects(&cluster, BUCKET, 0..5).await;
+}
+
+#[tokio::test]
 async fn keys_return_after_a_recovery_of_their_shard_alone() {
     let cluster = start_cluster(&OPTIONS).await;
     let nodes = list_running_nodes(&cluster);
