@@ -108,7 +108,9 @@ fn list_raft_files(raft_directory: &Path) -> BTreeMap<Option<PathBuf>, FileSet> 
         .into_iter()
         .flatten()
     {
-        if (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0) {
+        if (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+            && !is_unfinished_table(entry.path())
+        {
             let replica = (entry.path().ancestors())
                 .find(|path| path.parent() == Some(&replicas_directory))
                 .map(Path::to_owned);
@@ -118,6 +120,17 @@ fn list_raft_files(raft_directory: &Path) -> BTreeMap<Option<PathBuf>, FileSet> 
         }
     }
     sets
+}
+
+/// fjall reads a new table back before it updates `current`. That read comes from the page cache,
+/// which rot on a disk does not reach.
+fn is_unfinished_table(path: &Path) -> bool {
+    let get_time = |path: &Path| {
+        path.metadata()
+            .and_then(|metadata| metadata.modified())
+            .ok()
+    };
+    classify_file(path) == "table" && get_time(path) >= get_time(&path.with_file_name("../current"))
 }
 
 /// Returns the kind of a file. That of an unknown one is its name, so a new kind is damaged too.
@@ -137,10 +150,11 @@ fn classify_file(path: &Path) -> String {
 
 /// Favours the kinds of file that hold nearly all bytes of a real store.
 fn get_weight(kind: &str) -> u32 {
-    if kind == "table" || kind.ends_with("journal") {
-        3
-    } else {
-        1
+    match kind {
+        // A store has one only between the flushes of its two keyspaces.
+        "sealed journal" => 12,
+        "active journal" | "table" => 3,
+        _ => 1,
     }
 }
 

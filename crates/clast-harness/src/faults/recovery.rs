@@ -1,5 +1,6 @@
 //! The operator's procedure of docs/recovery.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -26,7 +27,15 @@ struct Plan {
 struct Report {
     is_complete: bool,
     recovered_groups: Vec<String>,
-    losses: serde_json::Value,
+    losses: BTreeMap<String, Vec<serde_json::Value>>,
+}
+
+impl Report {
+    /// Without some holders, a release that was under way looks like a lost range.
+    fn lacks_only_ranges(&self) -> bool {
+        (self.losses.iter())
+            .all(|(field, entries)| entries.is_empty() != (field == "unreadable_ranges"))
+    }
 }
 
 impl Testbed {
@@ -90,10 +99,13 @@ impl Testbed {
         };
         let complete_recovery = async || {
             if let Some(report) = self.run_recovery_command::<Report>(&options).await? {
+                if !report.is_complete && report.lacks_only_ranges() {
+                    self.start_processes(absent);
+                }
                 ensure!(
                     report.is_complete,
                     "`cluster recover` reports losses: {:.1000}",
-                    report.losses.to_string()
+                    serde_json::to_string(&report.losses)?
                 );
             }
             Ok(())
