@@ -67,7 +67,7 @@ The last build also caught each of the four planted bugs within one fault.
   the harness would report as `LostSlot`. No run has shown it. Requiring the full length looked unsafe, because
   `clast cluster recover` also accepts such files, possibly for many slots of one volume.
 - Eleven of the 200 schedules took about 6 minutes. In the five that were inspected, `clast dev start` waited for its
-  300 s timeout, because the round's other faults left no quorum.
+  300 s timeout, because the round's other faults left no quorum. The harness now stops waiting after 30 s.
 
 ## Second review of tests that changed after a failure
 
