@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clast_metadata::{FileName, KeyState, Manifest};
 use futures::{StreamExt, stream};
@@ -105,11 +105,13 @@ impl Objects {
     async fn publish_unless_lost(&self, state: KeyState) -> Result<(), ObjectError> {
         let (metadata, manifest) = (&self.context.metadata, &state.manifest);
         let published = metadata.get_manifest(&manifest.bucket, &manifest.key);
-        if published.await?.is_none() {
+        if published.await?.is_some() {
+            return self.publish_state(state).await.map(drop);
+        }
+        // Known damage comes first, or each sweep would have the holders read all of a lost key.
+        for evidence in [Evidence::ConfirmedSince(Instant::now()), Evidence::None] {
             let mut chunks = Vec::from_iter(manifest.iter_chunks());
-            let degraded = self
-                .find_degraded_chunks(chunks.clone(), Evidence::None)
-                .await?;
+            let degraded = self.find_degraded_chunks(chunks.clone(), evidence).await?;
             chunks.retain(|chunk| degraded.contains(&chunk.address));
             if let Some(cause) = self.find_read_error(chunks, INTERNAL_ACCESS_KEY).await? {
                 let Manifest { bucket, key, .. } = manifest;
