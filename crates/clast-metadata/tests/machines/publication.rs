@@ -207,6 +207,49 @@ async fn returning_copy_is_restored_if_its_shared_chunk_was_released() {
 }
 
 #[tokio::test]
+async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
+    let fixture = Fixture::start().await;
+    *fixture.groups.skips_retries.lock() = true;
+    let (client, name) = (&fixture.client, FileName::new(BUCKET, "key"));
+    let load_state = async || client.get_key_state(name.clone()).await.unwrap().unwrap();
+    let restore_manifest =
+        |insert, replaced, copy| client.restore_manifest(OPEN_SHARD_EPOCH, insert, replaced, copy);
+    let original = build_write("key", [1, 2]);
+    restore_manifest(original.clone(), None, None)
+        .await
+        .unwrap();
+    let stale_state = load_state().await;
+    let revision = build_revision(&stale_state, 3);
+    let copy = StoredCopy {
+        version: KeyVersion::new(&revision.manifest, Exclusion::default()),
+        chunks: build_chunks([98]),
+    };
+    restore_manifest(revision.clone(), Some(original), Some(copy))
+        .await
+        .unwrap();
+    assert_eq!(
+        publish_state(client, &stale_state).await.manifest,
+        revision.manifest
+    );
+
+    let exclusion = Exclusion {
+        is_excluded: true,
+        revision: 1,
+    };
+    let restoration = client.restore_exclusion(OPEN_SHARD_EPOCH, &stale_state.manifest, exclusion);
+    restoration.await.unwrap();
+    let shard = client.compute_shard(BUCKET, "key");
+    assert_eq!(
+        client.list_pending_keys(shard).await,
+        Ok(vec![name.clone()])
+    );
+    assert_eq!(
+        load_state().await.get_version(),
+        KeyVersion::new(&revision.manifest, exclusion)
+    );
+}
+
+#[tokio::test]
 async fn recovery_discards_a_pending_completion_without_releasing_it() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
