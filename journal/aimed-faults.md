@@ -46,8 +46,8 @@ repair after a second recovery, or the truncation of an unreadable volume.
 | Mixed seed 117 | A recovery without five holders left a released range undecided. Repair then retained the files of the placeholder holders, which do not exist. They counted as unreachable after the real holders had returned, so the verdict stayed "unreadable" | Such a retained file has no node, and is ignored once an older file of its slot is present. Its test timed out before the fix |
 | Code reading | The command line of a gateway is empty while it restarts with `exec`, and `clast dev` would then forget the process | It reads the command line again |
 
-Six schedules of Raft rot damaged 170 files, 41 of them in a leader's replica: 40 active journals, 4 sealed journals, 34 tables,
-11 tree versions and 81 small files of eight kinds. Sealed journals got a higher weight afterwards. Five schedules passed, and the
+Six schedules of Raft rot damaged 168 files, 41 of them in a leader's replica: 40 active journals, 4 sealed journals, 34 tables,
+11 tree versions and 79 small files of eight kinds. Sealed journals got a higher weight afterwards. Five schedules passed, and the
 sixth is the first item below.
 
 ## Mistakes in the harness
