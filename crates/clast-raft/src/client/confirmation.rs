@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::protocol::{InstanceReport, NodeReport, ReplicaReport};
+use crate::protocol::{InstanceReport, LogSummary, NodeReport, ReplicaReport};
 use crate::types::Member;
 
 /// The answers of one search, by node name.
@@ -56,13 +56,18 @@ impl Evidence {
         (self.list_followers(leader)).any(|name| self.trusted_names.contains(name))
     }
 
-    /// Whether any trusted node but `leader` runs a replica, and so could have confirmed it.
+    /// Whether any trusted node but `leader` runs a replica, and so could have confirmed it. A learner
+    /// cannot name its leader until its log or a snapshot has delivered the membership.
     pub(super) fn has_trusted_instance(&self, leader: &str) -> bool {
-        (self.list_other_instances(leader)).any(|(name, _)| self.trusted_names.contains(name))
+        self.list_other_instances(leader)
+            .any(|(name, log, instance)| {
+                self.trusted_names.contains(name)
+                    && (instance.leader.is_some() || log.effective.get_node(&instance.id).is_some())
+            })
     }
 
     pub(super) fn list_followers(&self, leader: &str) -> impl Iterator<Item = &String> {
-        (self.list_other_instances(leader)).filter_map(move |(name, instance)| {
+        (self.list_other_instances(leader)).filter_map(move |(name, _, instance)| {
             (instance.leader.as_ref()?.name == leader).then_some(name)
         })
     }
@@ -70,9 +75,60 @@ impl Evidence {
     fn list_other_instances(
         &self,
         leader: &str,
-    ) -> impl Iterator<Item = (&String, &InstanceReport)> {
+    ) -> impl Iterator<Item = (&String, &LogSummary, &InstanceReport)> {
         (self.reports.iter())
             .filter(move |(name, _)| *name != leader)
-            .filter_map(|(name, report)| Some((name, report.replica.as_ref()?.instance.as_ref()?)))
+            .filter_map(|(name, report)| {
+                let replica = report.replica.as_ref()?;
+                Some((name, &replica.log, replica.instance.as_ref()?))
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use clast_rpc::{Authority, Client, Role};
+
+    use crate::fences::FenceClaims;
+    use crate::peers::tests::{create_leader_report, start_claimed_leader};
+    use crate::types::{Members, Membership, StoredMembership};
+    use crate::{GroupId, RaftClient};
+
+    #[tokio::test]
+    async fn a_first_voter_needs_no_confirmation_while_its_learner_awaits_a_snapshot() {
+        let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+        let issue_bundle = |role, name| authority.issue(role, name, "site-0").unwrap();
+        let (gateway, group) = (issue_bundle(Role::Gateway, "gateway"), GroupId::Cluster);
+        let first_voter =
+            start_claimed_leader(&issue_bundle(Role::Node, "node-0"), create_leader_report()).await;
+        let fence = gateway.gateway_keys().unwrap().sign_ticket(&FenceClaims {
+            group,
+            recovery_epoch: 0,
+            nonce: 1,
+            first_voter: Some(first_voter.clone()),
+        });
+        for has_membership in [false, true] {
+            let mut report = create_leader_report();
+            let instance = report.instance.as_mut().unwrap();
+            instance.is_leader = false;
+            if has_membership {
+                let members = Members::from([(instance.id, first_voter.clone())]);
+                let membership = Membership::new(vec![[instance.id].into()], members).unwrap();
+                report.log.effective = Arc::new(StoredMembership::new(None, membership));
+            }
+            let seed = start_claimed_leader(&issue_bundle(Role::Node, "node-1"), report).await;
+            let rpc = Client::new(&gateway, Default::default());
+            let discovery = RaftClient::new(rpc, &gateway, vec![seed.address], None).discovery;
+            discovery
+                .peers
+                .fences
+                .receive_tickets(vec![fence.clone()])
+                .await;
+            let leader = discovery.find_leader(group, Duration::ZERO).await;
+            assert_eq!(leader.is_some(), !has_membership);
+        }
     }
 }
