@@ -213,6 +213,21 @@ fn a_torn_write_above_the_watermark_is_not_damage() {
     }
 }
 
+#[test]
+fn a_journal_that_is_deleted_during_a_scrub_is_not_damage() {
+    let fixture = Fixture::create(&mut ChaCha8Rng::seed_from_u64(4));
+    let directory = TempDir::new().unwrap();
+    let root = directory.path();
+    for name in ["version", "watermark", "1.jnl", "2.jnl"] {
+        fs::write(root.join(name), fixture.get_file(name)).unwrap();
+    }
+    fs::write(root.join("3.jnl"), []).unwrap();
+    let sealed_names = std::cell::Cell::new(vec!["1.jnl", "2.jnl"]);
+    let delete_journals =
+        |_| (sealed_names.take().iter()).try_for_each(|name| fs::remove_file(root.join(name)));
+    verify_files(root, &delete_journals).unwrap();
+}
+
 #[tokio::test]
 async fn a_small_file_gains_a_checksum_that_detects_every_bit_flip() {
     let directory = TempDir::new().unwrap();

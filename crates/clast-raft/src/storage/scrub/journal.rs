@@ -61,6 +61,8 @@ pub(super) fn verify_journals(
         let Some((offset, remainder)) =
             ignore_missing_file(scan.map_err(StoreError::for_path(&path)))?
         else {
+            // That journal may have had the batch to which the watermark refers.
+            last_number = None;
             continue;
         };
         let is_intact = match watermark {
