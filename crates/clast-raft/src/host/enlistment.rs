@@ -51,6 +51,11 @@ impl<'a> Enlister<'a> {
             .is_some_and(|until| Instant::now() < *until)
     }
 
+    /// Whether the last attempt to enlist the node `name` failed.
+    pub(super) fn has_failed(&self, name: &str) -> bool {
+        self.excluded_until.contains_key(name)
+    }
+
     pub(super) fn has_exclusions(&self) -> bool {
         self.excluded_until
             .keys()
@@ -69,6 +74,7 @@ impl<'a> Enlister<'a> {
         for (member, result) in members.into_iter().zip(results) {
             match result {
                 Ok(id) => {
+                    self.excluded_until.remove(&member.name);
                     enlisted.insert(id, member);
                 }
                 Err(error) => {
@@ -99,8 +105,7 @@ impl<'a> Enlister<'a> {
         let required_count = self.host.voter_count.min(self.host.slot_count);
         let mut voters = Members::new();
         loop {
-            let selected =
-                planner.select_members(&[], |name| self.excluded_until.contains_key(name));
+            let selected = planner.select_members(&[], |name| self.has_failed(name));
             if selected.len() < required_count {
                 tracing::warn!(group = %self.request.group, required_count, available_count = selected.len(), "too few nodes can vote");
                 return None;

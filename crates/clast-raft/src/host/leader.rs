@@ -20,7 +20,7 @@ use super::execute::activate_format;
 use super::monitor::VoterMonitor;
 use crate::GroupId;
 use crate::directory::{CandidateTable, GroupRecord};
-use crate::plan::seats::{Health, Seat, SeatPlanner, Step, select_rebuild};
+use crate::plan::seats::{Health, Outage, Seat, SeatPlanner, Step, select_rebuild};
 use crate::protocol::{Operation, Refusal};
 use crate::replica::Instance;
 use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
@@ -305,6 +305,7 @@ impl Leader<'_> {
         let promotion_index = metrics
             .last_log_index
             .map(|index| index.saturating_sub(MAX_PROMOTION_LAG));
+        let has_learner = membership.nodes().count() > membership.voter_ids().count();
         let build_seat = |(&id, member): (&ReplicaId, &Member)| {
             let matched_index = metrics
                 .replication
@@ -317,21 +318,15 @@ impl Leader<'_> {
                     .get_joint_config()
                     .iter()
                     .any(|voters| voters.contains(&id)),
-                health: match failures.get(&id) {
-                    None => Health::Responsive,
-                    Some(failure)
-                        if failure.has_restarted && !enlister.is_excluded(&member.name) =>
-                    {
-                        Health::Restarted
+                health: failures.get(&id).map_or(Health::Responsive, |failure| {
+                    Outage {
+                        can_enlist: failure.has_restarted && !enlister.is_excluded(&member.name),
+                        has_failed_enlistment: enlister.has_failed(&member.name),
+                        exceeds_delay: failure.since.elapsed()
+                            >= self.host.config.timing.voter_replacement_delay,
                     }
-                    Some(failure)
-                        if failure.since.elapsed()
-                            < self.host.config.timing.voter_replacement_delay =>
-                    {
-                        Health::Unreachable
-                    }
-                    Some(_) => Health::Dead,
-                },
+                    .assess_health(has_learner)
+                }),
                 is_caught_up: matched_index >= promotion_index.max(membership.log_id().index()),
             }
         };

@@ -24,6 +24,31 @@ pub(crate) enum Health {
     Dead,
 }
 
+/// What a leader knows about a member whose last call failed.
+#[derive(Clone, Copy)]
+pub(crate) struct Outage {
+    /// Whether the node answers without running the member's ID, and is not excluded.
+    pub can_enlist: bool,
+    pub has_failed_enlistment: bool,
+    /// Whether the calls have failed for longer than the replacement delay.
+    pub exceeds_delay: bool,
+}
+
+impl Outage {
+    /// A dead member whose enlistment failed is retried only while the group has no learner, because
+    /// a retry makes the learner that replaces it obsolete.
+    pub(crate) fn assess_health(self, has_learner: bool) -> Health {
+        let is_being_replaced = self.exceeds_delay && self.has_failed_enlistment && has_learner;
+        if self.can_enlist && !is_being_replaced {
+            Health::Restarted
+        } else if self.exceeds_delay {
+            Health::Dead
+        } else {
+            Health::Unreachable
+        }
+    }
+}
+
 /// A voter or learner of the current membership.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Seat {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::cold_start::{Reports, plan_cold_start};
-use super::seats::{Health, Seat, SeatPlanner, Step, select_rebuild};
+use super::seats::{Health, Outage, Seat, SeatPlanner, Step, select_rebuild};
 use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{
@@ -297,5 +297,38 @@ fn voters_without_a_replacement_keep_their_seats() {
     assert_eq!(
         converge_group(GroupId::Cluster, &mut seats, &mut candidate_table),
         0
+    );
+}
+
+#[test]
+fn a_voter_that_cannot_be_enlisted_does_not_displace_its_replacement() {
+    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
+    let planner = SeatPlanner::new(GroupId::Cluster, VOTER_COUNT, &candidate_table);
+    seats[0].health = Health::Dead;
+    let Some(Step::AddLearners(mut members)) = planner.plan_step(&seats, |_| false) else {
+        panic!("the dead voter is not replaced");
+    };
+    seats.push(Seat {
+        id: ReplicaId::generate(),
+        member: members.remove(0),
+        is_voter: false,
+        health: Health::Responsive,
+        is_caught_up: false,
+    });
+    // The exclusion after the failed enlistment has ended.
+    let outage = Outage {
+        can_enlist: true,
+        has_failed_enlistment: true,
+        exceeds_delay: true,
+    };
+    seats[0].health = outage.assess_health(true);
+    assert_eq!(planner.plan_step(&seats, |_| false), None);
+
+    seats[0].health = outage.assess_health(false);
+    let learner = seats[VOTER_COUNT].id;
+    assert_eq!(
+        planner.plan_step(&seats, |_| false),
+        Some(Step::RemoveLearners([learner].into()))
     );
 }
