@@ -8,8 +8,12 @@ use clast_rpc::FormatVersion;
 use itertools::Itertools;
 
 use super::Host;
-use crate::replica::{Replica, ReplicaIdentity};
-use crate::storage::{create_directory, list_directory, move_directory, read_file, write_file};
+use crate::protocol::Refusal;
+use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
+use crate::storage::{
+    create_directory, list_directory, measure_tables, move_directory, read_file, run_blocking,
+    write_file,
+};
 use crate::types::collect_voters;
 use crate::{GroupId, StoreError};
 
@@ -59,8 +63,7 @@ impl Host {
         create_directory(&parent).await?;
         let group = self.parse_group(directory);
         // A failing disk must not fill up, so only the first and the latest copy of a group are kept.
-        let earlier_copies = (list_directory(&parent)?.into_iter())
-            .filter(|path| self.parse_group(path) == group)
+        let earlier_copies = (self.list_damaged_copies(group)?.into_iter())
             .sorted_by_cached_key(|path| path.metadata().and_then(|data| data.modified()).ok());
         for path in earlier_copies.skip(1) {
             remove_directory(&path).await;
@@ -76,6 +79,38 @@ impl Host {
             && self.get_stored_replica(identity.group).is_none()
         {
             self.create_replica(identity).await?;
+        }
+        Ok(())
+    }
+
+    fn list_damaged_copies(&self, group: Option<GroupId>) -> Result<Vec<PathBuf>, StoreError> {
+        let mut paths = list_directory(&self.config.directory.join(DAMAGED_DIRECTORY))?;
+        paths.retain(|path| self.parse_group(path) == group);
+        Ok(paths)
+    }
+
+    /// Fails if the replica of `group` must be rebuilt, and would not fit beside its damaged copies.
+    /// A full disk would stop the node's other replicas too, and the copies would never be deleted.
+    pub(super) async fn check_rebuild_space(&self, group: GroupId) -> Result<(), Refusal> {
+        let copies = self.list_damaged_copies(Some(group))?;
+        if copies.is_empty() {
+            return Ok(());
+        }
+        if let Some(replica) = self.get_stored_replica(group)
+            && replica.store.get_view().get_applied_index() > 0
+        {
+            return Ok(());
+        }
+        let sizes = (copies.into_iter()).map(|path| measure_tables(&path.join(STORE_DIRECTORY)));
+        let required_size = run_blocking(|| sizes.max().unwrap_or(0)).await;
+        let usage = rustix::fs::statvfs(&self.config.directory).map_err(Refusal::from_transient)?;
+        let free_size = usage.f_bavail.saturating_mul(usage.f_frsize);
+        if free_size < required_size {
+            let reason = format!(
+                "rebuilding the replica of group {group} needs {required_size} bytes, but only {free_size} are free"
+            );
+            tracing::warn!(reason, "refusing a seat");
+            return Err(Refusal::Rejected(reason));
         }
         Ok(())
     }

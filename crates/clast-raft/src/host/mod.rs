@@ -242,6 +242,7 @@ impl Host {
         if !keeps_damaged_replica {
             self.replace_damaged_replica(group).await?;
         }
+        self.check_rebuild_space(group).await?;
         let replica = match self.get_stored_replica(group) {
             Some(replica) => replica,
             None => {

@@ -40,7 +40,7 @@ pub(crate) use instance::{Instance, LEADER_LEASE};
 use members::KnownMembers;
 pub(crate) use members::is_in_best_log;
 
-const STORE_DIRECTORY: &str = "store";
+pub(crate) const STORE_DIRECTORY: &str = "store";
 /// Longer than an ordinary leader failover.
 const MAX_LEADERLESS_DURATION: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);

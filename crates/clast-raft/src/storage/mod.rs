@@ -24,7 +24,7 @@ pub(crate) use file::{
     add_missing_checksum, create_directory, move_directory, read_file, remove_file, write_file,
 };
 pub(crate) use log::LogStore;
-pub(crate) use scrub::{list_directory, verify_files};
+pub(crate) use scrub::{list_directory, measure_tables, verify_files};
 pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};
 pub(crate) use state::StateStore;
 pub(crate) use store::Store;

@@ -106,6 +106,30 @@ async fn damaged_files_are_kept_until_the_group_is_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_without_space_for_a_second_copy_gives_up_its_seat() {
+    let mut cluster = Cluster::new(12);
+    cluster.timing.voter_replacement_delay = std::time::Duration::from_secs(5);
+    cluster = cluster.bootstrap().await;
+    let (_, voters) = cluster
+        .wait_for_voters(CATALOG, |voters| voters.len() == VOTER_COUNT)
+        .await;
+    let node = voters[VOTER_COUNT - 1];
+    let replica = cluster.find_replica(node, CATALOG);
+    cluster.stop_nodes([node]).await;
+    damage_journal(&replica);
+    let sparse_table = File::create(replica.join("store/keyspaces/2/tables/99")).unwrap();
+    sparse_table.set_len(15 << 40).unwrap();
+    cluster.start_nodes([node]).await;
+    cluster
+        .wait_for_voters(CATALOG, |voters| !voters.contains(&node))
+        .await;
+    wait_until("the damaged replica is deleted", async || {
+        cluster.list_damaged_replicas(node).is_empty().then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cold_start_with_a_damaged_majority_waits_for_a_log_with_every_commit() {
     let mut cluster = Cluster::new(VOTER_COUNT);
     cluster.activate_format();

@@ -54,6 +54,15 @@ pub(crate) fn verify_files(directory: &Path, throttle: Throttle) -> Result<(), S
         .try_for_each(|keyspace| tables::verify_tables(keyspace, throttle))
 }
 
+/// Returns the bytes in those table files of the closed store in `directory` that can be listed.
+pub(crate) fn measure_tables(directory: &Path) -> u64 {
+    let list_paths = |path: PathBuf| list_directory(&path).unwrap_or_default();
+    (list_paths(directory.join(tables::KEYSPACES_DIRECTORY)).iter())
+        .flat_map(|keyspace| list_paths(keyspace.join("tables")))
+        .filter_map(|table| Some(table.metadata().ok()?.len()))
+        .sum()
+}
+
 /// Lists the entries of `directory`, which has none if it does not exist.
 pub(crate) fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     let paths = std::fs::read_dir(directory)
