@@ -18,7 +18,7 @@ from support.waveforms import generate_samples
 FILE_COUNT = 10
 RECORD_COUNT = 1000
 # The availability service prints microseconds.
-TIME_TOLERANCE = 1000
+TIME_TOLERANCE = 501
 
 
 @pytest.fixture(scope="module")
@@ -76,7 +76,7 @@ def test_records_are_found_and_parsed_as_by_libmseed(shared_archive, store_files
     for (codes, start, end, quality, rate), record in zip(spans, expected, strict=True):
         assert quality == "DRDQM"[min(record.pubversion, 4)], codes
         assert rate == pytest.approx(record.samprate, rel=1e-12, abs=0), codes
-        assert abs(start - record.starttime) <= TIME_TOLERANCE / 2, codes
+        assert abs(start - record.starttime) < TIME_TOLERANCE, codes
         rounding_error = (end - start) * 1e-15
         if record.endtime != NSTERROR:
             assert abs(end - record.endtime) <= TIME_TOLERANCE + rounding_error, codes

@@ -393,6 +393,10 @@ async fn group_of_a_down_site_is_spread_over_the_other_sites() {
 async fn a_failed_manifest_copy_is_stored_without_another_request() {
     let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
     let [client, _] = prepare_clients(&cluster).await;
+    let sum_lengths = async || -> u64 {
+        let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+        volumes.iter().map(|volume| volume.committed_length).sum()
+    };
     let gateways = ["gateway-0", "gateway-1"];
     for gateway in gateways {
         cluster.set_fault(gateway, "fail_manifest_copy", true);
@@ -409,8 +413,11 @@ async fn a_failed_manifest_copy_is_stored_without_another_request() {
     let key = index.to_string();
     let read_object = async || client.get_object(BUCKET, &key).await.map(drop);
     assert_status(read_object().await, StatusCode::NOT_FOUND);
+    let length = sum_lengths().await;
     for gateway in gateways {
         cluster.clear_fault(gateway, "fail_manifest_copy");
     }
     wait_until("the key is published", async || read_object().await.is_ok()).await;
+    assert!(sum_lengths().await > length, "no copy was committed");
+    assert_content(&client, &key, &Bytes::new()).await;
 }
