@@ -56,12 +56,3 @@ sixth is the first item below.
   it does on a full disk. That read comes from the page cache, which rot does not reach, so unfinished tables are now spared.
 - It read a copy before writing it, and asked for a report after killing every gateway. Both failed on 0.2.0 for the wrong
   reason, which only the history showed.
-
-## Open
-
-Both follow from reading the code; no run has shown them.
-
-- If a disaster interrupts a release, and the absent holders never return, the range can stay undecided. No key is affected, but
-  the verdict stays "unreadable". The harness would report `NoRecovery`.
-- A stale survivor can name files that were moved since. They are retained like the files of placeholders, but cannot be told from
-  files on an unmounted disk.

@@ -1,46 +1,20 @@
-# Volumes that a recovery cannot read
+# Volumes that stay unreconciled
 
-## The problem
+## Problem
 
-A recovery only sealed a volume whose reachable files lacked rank. Its entry kept the survivor's stale length, so when
-the holders returned, a gateway reopened it and truncated acknowledged data. A script with 6 of 9 holders down showed that.
-The same mistake, taking an absent file for an empty one, was in three more places: an undecodable range was released, an
-undecodable tail was truncated, and a volume whose entry had length 0 was not even reported.
+Three fault schedules ended with the verdict "unreadable" after a recovery, although every node was up. The causes were inferred
+from their volume tables and logs.
 
-The options were compared by reasoning, not by measurement.
-
-## The rule
-
-A slot without a reachable file may hold any record. A range is given up only if it could not be decoded even then, and
-no manifest refers to it. Until that is settled for every offset, including those beyond the longest file, the volume is
-*unreconciled*. The price is that a volume which was open when some of its holders were destroyed may never be reopened.
-
-## The mark
-
-| Option | Verdict |
+| Seed | Cause |
 |---|---|
-| A field of the entry | The clearest, but a cluster that loses its quorum before format 2 is active cannot activate it, and could not be recovered |
-| Leave the volume out of the table | Nothing would touch its files, but status would call the data safe and its holders empty |
-| Give every slot a placeholder | Repair would replace the placeholders, and the mark with them |
-| A reserved write epoch, a multiple of 4,096 | Chosen. The existing `RestoreVolume` can issue one |
+| 332 | Repair retained the files of placeholder holders, as in [seed 117](aimed-faults.md) |
+| 318 | A volume was open during one disaster, and a holder was then wiped, so it stayed unreconciled. A second recovery lost its releases. Nothing was released in an unreconciled volume, and its holes blocked the release in nine others |
+| 334 | Both. In the volume that two recoveries left unreconciled, repairs had also replaced so many original files that the holes never counted as irrecoverable |
 
-The write epoch has a second benefit. Repair goes on, and its new files lack whatever was undecodable. Their headers carry
-the reserved epoch, so even a later recovery with no metadata knows that they are no evidence against a record.
+## Decisions
 
-The first version still collected files that a repair had superseded. In a test, repair replaced six returned files before
-the gateway had audited them, too few witnesses were left, and the mark stayed forever. No file is collected now.
-
-## The return
-
-Asking the operator to run the recovery again would close the groups and suspend every key a second time, and nobody would
-know when to do it. A gateway repeats the steps for one volume instead, with the same code, when a node's entry changes.
-
-A returned volume may have a tag key that the recovery lost. Restoring that rotation would invalidate every volume created
-since, so the gateway rotates forward instead, and a later recovery restores a key only if no later volume has an older one.
-
-## Placeholders
-
-An unknown holder is a removed node named after its site and slot. It was retired after the repair, and a second recovery
-found its name and used its ID without its entry: one such slot made every repair of the volume fail, and two in a group
-made the recovery fail. Format 2 brings the entry back, and tolerates entries that name a retired holder. Format 1 must
-apply commands as before, so there the recovery names a spare registered node, on which the slot is simply lost.
+| Question | Chosen | Rejected |
+|---|---|---|
+| Lost releases | A gateway repeats them in the unreconciled volume, if more files than the tolerance have the hole and nothing refers to it. It sends no deallocation | Lifting the mark would also truncate a tail that a returning file could complete |
+| A retained file that its node does not list | It is no source where most other slots have a hole. One that is listed and fails its audit still is | Always ignoring it would release the records on disks that are only unmounted |
+| Destroyed holders | `clast volume finalize` | After a recovery without survivors, the node table lacks the absent holders, so "every node is up" proves nothing. `clast cluster remove` cannot name such a node, and refuses a known one while a range needs it. A timeout would discard data that can return |

@@ -85,8 +85,8 @@ pub enum StartError {
 pub struct Gateway {
     pub(crate) context: Arc<Context>,
     pub(crate) activity: ActivityLog,
-    reader: Reader,
-    objects: Objects,
+    pub(crate) reader: Reader,
+    pub(crate) objects: Objects,
     pub(crate) index_sections: SectionCache,
     pub(crate) query_admission: QueryAdmission,
     _session_lock: Option<SessionLock>,
@@ -156,9 +156,9 @@ impl UnregisteredGateway {
         crate::integrity::spawn(&context);
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());
-        crate::recovery::spawn_reconciler(&context, reader.clone());
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
+        crate::recovery::spawn_reconciler(&context, reader.clone(), objects.clone());
         crate::repair::spawn_range_releaser(&context, objects.clone());
         Ok(Arc::new(Gateway {
             activity: ActivityLog::spawn(&context, reader.clone()),

@@ -1,11 +1,22 @@
-//! Volume reports.
+//! Volume reports, and the finalization of an unreconciled volume.
 
+use clast_gateway::recovery::FinalizationError;
 use clast_gateway::status::VolumeReport;
 use clast_planner::VolumeId;
-use s3s::{HttpResponse, S3Result, s3_error};
+use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};
-use crate::s3::error::MapS3Error;
+use crate::s3::error::{MapS3Error, ToErrorCode};
+
+impl ToErrorCode for FinalizationError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::Unconfirmed(_) => S3ErrorCode::InvalidRequest,
+            Self::UnlistedNode(_) | Self::UnreadRange(_) => S3ErrorCode::ServiceUnavailable,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
 
 pub(super) async fn list_volumes(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     encode_report(&request.gateway.list_volumes().await.map_s3_error()?)
@@ -16,6 +27,16 @@ pub(super) async fn describe_volume(
     id: &str,
 ) -> S3Result<HttpResponse> {
     encode_report(&require_volume(request, id).await?)
+}
+
+pub(super) async fn finalize_volume(
+    request: &AdminRequest<'_>,
+    id: &str,
+) -> S3Result<HttpResponse> {
+    let volume = VolumeId(parse_volume_id(id)?);
+    let result = (request.gateway).finalize_volume(volume, request.parse_command()?);
+    result.await.map_s3_error()?;
+    describe_volume(request, id).await
 }
 
 pub(super) fn parse_volume_id(text: &str) -> S3Result<u64> {

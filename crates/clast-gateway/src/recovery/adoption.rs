@@ -9,7 +9,7 @@ use std::sync::Arc;
 use clast_metadata::{
     ClusterView, FileName, MetadataError, OPEN_SHARD_EPOCH, Rejection, UpdateSecurity,
 };
-use clast_planner::Volume;
+use clast_planner::{Membership, RangeSet, Topology, Volume};
 use clast_raft::GroupId;
 
 use super::catalog::Rebuild;
@@ -18,45 +18,100 @@ use super::runs::list_committed_runs;
 use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::{Losses, RecoveryReport};
 use crate::context::Context;
+use crate::object::{ObjectError, Objects};
 use crate::read::Reader;
+use crate::repair::prepare_release;
 
 /// Makes the records in the files of `evidence` readable, with their keys.
 pub(super) async fn adopt_files(
     context: &Context,
     reader: &Reader,
+    objects: &Objects,
     evidence: &Evidence,
-) -> Result<(), MetadataError> {
+) -> Result<(), ObjectError> {
     let Some(reconciled) = commit_entry(context, evidence).await? else {
         return Ok(());
     };
-    let (id, volume) = (evidence.id, reconciled.volume);
-    let view = context.cluster.refresh().await?;
-    if reconciled.is_decodable {
-        let undecodable = reconciled.holes.undecodable.clone();
-        let (losses, key_id) = restore_keys(context, reader, &volume, reconciled.holes).await?;
-        for name in &losses.conflicting_objects {
-            tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
-        }
-        // Unless the key is replaced, the volume would be reopened with the one in the table.
-        if key_id > view.security().get_tag_key_id(id) {
-            (context
-                .metadata
-                .update_security(UpdateSecurity::RotateTagKey(key_id)))
-            .await?;
-        }
-        // Outside the holes, a read may succeed next time.
-        let mut unread_ranges = losses.unreadable_ranges.iter();
-        if unread_ranges.any(|range| !undecodable.overlaps(&(range.start..range.end)))
-            || !losses.unindexed_objects.is_empty()
-            || !losses.unreadable_objects.is_empty()
-        {
-            return Ok(());
+    let losses = scan_entry(context, reader, &reconciled).await?;
+    if has_unread_range(&reconciled, &losses) {
+        return Ok(());
+    }
+    if reconciled.is_provisional
+        || !losses.unindexed_objects.is_empty()
+        || !losses.unreadable_objects.is_empty()
+    {
+        let view = context.cluster.get_view();
+        let ranges = find_lost_releases(view.topology(), evidence, &reconciled, &losses);
+        return repeat_releases(context, objects, &reconciled.volume, ranges).await;
+    }
+    Ok(lift_mark(context, &reconciled.volume).await?)
+}
+
+/// Restores the keys and the tag key of a committed entry, and returns what is still missing.
+pub(super) async fn scan_entry(
+    context: &Context,
+    reader: &Reader,
+    reconciled: &Reconciled,
+) -> Result<Losses, MetadataError> {
+    let (id, view) = (reconciled.volume.id, context.cluster.refresh().await?);
+    if !reconciled.is_decodable {
+        return Ok(Losses::default());
+    }
+    let holes = reconciled.holes.clone();
+    let (losses, key_id) = restore_keys(context, reader, &reconciled.volume, holes).await?;
+    for name in &losses.conflicting_objects {
+        tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
+    }
+    // Unless the key is replaced, the volume would be reopened with the one in the table.
+    if key_id > view.security().get_tag_key_id(id) {
+        let rotation = UpdateSecurity::RotateTagKey(key_id);
+        context.metadata.update_security(rotation).await?;
+    }
+    Ok(losses)
+}
+
+/// Returns whether a read failed outside the holes, where it may succeed next time.
+pub(super) fn has_unread_range(reconciled: &Reconciled, losses: &Losses) -> bool {
+    let holes = &reconciled.holes.undecodable;
+    (losses.unreadable_ranges.iter()).any(|range| !holes.overlaps(&(range.start..range.end)))
+}
+
+/// Returns the holes that no returning file can fill. If every node has listed its files, it adds
+/// those that only a release explains, except for manifest copies, which are never released.
+fn find_lost_releases(
+    topology: &Topology,
+    evidence: &Evidence,
+    reconciled: &Reconciled,
+    losses: &Losses,
+) -> RangeSet {
+    let is_listing_complete = topology.nodes().all(|node| {
+        node.membership == Membership::Removed || evidence.listed_nodes.contains(&node.id)
+    });
+    let mut ranges = RangeSet::default();
+    if reconciled.is_decodable && is_listing_complete {
+        ranges = reconciled.explained_holes.clone();
+        for copy in &losses.unreadable_ranges {
+            ranges.remove(copy.start..copy.end);
         }
     }
-    if !reconciled.is_provisional {
-        let volume = lift_mark(context, &volume).await?;
-        fence_holders(context, view.topology(), &volume).await;
-        tracing::info!(volume = %id, length = volume.committed_length, "reconciled a volume");
+    ranges.extend(reconciled.holes.releasable.iter());
+    ranges
+}
+
+/// Releases the part of `ranges` to which no file refers. The volume keeps its mark.
+async fn repeat_releases(
+    context: &Context,
+    objects: &Objects,
+    scanned: &Volume,
+    mut ranges: RangeSet,
+) -> Result<(), ObjectError> {
+    if !ranges.is_empty() {
+        ranges = prepare_release(context, objects, scanned.id, ranges).await?;
+    }
+    if !ranges.is_empty() {
+        update_entry(context, scanned, &ranges, true).await?;
+        let byte_count = ranges.total_length();
+        tracing::info!(volume = %scanned.id, byte_count, "repeated the releases of a lost history");
     }
     Ok(())
 }
@@ -94,7 +149,7 @@ async fn restore_keys(
 }
 
 /// Commits the entry that `evidence` gives, still marked as unreconciled.
-async fn commit_entry(
+pub(super) async fn commit_entry(
     context: &Context,
     evidence: &Evidence,
 ) -> Result<Option<Reconciled>, MetadataError> {
@@ -158,16 +213,34 @@ fn has_same_content(left: &Volume, right: &Volume) -> bool {
         == (&right.slots, &right.matrix, list_committed_runs(right))
 }
 
-/// Makes the volume an ordinary one, with whatever repairs have changed since it was `scanned`.
-async fn lift_mark(context: &Context, scanned: &Volume) -> Result<Volume, MetadataError> {
+/// Makes the volume that was `scanned` an ordinary one.
+pub(super) async fn lift_mark(context: &Context, scanned: &Volume) -> Result<(), MetadataError> {
+    let volume = update_entry(context, scanned, &RangeSet::default(), false).await?;
+    fence_holders(context, context.cluster.get_view().topology(), &volume).await;
+    tracing::info!(volume = %volume.id, length = volume.committed_length, "reconciled a volume");
+    Ok(())
+}
+
+/// Adds `released` to the entry and sets its mark. Keeps what repairs changed since it was `scanned`.
+async fn update_entry(
+    context: &Context,
+    scanned: &Volume,
+    released: &RangeSet,
+    is_unreconciled: bool,
+) -> Result<Volume, MetadataError> {
     loop {
-        let volume = context.metadata.get_volume(scanned.id).await?;
+        let mut volume = context.metadata.get_volume(scanned.id).await?;
         if volume.write_epochs != scanned.write_epochs {
             return Err(Rejection::Conflict.into());
         }
+        volume.released.extend(released.iter());
+        for slot in &mut volume.slots {
+            slot.damaged = slot.damaged.difference(released);
+        }
+        volume.prune_retained_files();
         match context
             .metadata
-            .reconcile_volume(Some(volume.epoch), volume, false)
+            .reconcile_volume(Some(volume.epoch), volume, is_unreconciled)
             .await
         {
             Err(MetadataError::Rejected(Rejection::Conflict)) => {}

@@ -17,6 +17,9 @@ pub(super) struct SlotCoverage {
     pub present: RangeSet,
     /// The ranges for which the entry retains a file that is unreachable.
     pub retained: RangeSet,
+    /// Those for which it retains a file that its node did not list. A stale entry names such files,
+    /// but they may also be on an unmounted disk.
+    pub unlisted: RangeSet,
     /// Below this offset, no unreachable file of the slot has any other record.
     /// `None` if no file bears witness to the volume's length.
     pub witnessed_length: Option<u64>,
@@ -28,6 +31,8 @@ pub(super) struct Coverage {
     pub decodable: RangeSet,
     /// Undecodable, and missing from so few slots that no release explains it.
     pub unexplained: RangeSet,
+    /// Undecodable, and missing from the inside of more files than the tolerance, as after a release.
+    pub explained: RangeSet,
     /// Undecodable, even if every unreachable file returns.
     pub irrecoverable: RangeSet,
     /// The end of the last undecodable record that most files have.
@@ -50,7 +55,7 @@ pub(super) fn may_be_committed(profile: Profile, missing_count: usize, file_coun
 impl Coverage {
     pub(super) fn new(profile: Profile, matrix: &Matrix, slots: &[SlotCoverage]) -> Self {
         let ranges = (slots.iter())
-            .flat_map(|slot| [&slot.chosen, &slot.present, &slot.retained])
+            .flat_map(|slot| [&slot.chosen, &slot.present, &slot.retained, &slot.unlisted])
             .flat_map(RangeSet::iter);
         let mut boundaries = BTreeSet::from([0, u64::MAX]);
         boundaries.extend(ranges.flat_map(|range| [range.start, range.end]));
@@ -79,10 +84,18 @@ impl Coverage {
             return self.decodable.insert(range);
         }
         let is_present = |slot: &SlotCoverage| slot.present.contains(start);
-        let is_missing = |slot: &SlotCoverage| {
+        let is_absent = |slot: &SlotCoverage| {
             !is_present(slot) && !slot.retained.contains(start) && slot.witnessed_length.is_some()
         };
         let present_count = slots.iter().filter(|slot| is_present(slot)).count();
+        // An unlisted file is taken to have the record, unless most of the other slots have a hole.
+        let other_holes = slots.iter().filter(|slot| {
+            is_absent(slot) && !slot.unlisted.contains(start) && slot.witnessed_length >= Some(end)
+        });
+        let is_probably_released = other_holes.count() > present_count;
+        let is_missing = |slot: &SlotCoverage| {
+            is_absent(slot) && (is_probably_released || !slot.unlisted.contains(start))
+        };
         let missing_count = slots.iter().filter(|slot| is_missing(slot)).count();
         let is_unexplained = missing_count <= profile.tolerance();
         if may_be_committed(profile, missing_count, missing_count + present_count) {
@@ -91,9 +104,13 @@ impl Coverage {
         if is_unexplained || (present_count > 0 && can_decode(&|slot| !is_missing(slot))) {
             self.possible_length = end;
         }
+        let has_hole = |slot: &SlotCoverage| is_missing(slot) && slot.witnessed_length >= Some(end);
+        if slots.iter().filter(|slot| has_hole(slot)).count() > profile.tolerance() {
+            self.explained.insert(range.clone());
+        }
         if is_unexplained {
             self.unexplained.insert(range);
-        } else if !can_decode(&|slot| !is_missing(slot) || slot.witnessed_length < Some(end)) {
+        } else if !can_decode(&|slot| !has_hole(slot)) {
             self.irrecoverable.insert(range);
         }
     }

@@ -11,10 +11,12 @@
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
 //! | `objects` | Checks every manifest against the volume table |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
+//! | `finalization` | Ends the wait for those files at the operator's request |
 
 mod adoption;
 mod catalog;
 mod coverage;
+mod finalization;
 mod holders;
 mod manifests;
 mod matrix;
@@ -39,6 +41,7 @@ pub use clast_raft::{GroupAssessment, QuorumState};
 use clast_rpc::{Client, FormatVersion, GatewayKeys};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::finalization::{FinalizationError, FinalizationRequest};
 pub(crate) use self::reconciler::{describe_unreconciled_volumes, spawn_reconciler};
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 use crate::context::{Context, get_peer};

@@ -48,6 +48,8 @@ pub(super) struct Evidence {
     pub files: Vec<VerifiedFile>,
     /// The nodes that listed their files.
     pub listed_nodes: Arc<BTreeSet<NodeId>>,
+    /// The files that they listed, including those whose audit failed.
+    pub listed_files: BTreeSet<SlotFileId>,
 }
 
 pub(super) struct Reconciled {
@@ -55,6 +57,8 @@ pub(super) struct Reconciled {
     pub holes: Holes,
     /// The holes that no release explains.
     pub unexplained_holes: RangeSet,
+    /// The holes that more files lack than failures can explain.
+    pub explained_holes: RangeSet,
     /// Whether any record can be decoded.
     pub is_decodable: bool,
     /// Whether unreachable files could make more records decodable.
@@ -62,7 +66,7 @@ pub(super) struct Reconciled {
 }
 
 /// The committed ranges of a volume that cannot be decoded.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Holes {
     pub undecodable: RangeSet,
     /// Those that no returning file can make decodable, as a release in the lost history leaves them.
@@ -117,6 +121,7 @@ impl Evidence {
         Some(Reconciled {
             volume,
             unexplained_holes: undecodable.intersection(&coverage.unexplained),
+            explained_holes: undecodable.intersection(&coverage.explained),
             is_decodable: !coverage.decodable.is_empty(),
             is_provisional: coverage.possible_length > length || releasable != undecodable,
             holes: Holes {
@@ -216,9 +221,14 @@ impl Evidence {
         }
         let retained_files = self.iter_unreachable_retained_files();
         for file in retained_files.filter(|file| !self.has_original_file(file)) {
-            slots[file.slot.as_usize()]
-                .retained
-                .extend(file.ranges.iter());
+            let slot = &mut slots[file.slot.as_usize()];
+            if self.listed_nodes.contains(&file.node)
+                && !self.listed_files.contains(&file.get_id(self.id))
+            {
+                slot.unlisted.extend(file.ranges.iter());
+            } else {
+                slot.retained.extend(file.ranges.iter());
+            }
         }
         slots
     }

@@ -18,6 +18,7 @@ use super::adoption::adopt_files;
 use super::slot_files::{collect_evidence, get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use crate::context::{Context, is_assigned};
+use crate::object::Objects;
 use crate::read::Reader;
 use crate::status::format_names;
 
@@ -28,10 +29,11 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(7 * 24);
 
 /// Starts the background task.
-pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader) {
+pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader, objects: Objects) {
     let mut reconciler = Reconciler {
         context: context.clone(),
         reader,
+        objects,
         view: Arc::default(),
         node_revisions: BTreeMap::new(),
         candidates: BTreeMap::new(),
@@ -54,13 +56,15 @@ pub(crate) fn describe_unreconciled_volumes(_: &Context, view: &ClusterView) -> 
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(
         "Slot files that a recovery could not reach may hold more of these volumes: {ids}. Start \
-         any node that still has its disks from before the recovery."
+         any node that still has its disks from before the recovery. If none can return, run \
+         `clast volume finalize ID`."
     ))
 }
 
 struct Reconciler {
     context: Arc<Context>,
     reader: Reader,
+    objects: Objects,
     view: Arc<ClusterView>,
     /// The revision of each node's entry when its files were last listed. A restart raises it.
     node_revisions: BTreeMap<NodeId, u64>,
@@ -124,6 +128,16 @@ impl Reconciler {
         let listing = list_slot_files(&context, nodes.clone(), &is_selected).await;
         nodes.retain(|node| listing.nodes.contains(&node.id));
         (self.node_revisions).extend(nodes.iter().map(|node| (node.id, node.revision)));
+        // A node that returns without a file can decide a hole too.
+        for (&id, candidate) in self.candidates.iter_mut().filter(|_| !nodes.is_empty()) {
+            let mut slots = view
+                .get_volume(id)
+                .into_iter()
+                .flat_map(|volume| &volume.slots);
+            if slots.any(|slot| !slot.damaged.is_empty()) {
+                candidate.retry = None;
+            }
+        }
         for (id, headers) in listing.headers {
             self.candidates.entry(id).or_default().add_files(&headers);
         }
@@ -131,6 +145,7 @@ impl Reconciler {
 
     async fn reconcile_due_volumes(&mut self) {
         let (context, reader, view) = (&self.context, &self.reader, &self.view);
+        let objects = &self.objects;
         let due_ids = BTreeSet::from_iter(self.candidates.iter().filter_map(|(&id, candidate)| {
             (candidate
                 .retry
@@ -150,7 +165,7 @@ impl Reconciler {
                     candidate.add_files(&headers);
                     let evidence =
                         collect_evidence(context, view, id, &headers, listed_nodes).await;
-                    if let Err(error) = adopt_files(context, reader, &evidence).await {
+                    if let Err(error) = adopt_files(context, reader, objects, &evidence).await {
                         tracing::warn!(volume = %id, %error, "reconciliation will be retried");
                     }
                     candidate.schedule_retry();

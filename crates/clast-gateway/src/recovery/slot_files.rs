@@ -111,6 +111,7 @@ pub(super) async fn collect_evidence(
         template_matrix: view.template_matrix().cloned(),
         files,
         listed_nodes: listed_nodes.clone(),
+        listed_files: headers.iter().map(|(_, header)| header.slot_file).collect(),
     }
 }
 

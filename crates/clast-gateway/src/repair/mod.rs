@@ -47,7 +47,7 @@ use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
 use clast_rpc::FormatVersion;
 
-pub(crate) use self::unreferenced::spawn_range_releaser;
+pub(crate) use self::unreferenced::{prepare_release, spawn_range_releaser};
 use crate::context::{Context, is_assigned, wait_for_view};
 
 /// Why the repair of a volume did not commit.

@@ -33,6 +33,51 @@ pub(crate) fn spawn_range_releaser(context: &Arc<Context>, objects: Objects) {
     context.spawn(releaser.run_passes());
 }
 
+/// Returns the part of the undecodable `ranges` to which no file refers, after storing the manifest
+/// copies that the catalog records there again.
+pub(crate) async fn prepare_release(
+    context: &Context,
+    objects: &Objects,
+    volume: VolumeId,
+    ranges: RangeSet,
+) -> Result<RangeSet, ObjectError> {
+    let mut search = ReferenceSearch {
+        context,
+        volume,
+        ranges,
+        referring_keys: BTreeSet::new(),
+    };
+    search.remove_referenced_ranges().await?;
+    replace_manifest_copies(context, objects, volume, &search.ranges).await?;
+    Ok(search.ranges)
+}
+
+async fn replace_manifest_copies(
+    context: &Context,
+    objects: &Objects,
+    volume: VolumeId,
+    ranges: &RangeSet,
+) -> Result<(), ObjectError> {
+    let metadata = &context.metadata;
+    for shard in 0..metadata.raft().get_catalog_shard_count() {
+        for mut range in ranges.iter() {
+            while !range.is_empty() {
+                let copies = metadata
+                    .list_volume_copies(shard, volume, range.clone())
+                    .await?;
+                range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
+                let replace_copy =
+                    |(offset, name)| objects.replace_manifest_copy(name, volume, offset);
+                stream::iter(copies)
+                    .map(Ok)
+                    .try_for_each_concurrent(MAX_CONCURRENT_LOOKUP_COUNT, replace_copy)
+                    .await?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether an unreconciled volume has an undecodable range. The catalog then lacks the keys
 /// whose manifest copies are there, and their chunks can be in any volume.
 async fn may_lack_keys(profile: Profile, view: &ClusterView) -> bool {
@@ -127,7 +172,7 @@ impl RangeReleaser {
         } else {
             &undecodable
         };
-        self.replace_manifest_copies(volume.id, copy_ranges).await?;
+        replace_manifest_copies(&self.context, &self.objects, volume.id, copy_ranges).await?;
         if may_release && !search.ranges.is_empty() {
             let (metadata, byte_count) = (&self.context.metadata, search.ranges.total_length());
             metadata
@@ -145,31 +190,6 @@ impl RangeReleaser {
             }
         }
         Ok(search.referring_keys)
-    }
-
-    async fn replace_manifest_copies(
-        &self,
-        volume: VolumeId,
-        ranges: &RangeSet,
-    ) -> Result<(), ObjectError> {
-        let metadata = &self.context.metadata;
-        for shard in 0..metadata.raft().get_catalog_shard_count() {
-            for mut range in ranges.iter() {
-                while !range.is_empty() {
-                    let copies = metadata
-                        .list_volume_copies(shard, volume, range.clone())
-                        .await?;
-                    range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
-                    let replace_copy =
-                        |(offset, name)| self.objects.replace_manifest_copy(name, volume, offset);
-                    stream::iter(copies)
-                        .map(Ok)
-                        .try_for_each_concurrent(MAX_CONCURRENT_LOOKUP_COUNT, replace_copy)
-                        .await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Restores the key `name` if all its chunks in `ranges` have been uploaded again under another

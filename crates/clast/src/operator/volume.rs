@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use clap::Subcommand;
 use clast_gateway::membership::FileName;
+use clast_gateway::recovery::FinalizationRequest;
 use clast_gateway::status::{SlotStatus, VolumeReport};
 use futures::stream;
 
@@ -28,6 +29,16 @@ pub enum VolumeCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Stop waiting for the slot files of a volume that a recovery could not reach
+    Finalize {
+        /// Volume ID
+        id: u64,
+        /// Confirm that no missing slot file can return. What only they could restore is discarded
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
 }
 
 impl VolumeCommand {
@@ -35,6 +46,17 @@ impl VolumeCommand {
         match self {
             Self::List(report) => report.show_report::<Vec<VolumeReport>>("volumes").await,
             Self::Files { id, report } => list_files(id, &report).await,
+            Self::Finalize {
+                id,
+                accept_data_loss,
+                report,
+            } => {
+                let client = report.connection.create_client()?;
+                let request = FinalizationRequest { accept_data_loss };
+                let path = format!("volumes/{id}/finalize");
+                let volume: VolumeReport = client.post_command(&path, &request).await?;
+                report.output.print_report(&volume)
+            }
             Self::Show { id, report } => {
                 report
                     .show_report::<VolumeReport>(&format!("volumes/{id}"))

@@ -34,6 +34,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
         template_matrix: None,
         files: files.collect(),
         listed_nodes: Arc::new(entry.iter_nodes().collect()),
+        listed_files: BTreeSet::new(),
         entry: Some(Arc::new(entry)),
     }
 }
@@ -147,6 +148,7 @@ fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
             template_matrix: None,
             files,
             listed_nodes: Arc::default(),
+            listed_files: BTreeSet::new(),
             ..complete
         };
         let Reconciled {
@@ -176,6 +178,7 @@ fn superseded_files_that_fill_a_hole_are_retained_whether_reachable_or_not() {
         let mut superseded = evidence.files[index].clone();
         superseded.id.generation.0 += 20;
         superseded.runs = vec![(WriteEpoch(1), 0..70)];
+        evidence.listed_files.insert(superseded.id);
         evidence.files.push(superseded);
     }
     for (file_count, undecodable) in [(13, vec![]), (9, vec![(40, 60)])] {
@@ -204,5 +207,45 @@ fn hole_is_releasable_once_the_files_of_unknown_holders_have_returned() {
         let reconciled = evidence.reconcile_volume().unwrap();
         assert_eq!(reconciled.is_provisional, releasable.is_empty());
         assert_eq!(list_bounds(&reconciled.holes.releasable), releasable);
+    }
+}
+
+#[test]
+fn retained_file_counts_unless_its_node_lacks_it_and_most_other_slots_have_the_hole() {
+    let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
+    let files = Vec::from_iter((3..9).map(|slot| RetainedFile {
+        slot: SlotIndex(slot),
+        node: NodeId(20),
+        generation: Generation(20),
+        ranges: vec![(40, 60)].into(),
+    }));
+    let ids = BTreeSet::from_iter(files.iter().map(|file| file.get_id(evidence.id)));
+    Arc::make_mut(evidence.entry.as_mut().unwrap()).retained_files = files;
+    assert!(evidence.reconcile_volume().unwrap().is_provisional);
+    Arc::make_mut(&mut evidence.listed_nodes).insert(NodeId(20));
+    assert!(!evidence.reconcile_volume().unwrap().is_provisional);
+    // The node has the files, but their audits failed.
+    evidence.listed_files = ids;
+    assert!(evidence.reconcile_volume().unwrap().is_provisional);
+    // Its disk is unmounted, and most other slots have the record.
+    evidence.listed_files.clear();
+    for file in &mut evidence.files[..2] {
+        file.runs = vec![(WriteEpoch(1), 0..100)];
+    }
+    let reconciled = evidence.reconcile_volume().unwrap();
+    assert!(reconciled.is_provisional && reconciled.explained_holes.is_empty());
+}
+
+#[test]
+fn hole_is_explained_only_if_more_files_than_the_tolerance_extend_beyond_it() {
+    let mut evidence = create_evidence(&[(1, 0..150), (1, 200..300)]);
+    evidence.files[0].witnessed_length = Some(150);
+    for witness_count in (1..PROFILE.slot_count() - 1).rev() {
+        evidence.files[witness_count + 1].witnessed_length = None;
+        let holes = evidence.reconcile_volume().unwrap().explained_holes;
+        assert_eq!(
+            holes.covers(&(150..200)),
+            witness_count > PROFILE.tolerance()
+        );
     }
 }

@@ -54,8 +54,15 @@ async fn unreadable_volumes_return_with_their_keys_after_a_recovery_from_a_stale
     wait_until_adopted(&cluster, BUCKET, 0..34).await;
 }
 
-#[tokio::test]
-async fn released_range_is_confirmed_by_holders_that_return_after_their_replacement() {
+async fn wait_for_verdict(cluster: &TestCluster, safety: &str) {
+    wait_until(&format!("the verdict is {safety}"), async || {
+        cluster.get_report::<Value>("status", &[]).await["verdict"]["safety"] == safety
+    })
+    .await;
+}
+
+/// Recovers without five holders of a volume that has a released range, and returns those holders.
+async fn recover_without_holders_of_released_range() -> (TestCluster, [String; 5]) {
     let layout = ["--nodes=16", "--sites=4", "--volume-size=64MiB"];
     let cluster = start_cluster(&[OPTIONS, layout].concat()).await;
     cluster.disable_rebalancing();
@@ -82,21 +89,62 @@ async fn released_range_is_confirmed_by_holders_that_return_after_their_replacem
     let mut nodes = list_running_nodes(&cluster);
     nodes.retain(|node| !absent.contains(node));
     lose_metadata(&cluster, &["identity.toml", "history"]);
-    accept_data_loss(&cluster, &nodes).await;
+    let report = accept_data_loss(&cluster, &nodes).await;
+    let unreconciled_volumes = report["unreconciled_volumes"].as_array().unwrap();
+    assert!(unreconciled_volumes.contains(&stat["volumes"][0]));
     cluster.run_dev("start", &["gateway-0"]);
     wait_until("the slots are replaced", async || {
         let slots = fetch_volume().await.slots;
         slots.iter().all(|slot| nodes.contains(&slot.node))
     })
     .await;
-    assert!(fetch_volume().await.is_unreconciled);
+    (cluster, absent)
+}
 
+#[tokio::test]
+async fn released_range_is_confirmed_by_holders_that_return_after_their_replacement() {
+    let (cluster, absent) = recover_without_holders_of_released_range().await;
     cluster.run_dev("start", &absent);
-    wait_until("the verdict is safe", async || {
-        cluster.get_report::<Value>("status", &[]).await["verdict"]["safety"] == "safe"
-    })
-    .await;
+    wait_for_verdict(&cluster, "safe").await;
     verify_objects(&cluster, BUCKET, 0..5).await;
+}
+
+#[tokio::test]
+async fn release_is_repeated_although_the_absent_holders_return_empty() {
+    let (cluster, absent) = recover_without_holders_of_released_range().await;
+    rename_directories(&cluster, &absent, "volumes", "destroyed");
+    cluster.run_dev("start", &absent);
+    wait_for_verdict(&cluster, "safe").await;
+    verify_objects(&cluster, BUCKET, 0..5).await;
+}
+
+#[tokio::test]
+async fn finalizing_the_volumes_of_destroyed_holders_makes_the_cluster_safe() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let nodes = list_running_nodes(&cluster);
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    rename_directories(&cluster, &nodes[3..], "volumes", "destroyed");
+    let report = accept_data_loss(&cluster, &nodes).await;
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_for_verdict(&cluster, "unreadable").await;
+
+    for id in report["unreconciled_volumes"].as_array().unwrap() {
+        let command = [
+            "volume",
+            "finalize",
+            &id.to_string(),
+            "--json",
+            "--accept-data-loss",
+        ];
+        let refusal = String::from_utf8(cluster.try_command(&command[..4]).stderr).unwrap();
+        assert!(refusal.contains("add --accept-data-loss"), "{refusal}");
+        let volume: VolumeReport = serde_json::from_str(&cluster.run_command(&command)).unwrap();
+        assert!(!volume.is_unreconciled);
+    }
+    wait_for_verdict(&cluster, "safe").await;
+    cluster.run_command(&["bucket", "create", BUCKET]);
+    put_objects(&cluster, BUCKET, 0..4).await;
+    wait_until_adopted(&cluster, BUCKET, 0..4).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,82 @@
+//! Ends the wait for the missing slot files of an unreconciled volume, at the operator's request.
+//!
+//! No process can decide that: a recovery may not know the absent holders, and an unmounted disk
+//! looks like a replaced one.
+
+use std::sync::Arc;
+
+use clast_metadata::MetadataError;
+use clast_planner::VolumeId;
+use serde::{Deserialize, Serialize};
+
+use super::adoption::{commit_entry, has_unread_range, lift_mark, scan_entry};
+use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
+use crate::Gateway;
+
+/// A request to make an unreconciled volume an ordinary one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FinalizationRequest {
+    /// Confirms that no missing slot file of the volume can return.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+/// Why a volume is still unreconciled.
+#[derive(Debug, thiserror::Error)]
+pub enum FinalizationError {
+    /// The request lacks `accept_data_loss`.
+    #[error(
+        "finalizing volume {0} permanently discards whatever only its missing slot files could restore; add --accept-data-loss if no node or disk from before the recovery can return"
+    )]
+    Unconfirmed(VolumeId),
+    /// A node that is up may have more files.
+    #[error("node {0} is up but did not list its slot files; try again")]
+    UnlistedNode(String),
+    /// Manifest copies may have been missed.
+    #[error("a decodable range of volume {0} could not be read; try again")]
+    UnreadRange(VolumeId),
+    /// A Raft group did not answer.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+impl Gateway {
+    /// Adopts the reachable files of volume `id` with their keys, and makes it an ordinary volume.
+    /// Does nothing unless it is unreconciled.
+    pub async fn finalize_volume(
+        &self,
+        id: VolumeId,
+        request: FinalizationRequest,
+    ) -> Result<(), FinalizationError> {
+        let context = &self.context;
+        let view = context.cluster.refresh().await?;
+        if !view
+            .get_volume(id)
+            .is_some_and(|volume| volume.is_unreconciled())
+        {
+            return Ok(());
+        }
+        if !request.accept_data_loss {
+            return Err(FinalizationError::Unconfirmed(id));
+        }
+        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+        let mut listing = list_slot_files(context, nodes.clone(), &|other| other == id).await;
+        if let Some(node) = nodes.iter().find(|node| !listing.nodes.contains(&node.id)) {
+            return Err(FinalizationError::UnlistedNode(node.name.clone()));
+        }
+        let headers = listing.headers.remove(&id).unwrap_or_default();
+        let evidence =
+            collect_evidence(context, &view, id, &headers, &Arc::new(listing.nodes)).await;
+        if let Some(reconciled) = commit_entry(context, &evidence).await? {
+            let losses = scan_entry(context, &self.reader, &reconciled).await?;
+            if has_unread_range(&reconciled, &losses) {
+                return Err(FinalizationError::UnreadRange(id));
+            }
+            lift_mark(context, &reconciled.volume).await?;
+            tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
+            context.cluster.refresh().await?;
+        }
+        Ok(())
+    }
+}
