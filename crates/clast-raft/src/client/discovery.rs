@@ -52,7 +52,7 @@ struct Route {
     /// The history of the last leader found or, once that is pinned, of the first.
     history: Option<BootstrapId>,
     voters: Vec<Member>,
-    /// The name of the last confirmed leader, and the time of its last claim.
+    /// The name of the last confirmed leader, and the time of that confirmation.
     confirmed_leader: Option<(String, Instant)>,
     /// A node that says that it leads. It is asked, but not trusted.
     hint: Option<Member>,
@@ -159,8 +159,8 @@ impl Discovery {
 
     /// Records that a gateway has made `voter` the only voter of `group`.
     pub(crate) fn add_voter(&self, group: GroupId, voter: Member) {
+        self.record_confirmation(group, &voter);
         let mut route = self.lock_route(group);
-        route.confirmed_leader = Some((voter.name.clone(), Instant::now()));
         route.hint = Some(voter.clone());
         route.searched_at = None;
         let voters = &mut route.voters;
@@ -223,8 +223,7 @@ impl Discovery {
         {
             route.history = Some(report.bootstrap_id);
         }
-        if let Some((leader, _)) = &found {
-            route.confirmed_leader = Some((leader.name.clone(), Instant::now()));
+        if found.is_some() {
             route.hint = None;
         }
         route.leader = found.map(|(leader, _)| Peer::new(leader.name, leader.address));
@@ -282,6 +281,10 @@ impl Discovery {
         names.chain([self.own_name.clone()]).collect()
     }
 
+    fn record_confirmation(&self, group: GroupId, leader: &Member) {
+        self.lock_route(group).confirmed_leader = Some((leader.name.clone(), Instant::now()));
+    }
+
     fn is_believed(&self, group: GroupId, name: &str) -> bool {
         name == self.own_name
             || (self.lock_route(group).confirmed_leader.as_ref()).is_some_and(|(leader, time)| {
@@ -291,16 +294,21 @@ impl Discovery {
 
     async fn search_leader(&self, group: GroupId) -> Option<(Member, ReplicaReport)> {
         let mut evidence = Evidence::new(self.list_trusted_names(group));
-        if let Some(leader) = self.follow_referrals(group, &mut evidence).await {
-            return Some(leader);
+        if let Some((leader, report)) = self.follow_referrals(group, &mut evidence).await {
+            // If a claim renewed its own confirmation, a removed leader would be believed forever.
+            if evidence.has_trusted_follower(&leader.name) {
+                self.record_confirmation(group, &leader);
+            }
+            return Some((leader, report));
         }
         // Every trusted voter may have been replaced or destroyed.
         let first_voter = self.peers.fences.get_first_voter(group);
-        evidence.find_claim(|name| {
+        let claim = evidence.find_claim(|name| {
             !evidence.has_trusted_instance(name)
                 && (evidence.list_followers(name).count() >= self.voter_count / 2
                     || first_voter.as_ref().is_some_and(|voter| voter.name == name))
-        })
+        });
+        claim.inspect(|(leader, _)| self.record_confirmation(group, leader))
     }
 
     async fn follow_referrals(
@@ -384,3 +392,6 @@ impl Discovery {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,34 @@
+//! The lifetime of a leader's confirmation.
+
+use clast_rpc::{Authority, Client, Role};
+
+use super::*;
+use crate::RaftClient;
+use crate::peers::tests::{create_leader_report, start_claimed_leader};
+
+#[tokio::test]
+async fn only_a_follower_renews_the_confirmation_of_a_leader() {
+    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let issue_bundle = |role, name| authority.issue(role, name, "site-0").unwrap();
+    let (gateway, group) = (issue_bundle(Role::Gateway, "gateway"), GroupId::Cluster);
+    let claimant =
+        start_claimed_leader(&issue_bundle(Role::Node, "node-0"), create_leader_report()).await;
+    for has_follower in [false, true] {
+        let mut report = create_leader_report();
+        let instance = report.instance.as_mut().unwrap();
+        instance.is_leader = false;
+        instance.leader = has_follower.then(|| claimant.clone());
+        let seed = start_claimed_leader(&issue_bundle(Role::Node, "node-1"), report).await;
+        let rpc = Client::new(&gateway, Default::default());
+        let discovery = RaftClient::new(rpc, &gateway, vec![seed.address], None).discovery;
+        discovery.add_voter(group, claimant.clone());
+        for expected in [true, has_follower, has_follower] {
+            if let Some((_, confirmed_at)) = &mut discovery.lock_route(group).confirmed_leader {
+                *confirmed_at -= CONFIRMATION_LIFETIME / 2;
+            }
+            discovery.lock_route(group).searched_at = None;
+            let leader = discovery.find_leader(group, Duration::ZERO).await;
+            assert_eq!(leader.is_some(), expected, "has_follower = {has_follower}");
+        }
+    }
+}
