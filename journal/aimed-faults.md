@@ -53,6 +53,7 @@ sixth is the first item below.
 ## Mistakes in the harness
 
 - It zeroed a table between fjall's write and its read-back. The flush failed, no listed file was damaged, and the node exited as
-  it does on a full disk. That read comes from the page cache, which rot does not reach, so unfinished tables are now spared.
+  it does on a full disk. Sparing unfinished tables hid a defect, and was reverted: the node now
+  [reopens the store](poisoned-store.md).
 - It read a copy before writing it, and asked for a report after killing every gateway. Both failed on 0.2.0 for the wrong
   reason, which only the history showed.

@@ -108,9 +108,7 @@ fn list_raft_files(raft_directory: &Path) -> BTreeMap<Option<PathBuf>, FileSet> 
         .into_iter()
         .flatten()
     {
-        if (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
-            && !is_unfinished_table(entry.path())
-        {
+        if (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0) {
             let replica = (entry.path().ancestors())
                 .find(|path| path.parent() == Some(&replicas_directory))
                 .map(Path::to_owned);
@@ -120,17 +118,6 @@ fn list_raft_files(raft_directory: &Path) -> BTreeMap<Option<PathBuf>, FileSet> 
         }
     }
     sets
-}
-
-/// fjall reads a new table back before it updates `current`. That read comes from the page cache,
-/// which rot on a disk does not reach.
-fn is_unfinished_table(path: &Path) -> bool {
-    let get_time = |path: &Path| {
-        path.metadata()
-            .and_then(|metadata| metadata.modified())
-            .ok()
-    };
-    classify_file(path) == "table" && get_time(path) >= get_time(&path.with_file_name("../current"))
 }
 
 /// Returns the kind of a file. That of an unknown one is its name, so a new kind is damaged too.

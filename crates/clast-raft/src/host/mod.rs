@@ -12,6 +12,7 @@ mod history;
 mod leader;
 mod monitor;
 mod recovery;
+mod reopen;
 mod restore;
 mod scrub;
 mod startup;

@@ -71,14 +71,22 @@ impl Host {
         self.resume_rebuilds()?;
         let paths = list_directory(&self.replicas_directory)?;
         for path in paths.iter().filter(|path| path.is_dir()) {
-            match self.open_replica(path).await {
-                Err(error) if error.is_damage() => {
-                    self.replace_directory(path, error.to_string()).await?;
-                }
-                result => result?,
-            }
+            self.open_or_replace_replica(path).await?;
         }
         Ok(())
+    }
+
+    /// Opens the replica in `path`, or replaces it if it is damaged. The caller holds `replica_set_lock`.
+    pub(super) async fn open_or_replace_replica(
+        self: &Arc<Self>,
+        path: &Path,
+    ) -> Result<(), StoreError> {
+        match self.open_replica(path).await {
+            Err(error) if error.is_damage() => {
+                self.replace_directory(path, error.to_string()).await
+            }
+            result => result,
+        }
     }
 
     async fn open_replica(self: &Arc<Self>, path: &Path) -> Result<(), StoreError> {

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Host;
 use super::leader::lead_group;
 use super::recovery::recover_replica;
+use super::reopen::{can_reopen, reopen_replica};
 use super::scrub::{scrub_periodically, scrub_replica};
 use crate::protocol::Campaign;
 use crate::replica::{Instance, LEADER_LEASE, Replica};
@@ -31,7 +32,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Runs until `replica` is closed.
 pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
-    tokio::join!(
+    let ((), needs_reopen, ..) = tokio::join!(
         recover_replica(&host, &replica),
         supervise_instances(&host, &replica),
         replica
@@ -41,6 +42,9 @@ pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
             .closed
             .run_until_cancelled(scrub_periodically(&replica, &host.config.timing))
     );
+    if needs_reopen {
+        reopen_replica(&host, replica).await;
+    }
 }
 
 /// Campaigns soon after the leader's lease ends. openraft would wait for an election timeout first,
@@ -69,7 +73,8 @@ async fn start_elections(replica: &Replica) {
     }
 }
 
-async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
+/// Returns whether `replica` was shut down in order to be reopened.
+async fn supervise_instances(host: &Arc<Host>, replica: &Replica) -> bool {
     let mut leader_task = None;
     let mut elected_at = Instant::now();
     while !replica.closed.is_cancelled() {
@@ -84,7 +89,7 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
             {
                 tracing::error!(group = %replica.group, %error, "cannot replace a damaged replica");
             }
-            return;
+            return false;
         }
         let instance = replica.get_instance();
         let mut role_changes = instance
@@ -130,8 +135,12 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
                     if diagnose_failure(replica).await {
                         continue;
                     }
+                    if can_reopen(replica).await {
+                        replica.shut_down().await;
+                        return true;
+                    }
                     host.report_failure(format!("group {}: {error}", replica.group));
-                    return;
+                    return false;
                 }
                 Err(error) => {
                     tracing::error!(group = %replica.group, %error, "a Raft instance failed and will rejoin");
@@ -144,7 +153,17 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) {
             () = replica.closed.cancelled() => {}
             () = sleep(SUPERVISION_INTERVAL) => {}
         }
+        // A stopped replica has no instance that would report the failure of its store.
+        if replica.get_instance().is_none()
+            && !replica.closed.is_cancelled()
+            && can_reopen(replica).await
+            && !diagnose_failure(replica).await
+        {
+            replica.shut_down().await;
+            return true;
+        }
     }
+    false
 }
 
 /// Returns whether damage explains the failure of the replica's storage. fjall reports a compaction

@@ -73,6 +73,12 @@ impl Store {
         self.damage.borrow().is_some()
     }
 
+    /// Whether fjall refuses every write until it is reopened, because an earlier one failed. Blocks.
+    pub(crate) fn is_poisoned(&self) -> bool {
+        let result = self.database.persist(fjall::PersistMode::Buffer);
+        matches!(result, Err(fjall::Error::Poisoned))
+    }
+
     pub(crate) async fn wait_for_damage(&self) {
         // The wait cannot fail, because `self` keeps the sender alive.
         let _ = self.damage.subscribe().wait_for(Option::is_some).await;

@@ -79,6 +79,16 @@ async fn replace_file(path: &Path, bytes: Vec<u8>) -> Result<(), StoreError> {
     .await
 }
 
+/// Fails unless `length` bytes can be written and synced to a temporary file in `directory`. Blocks.
+pub(crate) fn probe_write(directory: &Path, length: usize) -> io::Result<()> {
+    // A compressing file system would need no space for zeros.
+    let mut bytes = vec![0_u8; length];
+    rand::fill(&mut bytes[..]);
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(&bytes)?;
+    file.as_file().sync_all()
+}
+
 /// Durably removes the file `path`.
 pub(crate) async fn remove_file(path: &Path) -> Result<(), StoreError> {
     change_entry(path, |_, path| std::fs::remove_file(path)).await

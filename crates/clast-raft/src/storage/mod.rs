@@ -21,7 +21,8 @@ mod watermark;
 pub(crate) use damage::Severity;
 pub(crate) use digest::{ComparisonStep, RangeDigest, RowRange};
 pub(crate) use file::{
-    add_missing_checksum, create_directory, move_directory, read_file, remove_file, write_file,
+    add_missing_checksum, create_directory, move_directory, probe_write, read_file, remove_file,
+    write_file,
 };
 pub(crate) use log::LogStore;
 pub(crate) use scrub::{list_directory, measure_tables, verify_files};

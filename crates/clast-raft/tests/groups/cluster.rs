@@ -260,6 +260,13 @@ impl Cluster {
         self.nodes[index].process.as_ref().unwrap().0.get_client()
     }
 
+    /// Resolves when the Raft layer of a running node fails, which ends a node with one disk.
+    pub async fn wait_for_failure(&self) -> clast_raft::HostError {
+        let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        let failures = processes.map(|(host, ..)| Box::pin(host.wait_for_failure()));
+        futures::future::select_all(failures).await.0
+    }
+
     pub fn get_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(index.to_string())
     }

@@ -18,6 +18,22 @@ fn build_large_value(index: u64) -> Vec<u8> {
     value
 }
 
+async fn write_large_values(cluster: &Cluster) {
+    for index in 0..LARGE_VALUE_COUNT {
+        cluster
+            .put_value(CATALOG, &format!("key-{index}"), &build_large_value(index))
+            .await;
+    }
+}
+
+async fn assert_large_values(cluster: &Cluster) {
+    for index in 0..LARGE_VALUE_COUNT {
+        cluster
+            .assert_value(CATALOG, &format!("key-{index}"), &build_large_value(index))
+            .await;
+    }
+}
+
 fn flip_bit(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
     let mut byte = [0];
@@ -36,11 +52,7 @@ fn damage_journal(replica: &Path) {
 /// Flips a bit in a state table of each of `nodes`, in a different block on each, and not in the
 /// first, which a replica reads when it is opened.
 async fn damage_tables(cluster: &Cluster, nodes: &[usize]) {
-    for index in 0..LARGE_VALUE_COUNT {
-        cluster
-            .put_value(CATALOG, &format!("key-{index}"), &build_large_value(index))
-            .await;
-    }
+    write_large_values(cluster).await;
     for &node in nodes {
         let tables = cluster
             .find_replica(node, CATALOG)
@@ -196,11 +208,7 @@ async fn bad_checksums_on_a_majority_with_its_leader_are_repaired() {
     let (replicas, nodes) = (list_replicas(&cluster), select_majority(&cluster).await);
     damage_tables(&cluster, &nodes).await;
     // A query finds the leader's damage, and the scrub after a restart finds the others'.
-    for index in 0..LARGE_VALUE_COUNT {
-        cluster
-            .assert_value(CATALOG, &format!("key-{index}"), &build_large_value(index))
-            .await;
-    }
+    assert_large_values(&cluster).await;
     cluster.stop_nodes(0..VOTER_COUNT).await;
     cluster.start_nodes(0..VOTER_COUNT).await;
     wait_until_rebuilt(&cluster, &replicas, &nodes).await;
@@ -221,4 +229,36 @@ async fn a_group_without_an_intact_replica_keeps_them_all_and_serves_what_it_can
     assert_eq!(list_replicas(&cluster), replicas);
     let survey = cluster.client.survey_voters(CATALOG, |_| false).await;
     assert_eq!(survey.damaged_replicas.len(), VOTER_COUNT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_flush_on_every_voter_stops_no_node_and_discards_no_replica() {
+    let cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    let replicas = list_replicas(&cluster);
+    // The first flush finds a zeroed file at the path of its table, which poisons the store.
+    let zeros = [0; 512];
+    let tables =
+        Vec::from_iter((replicas.iter()).map(|path| path.join("store/keyspaces/2/tables/0")));
+    for table in &tables {
+        File::create_new(table)
+            .unwrap()
+            .write_all_at(&zeros, 0)
+            .unwrap();
+    }
+    let check_group = async {
+        write_large_values(&cluster).await;
+        wait_until("every store has been reopened", async || {
+            cluster.put_value(CATALOG, "key", b"value").await;
+            let is_zeroed = |table| fs::read(table).is_ok_and(|bytes| bytes == zeros);
+            (!tables.iter().any(is_zeroed)).then_some(())
+        })
+        .await;
+        cluster.wait_for_intact_voters(CATALOG, VOTER_COUNT).await;
+        assert_large_values(&cluster).await;
+    };
+    tokio::select! {
+        error = cluster.wait_for_failure() => panic!("{error}"),
+        () = check_group => {}
+    }
+    assert_eq!(list_replicas(&cluster), replicas);
 }
