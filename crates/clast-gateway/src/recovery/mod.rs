@@ -10,6 +10,7 @@
 //! | `reconcile`, `runs`, `coverage`, `matrix`, `holders` | Derive one volume's entry from its files. No I/O |
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
 //! | `objects` | Checks every manifest against the volume table |
+//! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
 //! | `finalization` | Ends the wait for those files at the operator's request |
 
@@ -28,6 +29,7 @@ mod report;
 mod runs;
 mod slot_files;
 mod volumes;
+mod voters;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,12 +46,13 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::finalization::{FinalizationError, FinalizationRequest};
 pub(crate) use self::reconciler::{describe_unreconciled_volumes, spawn_reconciler};
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
+use self::voters::{VoterProgress, wait_for_voters};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
 use crate::waveform::marks::list_undecided_marks;
 use crate::{GatewayConfig, StartError};
 
-/// How long a group may be without a leader, or short of voters, before the recovery gives up.
+/// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(180);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -208,8 +211,7 @@ impl Recovery {
             return Err(RecoveryError::InactiveFormat);
         }
         for (&group, &epoch) in &epochs {
-            let voters = timeout(GROUP_TIMEOUT, self.wait_for_voters(&context, group));
-            voters.await.map_err(|_| RecoveryError::Timeout(group))?;
+            wait_for_voters(group, || self.assess_voters(&context, group)).await?;
             retry_request(|| metadata.finish_recovery(group, epoch)).await?;
         }
         report.is_complete = true;
@@ -289,25 +291,24 @@ impl Recovery {
             .collect()
     }
 
-    /// Waits until `group` has as many voters as the reachable nodes allow, so that no write is
-    /// acknowledged by a group of one.
-    async fn wait_for_voters(&self, context: &Context, group: GroupId) {
-        loop {
-            let view = context.cluster.get_view();
-            let candidates = self.survey.list_nodes().into_iter().filter(|node| {
-                let entry = view.topology().find_node(&node.name);
-                node.may_vote && entry.is_some_and(|entry| entry.is_writable())
-            });
-            let expected_count = candidates.count().min(context.profile.voter_count());
-            let descriptions = context.metadata.raft().describe_groups().await;
-            if descriptions.iter().any(|description| {
-                description.group == group
-                    && description.leader.is_some()
-                    && description.voters.len() >= expected_count
-            }) {
-                return;
-            }
-            sleep(RETRY_DELAY).await;
+    /// Compares the voters of `group` with the number that the reachable nodes allow.
+    async fn assess_voters(&self, context: &Context, group: GroupId) -> VoterProgress {
+        let (view, raft) = (context.cluster.get_view(), context.metadata.raft());
+        let candidates = self.survey.list_nodes().into_iter().filter(|node| {
+            let entry = view.topology().find_node(&node.name);
+            node.may_vote && entry.is_some_and(|entry| entry.is_writable())
+        });
+        let expected_count = candidates.count().min(context.profile.voter_count());
+        if raft.describe_groups().await.iter().any(|description| {
+            description.group == group
+                && description.leader.is_some()
+                && description.voters.len() >= expected_count
+        }) {
+            VoterProgress::Complete
+        } else if raft.has_reachable_learner(group).await {
+            VoterProgress::CatchingUp
+        } else {
+            VoterProgress::Stalled
         }
     }
 }

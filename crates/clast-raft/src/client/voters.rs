@@ -121,6 +121,19 @@ impl RaftClient {
         self.inspect_members(group, &voters).await.len() > voters.len() / 2
     }
 
+    /// Returns whether `group` has a leader, and a learner whose node answers.
+    pub async fn has_reachable_learner(&self, group: GroupId) -> bool {
+        let Ok((_, leader)) = timeout(DESCRIBE_TIMEOUT, self.inspect_leader(group)).await else {
+            return false;
+        };
+        let membership = &leader.log.effective;
+        let learners = Vec::from_iter(
+            (membership.membership().non_write_voter_ids())
+                .filter_map(|id| membership.get_node(&id).cloned()),
+        );
+        !self.inspect_members(group, &learners).await.is_empty()
+    }
+
     /// Waits for a leader, and returns its name and report.
     async fn inspect_leader(&self, group: GroupId) -> (String, ReplicaReport) {
         loop {
