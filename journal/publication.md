@@ -40,3 +40,9 @@ which returns one round trip. No latency was measured for either change.
   manifest carries its shard's recovery epoch. A gateway learns it from one refused reservation.
 - The background task first published every reservation. If the write had failed because its holders were lost, that listed an
   unreadable key, which `aws s3 sync` skips. It now checks a new key's chunks first.
+- Revision numbers were first clock readings, so that a revision followed those that a recovery had lost. A skewed clock reversed
+  that order. They now start at a multiple of 2^40 that the shard's recovery epoch selects. Racing changes then propose the same
+  number, so a writer cannot use it to tell whether it has won.
+- A recovery first stored a higher revision as a publication does, which releases the chunks of the previous one. Those may be the
+  only readable ones, so it now keeps them as replacements and accepts the leak. It also restored an exclusion by key alone, which
+  hid other content under that key. The manifest and its exclusion are now restored by one command, which compares the content.

@@ -4,16 +4,9 @@
 //! background task for requests that failed and gateways that died.
 
 use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert, StoredCopy};
-use clast_planner::Timestamp;
 
 use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use super::{ObjectError, Objects, describe_missing_key, mac};
-
-/// Returns the revision of a manifest or an exclusion that follows `revision`. The time orders it after
-/// those that a recovery has discarded or lost, whose copies may still be found.
-pub(super) fn compute_next_revision(revision: u64) -> u64 {
-    Timestamp::now().0.max(revision + 1)
-}
 
 impl Objects {
     /// Checks the `state` that the catalog returned for `name`.
@@ -72,7 +65,7 @@ impl Objects {
             let expected = state.get_version();
             let exclusion = Exclusion {
                 is_excluded,
-                revision: compute_next_revision(state.exclusion.revision),
+                revision: state.compute_next_revision(state.exclusion.revision),
             };
             let insert = ManifestInsert {
                 manifest: state.manifest,

@@ -5,7 +5,6 @@ use clast_mseed::IndexVersion;
 use serde::{Deserialize, Serialize};
 
 use super::commit::Proposal;
-use super::publication::compute_next_revision;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
 use crate::waveform::derive_rows;
@@ -67,10 +66,13 @@ impl Objects {
 
     async fn replace_index(&self, state: KeyState, index: StoredIndex) -> Result<(), ObjectError> {
         let (name, expected) = (state.manifest.get_name(), state.get_version());
-        let mut manifest = state.manifest;
-        manifest.revision = compute_next_revision(manifest.revision);
-        manifest.attachment_revision = manifest.revision;
-        manifest.attachments = index.attachments;
+        let revision = state.compute_next_revision(state.manifest.revision);
+        let manifest = Manifest {
+            revision,
+            attachment_revision: revision,
+            attachments: index.attachments.clone(),
+            ..state.manifest
+        };
         let mut proposal = Proposal {
             manifest,
             owned_chunks: index.pending_chunks,
@@ -79,7 +81,7 @@ impl Objects {
         let insert = self.build_insert(&mut proposal);
         let reservation = (self.context.metadata).reserve_change(expected, insert, state.exclusion);
         let state = self.authenticate_state(&name, reservation.await?)?;
-        if state.manifest.attachment_revision != proposal.manifest.revision {
+        if state.manifest.attachments != index.attachments {
             let message = "another request changed the key while its index was rebuilt";
             return Err(ObjectError::Unavailable(message.to_owned()));
         }

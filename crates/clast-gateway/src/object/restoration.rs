@@ -10,7 +10,6 @@ use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest};
 use clast_planner::{ChunkAddress, VolumeId};
 
 use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
-use super::publication::compute_next_revision;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
@@ -72,7 +71,7 @@ impl Objects {
                 continue;
             }
             let (name, expected) = (state.manifest.get_name(), state.get_version());
-            let revision = self.revise_manifest(state.manifest, degraded, source);
+            let revision = self.revise_manifest(state.clone(), degraded, source);
             let insert = self.build_insert(&mut revision.await?);
             evidence_version = KeyVersion::new(&insert.manifest, state.exclusion);
             let metadata = &self.context.metadata;
@@ -84,11 +83,14 @@ impl Objects {
 
     async fn revise_manifest(
         &self,
-        mut manifest: Manifest,
+        state: KeyState,
         mut degraded: BTreeSet<ChunkAddress>,
         source: Option<&Manifest>,
     ) -> Result<Proposal, ObjectError> {
-        manifest.revision = compute_next_revision(manifest.revision);
+        let mut manifest = Manifest {
+            revision: state.compute_next_revision(state.manifest.revision),
+            ..state.manifest
+        };
         let degraded_index_chunks = Vec::from_iter(
             (manifest.iter_chunks().skip(manifest.chunks.len()))
                 .filter(|chunk| degraded.contains(&chunk.address)),

@@ -1,14 +1,15 @@
 //! Inserts manifest copies into restored shards, and chooses among the copies of one key.
 //!
 //! Only the winner of a key is ever copied (I8), so its copies are revisions of one write, and the
-//! highest is kept. A key has copies of two writes only if an earlier recovery lost or discarded the
-//! first, so the second has a higher recovery epoch. Format 1 left only their times to compare.
+//! highest readable one is kept. A key has copies of two writes only if an earlier recovery lost or
+//! discarded the first, so the second has a higher recovery epoch. Format 1 left only their times to
+//! compare.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use clast_metadata::{
-    ChunkRef, KeyVersion, Manifest, ManifestInsert, MetadataError, OPEN_SHARD_EPOCH,
+    ChunkRef, Exclusion, KeyVersion, Manifest, ManifestInsert, MetadataError, OPEN_SHARD_EPOCH,
     RestoreOutcome, StoredCopy,
 };
 use clast_node::record::ChunkIdentity;
@@ -62,15 +63,18 @@ impl Rebuild<'_> {
         {
             metadata.create_bucket(&manifest.bucket).await?;
         }
-        if let Some(exclusion) = copy.exclusion {
-            retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
+        if self.context.rpc.get_active_format() < FormatVersion::V2 {
+            if let Some(exclusion) = copy.exclusion {
+                retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
+            }
+            return self.restore_manifest(epoch, manifest, None, None).await;
         }
-        let records_copies = self.context.rpc.get_active_format() >= FormatVersion::V2;
-        let stored_copy = (records_copies && copy.segment_count == 1).then(|| StoredCopy {
+        let stored_copy = (copy.segment_count == 1).then(|| StoredCopy {
             version: KeyVersion::new(&manifest, copy.exclusion.unwrap_or_default()),
             chunks: Arc::new([chunk]),
         });
-        self.restore_manifest(epoch, manifest, stored_copy).await
+        self.restore_manifest(epoch, manifest, stored_copy, copy.exclusion)
+            .await
     }
 
     /// Returns the recovery epoch of the shard of `manifest`, if that shard is being rebuilt.
@@ -84,13 +88,21 @@ impl Rebuild<'_> {
         epoch: u32,
         manifest: Manifest,
         copy: Option<StoredCopy>,
+        exclusion: Option<Exclusion>,
     ) -> Result<(), MetadataError> {
         let metadata = &self.context.metadata;
         let (insert, mut replaced) = (self.build_insert(manifest).await, None);
         let manifest = &insert.manifest;
         loop {
-            let restore =
-                || metadata.restore_manifest(epoch, insert.clone(), replaced.clone(), copy.clone());
+            let restore = || {
+                metadata.restore_manifest(
+                    epoch,
+                    insert.clone(),
+                    replaced.clone(),
+                    copy.clone(),
+                    exclusion,
+                )
+            };
             let (existing, has_copy) = match retry_request(restore).await? {
                 RestoreOutcome::Present => return Ok(()),
                 RestoreOutcome::Inserted => {
@@ -103,9 +115,17 @@ impl Rebuild<'_> {
                 let losses = &mut self.report.lock().losses;
                 losses.conflicting_objects.insert(manifest.into());
             }
-            if !takes_precedence(manifest, &existing, has_copy)
-                || (epoch == OPEN_SHARD_EPOCH && !self.permit_open_replacement(manifest, &existing))
+            let is_accepted = if epoch == OPEN_SHARD_EPOCH {
+                takes_precedence(manifest, &existing, has_copy)
+                    && self.permit_open_replacement(manifest, &existing)
+            } else if existing.write_id == manifest.write_id
+                && existing.revision != manifest.revision
             {
+                self.resolve_revisions(manifest, &existing).await?
+            } else {
+                takes_precedence(manifest, &existing, has_copy)
+            };
+            if !is_accepted {
                 self.unindexed.lock().remove(&manifest.mac);
                 return Ok(());
             }
@@ -113,6 +133,24 @@ impl Rebuild<'_> {
             self.unindexed.lock().remove(&existing.manifest.mac);
             replaced = Some(existing);
         }
+    }
+
+    /// Returns whether `copied` replaces `existing`, another revision of its write in a closed shard.
+    /// Reads can use the chunks of both afterwards, because each may have some that the other has lost.
+    async fn resolve_revisions(
+        &self,
+        copied: &Manifest,
+        existing: &Manifest,
+    ) -> Result<bool, MetadataError> {
+        // The chunks of every later revision are replacements already.
+        if let Some(original) = [copied, existing]
+            .iter()
+            .find(|manifest| manifest.revision == 0)
+        {
+            retry_request(|| self.context.metadata.add_replacement_chunks(original)).await?;
+        }
+        let get_rank = |manifest| (is_readable(self.context, manifest), manifest.revision);
+        Ok(get_rank(copied) > get_rank(existing))
     }
 
     /// Returns whether `copied` may replace `existing`, which clients of an open shard may have seen
@@ -149,7 +187,7 @@ impl Rebuild<'_> {
         let manifests = std::mem::take(&mut *self.unindexed.lock());
         let retry_manifest = |manifest| async {
             match self.find_epoch(&manifest) {
-                Some(epoch) => self.restore_manifest(epoch, manifest, None).await,
+                Some(epoch) => self.restore_manifest(epoch, manifest, None, None).await,
                 None => Ok(()),
             }
         };

@@ -9,7 +9,7 @@ use super::publication::{check_not_pending, request_copy};
 use super::release::{ChunkSet, queue_unreferenced};
 use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
-use super::superseded::{find_superseded, supersede_chunks};
+use super::superseded::find_superseded;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
@@ -51,12 +51,6 @@ pub(super) fn store_manifest(
     check_content(&manifest.chunks, manifest.size, profile)?;
     let name = (&manifest.bucket, &manifest.key);
     let previous = MANIFESTS.get(transaction, name)?;
-    if let Some(previous) = &previous
-        && previous.write_id == manifest.write_id
-        && previous.revision < manifest.revision
-    {
-        supersede_chunks(transaction, previous, manifest)?;
-    }
     let previous_revision = (previous.as_ref()).map_or(0, |previous| previous.attachment_revision);
     if previous_revision != manifest.attachment_revision {
         ATTACHMENT_REVISIONS.put(transaction, name, &manifest.attachment_revision)?;

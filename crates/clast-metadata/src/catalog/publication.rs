@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_planner::ChunkAddress;
+use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use super::pending::{delete_pending, list_pending_names, put_pending};
 use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
-use super::superseded::find_superseded;
+use super::superseded::{find_superseded, supersede_chunks};
 use super::uploads::complete_open_upload;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -57,12 +58,22 @@ pub struct KeyState {
     /// The segments of the version's copy. Empty if it is pending, or was stored in format 1.
     #[serde(with = "packed")]
     pub copy_chunks: Arc<[ChunkRef]>,
+    /// The last recovery of the key's shard.
+    pub recovery_epoch: u32,
 }
 
 impl KeyState {
     /// Returns the version of this state.
     pub fn get_version(&self) -> KeyVersion {
         KeyVersion::new(&self.manifest, self.exclusion)
+    }
+
+    /// Returns the revision of the manifest or the exclusion that follows `revision`. Each recovery
+    /// epoch has its own range, above that of format 1, so the result exceeds every revision that a
+    /// recovery has discarded or lost, whose copy may still be found.
+    pub fn compute_next_revision(&self, revision: u64) -> u64 {
+        let min_revision = (u64::from(self.recovery_epoch) + 1) * COUNTER_VALUES_PER_EPOCH;
+        min_revision.max(revision + 1)
     }
 
     /// Iterates over the chunks of the content, the attachments and the copy.
@@ -112,11 +123,13 @@ pub(super) struct PendingChange {
 pub(super) struct CopyChunks(#[serde(with = "packed")] Arc<[ChunkRef]>);
 
 pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<KeyState>> {
+    let recovery_epoch = LAST_RECOVERY_EPOCH.get(view, ())?.unwrap_or(0);
     if let Some(change) = PENDING_CHANGES.get(view, name)? {
         return Ok(Some(KeyState {
             manifest: change.manifest,
             exclusion: change.exclusion,
             copy_chunks: Arc::default(),
+            recovery_epoch,
         }));
     }
     let Some(manifest) = MANIFESTS.get(view, name)? else {
@@ -126,6 +139,7 @@ pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<Key
         manifest,
         exclusion: get_exclusion(view, &name.bucket, &name.key)?,
         copy_chunks: MANIFEST_COPIES.get(view, name)?.unwrap_or_default().0,
+        recovery_epoch,
     }))
 }
 
@@ -286,6 +300,7 @@ impl Command for PublishKey {
         {
             delete_pending(transaction, name)?;
             let manifest = &change.manifest;
+            supersede_chunks(transaction, manifest)?;
             store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
             if change.exclusion != Exclusion::default() {
                 EXCLUSIONS.put(transaction, name, &change.exclusion)?;

@@ -13,17 +13,18 @@ use super::pending::{delete_pending, list_pending_names};
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
     BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS,
-    OPEN_UPLOADS, PARTS, UNREFERENCED_CHUNKS,
+    OPEN_UPLOADS, PARTS, SUPERSEDED_QUEUE, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
-use super::superseded::requeue_superseded_chunks;
+use super::superseded::{requeue_superseded_chunks, supersede_chunks};
 use super::uploads::close_upload;
 use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_availability, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::{StringPrefix, Table};
 use crate::{
-    FileName, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, StoredCopy, UploadRef,
+    Exclusion, FileName, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, StoredCopy,
+    UploadRef,
 };
 
 /// The last recovery epoch that found a copy of the manifest, by bucket and key.
@@ -64,7 +65,7 @@ pub enum RestoreOutcome {
 /// The first command after the survivor's log.
 ///
 /// The lost history may have released the parts of any open upload, and may refer to any queued
-/// chunk. So the uploads are aborted and the queue is emptied, without releasing anything.
+/// chunk. So the uploads are aborted and the queues are emptied, without releasing anything.
 /// A pending change may have lost in that history. No client has seen it, so it is discarded too.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BeginCatalogRecovery {
@@ -91,6 +92,9 @@ impl Command for BeginCatalogRecovery {
                 delete_pending(transaction, &name)?;
                 MANIFEST_COPIES.delete(transaction, &name)?;
             }
+            for chunk in SUPERSEDED_QUEUE.scan_all(transaction, ())? {
+                SUPERSEDED_QUEUE.delete(transaction, (chunk.address, chunk.write_id))?;
+            }
             BACKFILL_CURSOR.delete(transaction, ())?;
             LAST_RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)?;
         }
@@ -107,6 +111,9 @@ pub(crate) struct RestoreManifest {
     /// Where the copy was found. Without it, the backfill stores another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<StoredCopy>,
+    /// The exclusion in the copy. It applies only if the key then has the content of `insert`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exclusion: Option<Exclusion>,
 }
 
 impl Command for RestoreManifest {
@@ -114,8 +121,8 @@ impl Command for RestoreManifest {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn get_required_format(&self) -> FormatVersion {
-        match (&self.copy, self.insert.manifest.revision) {
-            (None, 0) => FormatVersion::V1,
+        match (&self.copy, self.exclusion, self.insert.manifest.revision) {
+            (None, None, 0) => FormatVersion::V1,
             _ => FormatVersion::V2,
         }
     }
@@ -128,14 +135,27 @@ impl Command for RestoreManifest {
             (Some(existing), _) if existing == *manifest => RestoreOutcome::Present,
             (Some(existing), Some(replaced)) if existing == replaced.manifest => {
                 delete_rows(transaction, &replaced)?;
+                if existing.content_hash != manifest.content_hash
+                    && transaction.get_format_version() >= FormatVersion::V2
+                {
+                    EXCLUSIONS.delete(transaction, name)?;
+                }
+                // In a closed shard, the chunks of `existing` may be the only readable ones.
+                if self.recovery_epoch == OPEN_SHARD_EPOCH {
+                    supersede_chunks(transaction, manifest)?;
+                }
                 RestoreOutcome::Inserted
             }
             (Some(existing), _) => {
-                return Ok(RestoreOutcome::Differs {
-                    existing: Box::new(existing),
-                    has_copy: CONFIRMED_MANIFESTS.contains(transaction, name)?
-                        || MANIFEST_COPIES.contains(transaction, name)?,
-                });
+                let has_copy = CONFIRMED_MANIFESTS.contains(transaction, name)?
+                    || MANIFEST_COPIES.contains(transaction, name)?;
+                if let Some(exclusion) = self.exclusion
+                    && existing.content_hash == manifest.content_hash
+                {
+                    merge_exclusion(transaction, self.recovery_epoch, name, exclusion)?;
+                }
+                let existing = Box::new(existing);
+                return Ok(RestoreOutcome::Differs { existing, has_copy });
             }
         };
         // An earlier run may have inserted the manifest while its index was unreadable.
@@ -143,6 +163,9 @@ impl Command for RestoreManifest {
         if outcome == RestoreOutcome::Inserted {
             forget_copy(transaction, name)?;
             requeue_superseded_chunks(transaction, manifest)?;
+        }
+        if let Some(exclusion) = self.exclusion {
+            merge_exclusion(transaction, self.recovery_epoch, name, exclusion)?;
         }
         if let Some(copy) = self.copy {
             record_copy(transaction, name, copy)?;
@@ -153,7 +176,7 @@ impl Command for RestoreManifest {
     }
 }
 
-/// Stores the exclusion of a copy, unless the shard has a later one.
+/// Stores the exclusion of a copy in format 1, whatever content its key has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RestoreExclusion {
     pub recovery_epoch: u32,
@@ -172,14 +195,24 @@ impl Command for RestoreExclusion {
         } = self.change;
         let name = FileName { bucket, key };
         check_restore(transaction, self.recovery_epoch, &name)?;
-        let current = get_exclusion(transaction, &name.bucket, &name.key)?;
-        if current.revision > exclusion.revision || current == exclusion {
-            return Ok(());
-        }
-        forget_copy(transaction, &name)?;
-        EXCLUSIONS.put(transaction, &name, &exclusion)?;
-        request_missing_copy(transaction, self.recovery_epoch, &name)
+        merge_exclusion(transaction, self.recovery_epoch, &name, exclusion)
     }
+}
+
+/// Stores `exclusion` for the key `name`, unless that has a later one.
+fn merge_exclusion(
+    transaction: &mut Transaction,
+    epoch: u32,
+    name: &FileName,
+    exclusion: Exclusion,
+) -> Outcome<()> {
+    let current = get_exclusion(transaction, &name.bucket, &name.key)?;
+    if current.revision > exclusion.revision || current == exclusion {
+        return Ok(());
+    }
+    forget_copy(transaction, name)?;
+    EXCLUSIONS.put(transaction, name, &exclusion)?;
+    request_missing_copy(transaction, epoch, name)
 }
 
 /// Has the key `name` of an open shard copied if it needs that, because the backfill may have passed

@@ -34,14 +34,17 @@ pub(crate) struct SupersededChunk {
     pub write_id: UniqueId,
 }
 
-/// Records the chunks that `previous` has and its later revision `revised` lacks.
-pub(super) fn supersede_chunks(
-    transaction: &mut Transaction,
-    previous: &Manifest,
-    revised: &Manifest,
-) -> Outcome<()> {
+/// Records the chunks that the key's manifest has and `revised` lacks, if that is a later revision of
+/// it. Must precede the storing of `revised`.
+pub(super) fn supersede_chunks(transaction: &mut Transaction, revised: &Manifest) -> Outcome<()> {
+    let previous = MANIFESTS.get(transaction, revised.get_name())?;
+    let Some(previous) = previous.filter(|previous| {
+        previous.write_id == revised.write_id && previous.revision < revised.revision
+    }) else {
+        return Ok(());
+    };
     let [before, after] =
-        [previous, revised].map(|manifest| BTreeSet::from_iter(manifest.iter_addresses()));
+        [&previous, revised].map(|manifest| BTreeSet::from_iter(manifest.iter_addresses()));
     queue_searches(
         transaction,
         before.difference(&after).copied(),

@@ -123,12 +123,14 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Inserts the manifest of a copy, if its key has no manifest or has that of `replaced`.
+    /// The `exclusion` of the copy applies only if the key then has the same content.
     pub async fn restore_manifest(
         &self,
         recovery_epoch: u32,
         insert: ManifestInsert,
         replaced: Option<ManifestInsert>,
         copy: Option<StoredCopy>,
+        exclusion: Option<Exclusion>,
     ) -> Result<RestoreOutcome> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = RestoreManifest {
@@ -136,11 +138,12 @@ impl<T: Transport> MetadataClient<T> {
             insert,
             replaced,
             copy,
+            exclusion,
         };
         self.propose_to_shard(shard, command).await
     }
 
-    /// Stores the `exclusion` in a copy of `manifest`, unless the shard has a later one.
+    /// In format 1, stores the `exclusion` in a copy of `manifest`, unless the shard has a later one.
     pub async fn restore_exclusion(
         &self,
         recovery_epoch: u32,

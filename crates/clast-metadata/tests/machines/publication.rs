@@ -1,5 +1,7 @@
 //! Reservation, publication and revision of keys.
 
+mod restored_keys;
+
 use std::sync::Mutex;
 
 use bytes::Bytes;
@@ -54,6 +56,14 @@ async fn publish_state(client: &Client, state: &KeyState) -> KeyState {
     };
     let publication = client.publish_key(state.manifest.get_name(), copy);
     publication.await.unwrap()
+}
+
+/// Closes the shard of "key", and returns its group.
+async fn begin_recovery(client: &Client, epoch: u32) -> GroupId {
+    let group = GroupId::Catalog(client.compute_shard(BUCKET, "key"));
+    let command = encode_recovery_start(group, epoch);
+    client.raft().propose(group, command).await.unwrap();
+    group
 }
 
 /// Returns the interval starts of the visible secondary rows.
@@ -201,7 +211,7 @@ async fn returning_copy_is_restored_if_its_shared_chunk_was_released() {
     // The retry of a restore answers `Present` instead of `Inserted`.
     *fixture.groups.skips_retries.lock() = true;
     let copy = build_write("copy", [1, 2]);
-    let restoration = client.restore_manifest(OPEN_SHARD_EPOCH, copy, None, None);
+    let restoration = client.restore_manifest(OPEN_SHARD_EPOCH, copy, None, None, None);
     restoration.await.unwrap();
     assert_eq!(resolve_superseded_chunks(client).await, ["copy"]);
 }
@@ -212,8 +222,9 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     *fixture.groups.skips_retries.lock() = true;
     let (client, name) = (&fixture.client, FileName::new(BUCKET, "key"));
     let load_state = async || client.get_key_state(name.clone()).await.unwrap().unwrap();
-    let restore_manifest =
-        |insert, replaced, copy| client.restore_manifest(OPEN_SHARD_EPOCH, insert, replaced, copy);
+    let restore_manifest = |insert, replaced, copy| {
+        client.restore_manifest(OPEN_SHARD_EPOCH, insert, replaced, copy, None)
+    };
     let original = build_write("key", [1, 2]);
     restore_manifest(original.clone(), None, None)
         .await
@@ -272,11 +283,7 @@ async fn recovery_discards_a_pending_completion_without_releasing_it() {
     let state = client.get_upload(&upload).await;
     assert!(matches!(state, Ok(UploadState::Completed { .. })));
 
-    let group = GroupId::Catalog(client.compute_shard(BUCKET, "key"));
-    let start = client
-        .raft()
-        .propose(group, encode_recovery_start(group, 1));
-    start.await.unwrap();
+    let group = begin_recovery(client, 1).await;
     client.finish_recovery(group, 1).await.unwrap();
     let rejection = expect_rejection(client.get_upload(&upload).await);
     assert_eq!(rejection, Rejection::NoSuchUpload);
