@@ -1,6 +1,6 @@
 //! A set of objects whose keys and content follow from a seed.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,16 +11,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Target;
 use crate::Content;
 
-const UNTIMED_CONCURRENCY: usize = 4;
+/// 2^64 divided by the golden ratio. Its multiples cover the range of `u64` evenly.
+const GOLDEN_RATIO_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 const READ_BACK_ATTEMPT_COUNT: u64 = 10;
 const READ_BACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// `object_count` objects of `object_size` bytes in `bucket`.
+/// `object_count` objects in `bucket`, whose sizes in bytes are spread evenly over `object_sizes`.
 #[derive(Clone, Debug)]
 pub struct Dataset {
     pub bucket: String,
     pub seed: u64,
-    pub object_size: u64,
+    pub object_sizes: RangeInclusive<u64>,
     pub object_count: u64,
 }
 
@@ -39,7 +40,15 @@ pub(super) struct Verification {
 impl Dataset {
     /// Returns the key of the object at `index`.
     pub fn get_key(&self, index: u64) -> String {
-        format!("{:016x}-{}/{index:08}", self.seed, self.object_size)
+        let size = self.get_object_size(index);
+        format!("{:016x}-{size}/{index:08}", self.seed)
+    }
+
+    /// Returns the size of the object at `index`. It does not depend on the seed, so that runs are comparable.
+    pub(super) fn get_object_size(&self, index: u64) -> u64 {
+        let (min_size, max_size) = self.object_sizes.clone().into_inner();
+        let fraction = u128::from(!index.wrapping_mul(GOLDEN_RATIO_STEP));
+        min_size + ((fraction * u128::from(max_size - min_size + 1)) >> u64::BITS) as u64
     }
 
     fn get_content(&self, index: u64) -> Content {
@@ -49,7 +58,7 @@ impl Dataset {
     /// Uploads the objects that do not exist yet.
     pub async fn store_objects(&self, target: &Target) -> anyhow::Result<()> {
         stream::iter((0..self.object_count).map(Ok))
-            .try_for_each_concurrent(UNTIMED_CONCURRENCY, |index| async move {
+            .try_for_each_concurrent(target.get_untimed_concurrency(), |index| async move {
                 let client = target.get_client(index);
                 match client
                     .get_object_size(&self.bucket, &self.get_key(index))
@@ -73,7 +82,7 @@ impl Dataset {
         let mut body = std::mem::take(buffer)
             .try_into_mut()
             .unwrap_or_else(|_| BytesMut::new());
-        body.resize(self.object_size as usize, 0);
+        body.resize(self.get_object_size(index) as usize, 0);
         self.get_content(index).fill_buffer(&mut body);
         *buffer = body.freeze();
         client
@@ -111,7 +120,7 @@ impl Dataset {
     pub(super) async fn verify_objects(&self, target: &Target, indices: Vec<u64>) -> Verification {
         let mut results = stream::iter(indices)
             .map(|index| self.verify_object(target, index))
-            .buffer_unordered(UNTIMED_CONCURRENCY);
+            .buffer_unordered(target.get_untimed_concurrency());
         let mut total = Verification::default();
         while let Some(result) = results.next().await {
             total.wrong_bytes += result.wrong_bytes;
@@ -127,7 +136,7 @@ impl Dataset {
                 .check_range(
                     target.get_client(index + attempt),
                     index,
-                    0..self.object_size,
+                    0..self.get_object_size(index),
                 )
                 .await;
             wrong_bytes += read.wrong_bytes;
@@ -147,6 +156,37 @@ impl Dataset {
         Verification {
             wrong_bytes,
             lost_file_count: 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_sizes(object_sizes: RangeInclusive<u64>, object_count: u64) -> Vec<u64> {
+        let dataset = Dataset {
+            bucket: String::new(),
+            seed: 1,
+            object_sizes,
+            object_count,
+        };
+        (0..object_count)
+            .map(|index| dataset.get_object_size(index))
+            .collect()
+    }
+
+    #[test]
+    fn object_sizes_cover_their_range_evenly() {
+        assert_eq!(list_sizes(7..=7, 3), [7; 3]);
+        let sizes = list_sizes(50..=59, 1_000);
+        assert!(sizes.iter().all(|size| (50..=59).contains(size)));
+        for expected_size in 50..=59 {
+            let count = sizes.iter().filter(|&&size| size == expected_size).count();
+            assert!(
+                (97..=103).contains(&count),
+                "{count} objects have size {expected_size}"
+            );
         }
     }
 }

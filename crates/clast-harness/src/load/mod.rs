@@ -35,6 +35,11 @@ impl Target {
     fn get_client(&self, request_index: u64) -> &Client {
         &self.clients[request_index as usize % self.clients.len()]
     }
+
+    /// Returns the number of requests in flight while a dataset is stored or read back.
+    fn get_untimed_concurrency(&self) -> usize {
+        (2 * self.clients.len()).clamp(4, 12)
+    }
 }
 
 /// Reads and writes that run at the same time.
@@ -61,7 +66,12 @@ pub struct LoadReport {
 }
 
 /// Runs `workload`, whose read dataset must be stored already, and then reads back its writes.
-pub async fn run_workload(target: &Target, workload: &Workload) -> anyhow::Result<LoadReport> {
+/// Calls `on_requests_finished` between the two.
+pub async fn run_workload(
+    target: &Target,
+    workload: &Workload,
+    on_requests_finished: impl FnOnce(),
+) -> anyhow::Result<LoadReport> {
     let mut server_meter = CpuMeter::start(&target.server_pids);
     let mut client_meter = CpuMeter::start(&[std::process::id() as i32]);
     let start = Instant::now();
@@ -79,6 +89,7 @@ pub async fn run_workload(target: &Target, workload: &Workload) -> anyhow::Resul
             Err(_) => server_meter.sample_seconds(),
         };
     };
+    on_requests_finished();
     let (reads, wrong_bytes) = reads.transpose()?.unzip();
     let (writes, acknowledged_indices) = writes.unzip();
     let mut report = LoadReport {

@@ -51,10 +51,10 @@ impl ReadLoad {
         period: Range<Instant>,
     ) -> anyhow::Result<(OperationReport, u64)> {
         ensure!(
-            (1..=self.dataset.object_size).contains(&self.read_size),
+            (1..=*self.dataset.object_sizes.start()).contains(&self.read_size),
             "the read size ({}) must be between 1 and the object size ({})",
             self.read_size,
-            self.dataset.object_size
+            self.dataset.object_sizes.start()
         );
         let state = Arc::new(SharedState {
             target: target.clone(),
@@ -64,7 +64,7 @@ impl ReadLoad {
         });
         // On a worker thread, the scheduler starts a read without waking another thread.
         tokio::spawn(self.clone().schedule_reads(state.clone(), period)).await??;
-        let report = state.recorder.lock().build_report(self.read_size);
+        let report = state.recorder.lock().build_report();
         Ok((report, state.wrong_bytes.load(Ordering::Relaxed)))
     }
 
@@ -106,7 +106,10 @@ impl ReadLoad {
                     .check_range(state.target.get_client(request_index), object_index, range)
                     .await;
                 let result = read.result.map(|()| scheduled_time.elapsed());
-                state.recorder.lock().record_result(scheduled_time, result);
+                state
+                    .recorder
+                    .lock()
+                    .record_result(scheduled_time, self.read_size, result);
                 state
                     .wrong_bytes
                     .fetch_add(read.wrong_bytes, Ordering::Relaxed);
@@ -118,16 +121,12 @@ impl ReadLoad {
     }
 
     fn choose_range(&self, zipf: &Zipf<f64>, rng: &mut StdRng) -> (u64, Range<u64>) {
-        let Dataset {
-            object_count,
-            object_size,
-            ..
-        } = self.dataset;
         let object_index = if rng.random_bool(self.distribution.zipf_fraction) {
             rng.sample(zipf) as u64 - 1
         } else {
-            rng.random_range(0..object_count)
+            rng.random_range(0..self.dataset.object_count)
         };
+        let object_size = self.dataset.get_object_size(object_index);
         let offset = if self.is_aligned {
             rng.random_range(0..object_size / self.read_size) * self.read_size
         } else {

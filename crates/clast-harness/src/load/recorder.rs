@@ -40,12 +40,17 @@ pub struct OperationReport {
     pub worst_window_start_seconds: usize,
     /// The p99 of the requests scheduled in each second.
     pub p99_ms_by_second: Vec<Option<f64>>,
+    /// For the requests scheduled in each second, pairs of a latency in milliseconds (`None` for failures) and a count.
+    #[serde(skip)]
+    pub histograms_by_second: Vec<Vec<(Option<f64>, u32)>>,
 }
 
 pub(super) struct Recorder {
     start: Instant,
     /// Latencies in microseconds, indexed by the second in which the request was scheduled.
     histograms: Vec<Histogram<u32>>,
+    /// The sum of the sizes of the successful requests.
+    byte_count: u64,
     errors: BTreeMap<String, u64>,
     first_error: Option<String>,
 }
@@ -55,6 +60,7 @@ impl Recorder {
         Self {
             start,
             histograms: vec![create_histogram()],
+            byte_count: 0,
             errors: BTreeMap::new(),
             first_error: None,
         }
@@ -63,10 +69,14 @@ impl Recorder {
     pub fn record_result(
         &mut self,
         scheduled_time: Instant,
+        request_size: u64,
         result: Result<Duration, ClientError>,
     ) {
         let latency = match result {
-            Ok(latency) => latency.as_micros() as u64,
+            Ok(latency) => {
+                self.byte_count += request_size;
+                latency.as_micros() as u64
+            }
             Err(error) => {
                 let code = match &error {
                     ClientError::Status { code, .. } => code,
@@ -85,7 +95,7 @@ impl Recorder {
         self.histograms[second] += latency;
     }
 
-    pub fn build_report(&self, request_size: u64) -> OperationReport {
+    pub fn build_report(&self) -> OperationReport {
         let elapsed_seconds = self.start.elapsed().as_secs_f64();
         let total = merge_histograms(&self.histograms);
         let (worst_window_start_seconds, worst_window) = self
@@ -97,15 +107,14 @@ impl Recorder {
             .expect("histograms is never empty");
         let failure_count = self.errors.values().sum();
         let success_count = total.len() - failure_count;
-        let requests_per_second = success_count as f64 / elapsed_seconds;
         OperationReport {
             success_count,
             failure_count,
             errors: self.errors.clone(),
             first_error: self.first_error.clone(),
             elapsed_seconds,
-            requests_per_second,
-            megabytes_per_second: requests_per_second * request_size as f64 / 1e6,
+            requests_per_second: success_count as f64 / elapsed_seconds,
+            megabytes_per_second: self.byte_count as f64 / elapsed_seconds / 1e6,
             latency: compute_quantiles(&total),
             worst_window: compute_quantiles(&worst_window),
             worst_window_start_seconds,
@@ -114,6 +123,7 @@ impl Recorder {
                 .iter()
                 .map(|histogram| compute_quantiles(histogram).p99_ms)
                 .collect(),
+            histograms_by_second: self.histograms.iter().map(list_buckets).collect(),
         }
     }
 }
@@ -128,11 +138,25 @@ fn merge_histograms(histograms: &[Histogram<u32>]) -> Histogram<u32> {
         .fold(create_histogram(), |total, histogram| total + histogram)
 }
 
+fn convert_to_milliseconds(latency: u64) -> Option<f64> {
+    (latency < FAILURE_LATENCY).then_some(latency as f64 / 1e3)
+}
+
+fn list_buckets(histogram: &Histogram<u32>) -> Vec<(Option<f64>, u32)> {
+    histogram
+        .iter_recorded()
+        .map(|bucket| {
+            (
+                convert_to_milliseconds(bucket.value_iterated_to()),
+                bucket.count_at_value(),
+            )
+        })
+        .collect()
+}
+
 fn compute_quantiles(histogram: &Histogram<u32>) -> LatencyReport {
-    let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0].map(|quantile| {
-        let latency = histogram.value_at_quantile(quantile);
-        (latency < FAILURE_LATENCY).then_some(latency as f64 / 1e3)
-    });
+    let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0]
+        .map(|quantile| convert_to_milliseconds(histogram.value_at_quantile(quantile)));
     LatencyReport {
         p50_ms,
         p99_ms,
@@ -154,9 +178,10 @@ mod tests {
                 3_000..3_020 => Err(ClientError::InvalidResponse("test".to_owned())),
                 _ => Ok(Duration::from_millis(10)),
             };
-            recorder.record_result(start + Duration::from_millis(10 * index), result);
+            recorder.record_result(start + Duration::from_millis(10 * index), 1, result);
         }
-        let report = recorder.build_report(1);
+        let report = recorder.build_report();
+        assert_eq!(report.histograms_by_second[30].last(), Some(&(None, 20)));
         assert_eq!((report.success_count, report.failure_count), (5_980, 20));
         assert!((report.latency.p99_ms.unwrap() - 10.0).abs() < 0.1);
         assert_eq!(report.latency.p999_ms, None);

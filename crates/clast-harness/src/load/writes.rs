@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,15 +25,34 @@ struct SharedState {
     load: WriteLoad,
     target: Target,
     period: Range<Instant>,
-    next_index: AtomicU64,
+    next_position: Mutex<Position>,
     recorder: Mutex<Recorder>,
+}
+
+/// The position of an object in the stream of writes.
+#[derive(Default)]
+struct Position {
+    index: u64,
+    /// The sum of the sizes of the earlier objects.
+    byte_offset: u64,
+}
+
+impl SharedState {
+    fn take_next_position(&self) -> Position {
+        let mut position = self.next_position.lock();
+        let next_position = Position {
+            index: position.index + 1,
+            byte_offset: position.byte_offset + self.load.dataset.get_object_size(position.index),
+        };
+        std::mem::replace(&mut position, next_position)
+    }
 }
 
 impl WriteLoad {
     /// Maps the buffers at once, because that is the client's cost and must not be timed.
     pub fn new(dataset: Dataset, bytes_per_second: Option<f64>, writer_count: u32) -> Self {
         let buffers = (0..dataset.object_count.min(writer_count.into()))
-            .map(|_| vec![1; dataset.object_size as usize].into())
+            .map(|_| vec![1; *dataset.object_sizes.end() as usize].into())
             .collect();
         Self {
             dataset,
@@ -54,13 +72,13 @@ impl WriteLoad {
             target: target.clone(),
             recorder: Mutex::new(Recorder::new(period.start)),
             period,
-            next_index: AtomicU64::new(0),
+            next_position: Mutex::default(),
         });
         let writers: JoinSet<_> = (self.buffers.lock().drain(..))
             .map(|buffer| run_writer(state.clone(), buffer))
             .collect();
         let acknowledged_indices = writers.join_all().await.concat();
-        let report = state.recorder.lock().build_report(self.dataset.object_size);
+        let report = state.recorder.lock().build_report();
         (report, acknowledged_indices)
     }
 }
@@ -73,10 +91,9 @@ async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
     } = &state.load;
     let mut acknowledged_indices = Vec::new();
     loop {
-        let index = state.next_index.fetch_add(1, Ordering::Relaxed);
+        let Position { index, byte_offset } = state.take_next_position();
         let scheduled_time = bytes_per_second.map_or_else(Instant::now, |rate| {
-            state.period.start
-                + Duration::from_secs_f64((index * dataset.object_size) as f64 / rate)
+            state.period.start + Duration::from_secs_f64(byte_offset as f64 / rate)
         });
         if index >= dataset.object_count || scheduled_time >= state.period.end {
             state.load.buffers.lock().push(buffer);
@@ -91,9 +108,10 @@ async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
         if result.is_ok() {
             acknowledged_indices.push(index);
         }
-        state
-            .recorder
-            .lock()
-            .record_result(scheduled_time, result.map(|()| scheduled_time.elapsed()));
+        state.recorder.lock().record_result(
+            scheduled_time,
+            dataset.get_object_size(index),
+            result.map(|()| scheduled_time.elapsed()),
+        );
     }
 }

@@ -4,13 +4,14 @@ mod outage;
 mod report;
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use clast_client::{Client, ClientConfig};
 use clast_harness::load::{
-    Dataset, KeyDistribution, ReadLoad, Target, Workload, WriteLoad, run_workload,
+    Dataset, KeyDistribution, LoadReport, ReadLoad, Target, Workload, WriteLoad, run_workload,
 };
 use humantime::Duration;
 
@@ -20,7 +21,7 @@ use report::BenchReport;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum WorkloadKind {
-    /// Range reads of a stored dataset for --duration, with ingest if --ingest-rate is given
+    /// Range reads of a stored dataset for --duration, with ingest if --ingest-rate or --unlimited-ingest is given
     Read,
     /// Upload a new dataset as fast as possible
     Put,
@@ -48,6 +49,9 @@ pub struct BenchArguments {
     /// Size of each object, ingested ones included
     #[arg(long, value_name = "SIZE", default_value = "64MiB")]
     object_size: ByteSize,
+    /// Spread the sizes of the objects evenly from --object-size to this size
+    #[arg(long, value_name = "SIZE")]
+    max_object_size: Option<ByteSize>,
     /// Seed of the read dataset. Objects that an earlier run stored are reused
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -72,6 +76,9 @@ pub struct BenchArguments {
     /// Ingest during the reads, in MB/s
     #[arg(long, value_name = "RATE", value_parser = parse_positive)]
     ingest_rate: Option<f64>,
+    /// Ingest during the reads as fast as the endpoints accept
+    #[arg(long, conflicts_with = "ingest_rate")]
+    unlimited_ingest: bool,
     /// Limit on uploads in flight
     #[arg(long, value_name = "COUNT", default_value = "8")]
     writers: NonZeroU32,
@@ -87,6 +94,12 @@ pub struct BenchArguments {
     /// Local server processes whose CPU time is reported [default: those in the cluster file]
     #[arg(long, value_name = "PID", value_delimiter = ',')]
     server_pids: Vec<i32>,
+    /// Print "measurement started" and "measurement finished" on standard error, for tools that sample counters
+    #[arg(long)]
+    print_phases: bool,
+    /// Write the read latencies of each second to this file, as JSON lists of [milliseconds or null for a failure, count]
+    #[arg(long, value_name = "FILE")]
+    histogram_file: Option<PathBuf>,
     #[command(flatten)]
     outage: OutageArguments,
     #[command(flatten)]
@@ -117,7 +130,7 @@ impl BenchArguments {
             if let Some(writes) = &mut warmup.writes {
                 writes.dataset.seed = rand::random();
             }
-            let wrong_bytes = run_workload(&target, &warmup).await?.wrong_bytes;
+            let wrong_bytes = run_workload(&target, &warmup, || ()).await?.wrong_bytes;
             ensure!(
                 wrong_bytes == 0,
                 "the warm-up read {wrong_bytes} wrong bytes"
@@ -129,7 +142,12 @@ impl BenchArguments {
                 None => Ok(None),
             }
         };
-        let (load, outage) = tokio::try_join!(run_workload(&target, &workload), outage_report)?;
+        self.print_phase("measurement started");
+        let load = run_workload(&target, &workload, || {
+            self.print_phase("measurement finished")
+        });
+        let (load, outage) = tokio::try_join!(load, outage_report)?;
+        self.write_histograms(&load)?;
         let (wrong_bytes, lost_file_count) = (load.wrong_bytes, load.lost_file_count);
         self.report
             .output
@@ -139,6 +157,24 @@ impl BenchArguments {
             "{wrong_bytes} wrong bytes and {lost_file_count} lost files"
         );
         Ok(())
+    }
+
+    fn print_phase(&self, message: &str) {
+        if self.print_phases {
+            eprintln!("{message}");
+        }
+    }
+
+    fn write_histograms(&self, load: &LoadReport) -> anyhow::Result<()> {
+        let Some(path) = &self.histogram_file else {
+            return Ok(());
+        };
+        let histograms = load
+            .reads
+            .as_ref()
+            .map_or(&[][..], |reads| &reads.histograms_by_second);
+        std::fs::write(path, serde_json::to_vec(histograms)?)
+            .with_context(|| format!("cannot write --histogram-file {}", path.display()))
     }
 
     fn create_target(&self) -> anyhow::Result<Target> {
@@ -175,10 +211,15 @@ impl BenchArguments {
             self.object_size.0 > 0 && self.object_size <= ByteSize::gib(5),
             "--object-size must be from 1 byte to 5 GiB"
         );
+        let max_object_size = self.max_object_size.unwrap_or(self.object_size);
+        ensure!(
+            (self.object_size..=ByteSize::gib(5)).contains(&max_object_size),
+            "--max-object-size must be from --object-size to 5 GiB"
+        );
         let dataset = Dataset {
             bucket: self.bucket.clone(),
             seed: self.seed,
-            object_size: self.object_size.0,
+            object_sizes: self.object_size.0..=max_object_size.0,
             object_count: self.object_count.get(),
         };
         let build_writes = |object_count| {
@@ -200,7 +241,8 @@ impl BenchArguments {
                 duration: PUT_TIME_LIMIT,
             });
         }
-        let writes = self.ingest_rate.map(|_| build_writes(u64::MAX));
+        let writes =
+            (self.unlimited_ingest || self.ingest_rate.is_some()).then(|| build_writes(u64::MAX));
         let zipf_fraction = match self.distribution {
             Distribution::Uniform => 0.0,
             Distribution::Zipf => 1.0,
