@@ -1,0 +1,173 @@
+"""A cluster on the emulators, set up as in docs/deployment.md, with any build of the servers."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from systems import Clast, fetch_text, wait_until
+
+from testbed.emulators import (
+    CLIENT_NETWORK,
+    SITE_NUMBERS,
+    WAN_NETWORK,
+    Disks,
+    Links,
+    start_network,
+    start_process,
+)
+
+NODE_PORT, S3_PORT, ADMIN_PORT = 7000, 9000, 9100
+SEEDS = ",".join(f"{WAN_NETWORK}.{number}:{NODE_PORT}" for number in SITE_NUMBERS[:3])
+LOG_TAIL_LENGTH = 2000
+
+
+@dataclass(frozen=True)
+class ClusterConfig:
+    program: Path
+    load_generator: Path
+    node_count: int = 60
+    gateway_count: int = 6
+    catalog_shard_count: int = 2
+    links: Links = field(default_factory=Links)
+    # Passed as CLAST_* variables, so that `gateway_options` can override them.
+    gateway_settings: dict[str, str] = field(default_factory=dict)
+    gateway_options: Sequence[str] = ()
+    node_options: Sequence[str] = ()
+
+
+def print_progress(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)
+
+
+def locate_server(index: int) -> tuple[int, int]:
+    """Return the site number of the node or gateway `index`, and its index within that site."""
+    return SITE_NUMBERS[index % len(SITE_NUMBERS)], index // len(SITE_NUMBERS)
+
+
+class Testbed(Clast):
+    """Servers are reaped only when `stack` closes, so a killed one's CPU time stays readable."""
+
+    def __init__(self, stack: ExitStack, directory: Path, config: ClusterConfig) -> None:
+        cluster_path = directory / "cluster.json"
+        super().__init__(
+            directory, {"CLAST_CLUSTER": str(cluster_path)}, program=str(config.program)
+        )
+        self.stack = stack
+        self.config = config
+        self.authority_directory = directory / "authority"
+        self.servers: dict[str, subprocess.Popen[bytes]] = {}
+        start_network(stack, config.links)
+        self.disks = Disks(stack, directory)
+        self.run_authority("init", f"--catalog-shards={config.catalog_shard_count}")
+        key = tomllib.loads((self.authority_directory / "admin-key.toml").read_text())
+        description = {
+            "access_key": key["access_key"],
+            "secret_key": key["secret_key"],
+            "region": "us-east-1",
+            "nodes": [self.start_node(index) for index in range(config.node_count)],
+            "gateways": [self.start_gateway(index) for index in range(config.gateway_count)],
+        }
+        cluster_path.write_text(json.dumps(description))
+
+    def run_authority(self, subcommand: str, *arguments: str) -> None:
+        self.run_command("cluster", subcommand, "--dir", self.authority_directory, *arguments)
+
+    def start_server(
+        self, role: str, index: int, options: list[str], settings: dict[str, str]
+    ) -> dict[str, Any]:
+        name, site = f"{role}-{index}", f"site-{locate_server(index)[0]}"
+        bundle = self.authority_directory / f"bundles/{name}.toml"
+        if not bundle.exists():
+            self.run_authority("issue", f"--site={site}", f"--role={role}", name)
+        command = ["ip", "netns", "exec", site, self.program, role, f"--bundle={bundle}"]
+        command += [f"--seeds={SEEDS}", *(option.replace("{name}", name) for option in options)]
+        variables = {f"CLAST_{key.upper()}": value for key, value in settings.items()}
+        with (self.directory / f"{name}.log").open("a") as log:
+            self.servers[name] = start_process(
+                self.stack,
+                *command,
+                cwd=self.directory,
+                env=os.environ | variables,
+                stdout=log,
+                stderr=log,
+            )
+        return {"name": name, "site": site, "pid": self.servers[name].pid}
+
+    def start_node(self, index: int) -> dict[str, Any]:
+        directory = self.directory / f"data/node-{index}"
+        if not directory.exists():
+            disk = self.disks.mount_directory / directory.name
+            disk.mkdir()
+            directory.mkdir(parents=True)
+            (directory / "volumes").symlink_to(disk)
+        site_number, port_offset = locate_server(index)
+        address = f"{WAN_NETWORK}.{site_number}:{NODE_PORT + port_offset}"
+        options = [f"--listen={address}", f"--data-directories={directory}"]
+        entry = self.start_server(
+            "node", index, [*options, *self.config.node_options], {"threads": "1"}
+        )
+        return entry | {"address": address, "data_directory": str(directory)}
+
+    def start_gateway(self, index: int) -> dict[str, Any]:
+        site_number, port_offset = locate_server(index)
+        s3_port, admin_port = S3_PORT + port_offset, ADMIN_PORT + port_offset
+        options = [
+            f"--listen=0.0.0.0:{s3_port}",
+            f"--admin-listen=0.0.0.0:{admin_port}",
+            f"--admin-key-file={self.authority_directory}/admin-key.toml",
+            *self.config.gateway_options,
+        ]
+        entry = self.start_server("gateway", index, options, self.config.gateway_settings)
+        url = f"http://{CLIENT_NETWORK}.{site_number}"
+        return entry | {"endpoint": f"{url}:{s3_port}", "admin_endpoint": f"{url}:{admin_port}"}
+
+    def is_ready(self) -> bool:
+        for name, process in self.servers.items():
+            if (status := process.poll()) is not None:
+                log = (self.directory / f"{name}.log").read_text()[-LOG_TAIL_LENGTH:]
+                raise SystemExit(f"error: {name} exited with status {status}:\n{log}")
+        try:
+            for gateway in self.load_cluster_file()["gateways"]:
+                fetch_text(f"{gateway['admin_endpoint']}/health")
+        except OSError:
+            return False
+        return bool(self.get_status()["nodes_up"] == self.config.node_count)
+
+    def list_node_names(self, site: str | None = None) -> list[str]:
+        nodes = self.load_cluster_file()["nodes"]
+        return [node["name"] for node in nodes if site in (None, node["site"])]
+
+    def list_volumes(self) -> Any:
+        return json.loads(self.run_command("volume", "list", "--json"))
+
+    def build_client_environment(self) -> dict[str, str]:
+        """Return an environment that points `clast` and S3 clients at this cluster."""
+        description = self.load_cluster_file()
+        return {
+            **os.environ,
+            **self.environment,
+            "AWS_ACCESS_KEY_ID": description["access_key"],
+            "AWS_SECRET_ACCESS_KEY": description["secret_key"],
+            "AWS_DEFAULT_REGION": description["region"],
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_ENDPOINT_URL": description["gateways"][0]["endpoint"],
+            "TESTBED_DIRECTORY": str(self.directory),
+            "TESTBED_HDD_PID": str(self.disks.process.pid),
+        }
+
+
+@contextmanager
+def start_testbed(parent_directory: Path, config: ClusterConfig) -> Iterator[Testbed]:
+    print_progress(f"Starting {config.node_count} nodes and {config.gateway_count} gateways")
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory, ExitStack() as stack:
+        testbed = Testbed(stack, Path(directory), config)
+        wait_until("all nodes and gateways are ready", testbed.is_ready)
+        yield testbed

@@ -1,0 +1,72 @@
+"""Disk time, traffic and CPU time, sampled outside the servers."""
+
+import statistics
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from testbed.cluster import Testbed
+from testbed.emulators import Counters, read_cross_site_bytes
+
+Figures = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Cumulative counters at `time`, which is on the monotonic clock."""
+
+    time: float
+    server_cpu_seconds: float
+    machine_busy_ticks: int
+    machine_ticks: int
+    disks: dict[str, Counters]
+    cross_site_bytes: int
+
+
+def take_sample(testbed: Testbed) -> Sample:
+    now = time.monotonic()
+    # The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+    ticks = [int(value) for value in Path("/proc/stat").read_text().split()[1:9]]
+    counters = testbed.disks.read_counters()
+    return Sample(
+        time=now,
+        server_cpu_seconds=testbed.measure_cpu_seconds(),
+        machine_busy_ticks=sum(ticks) - sum(ticks[3:5]),
+        machine_ticks=sum(ticks),
+        disks={name: counters.get(name, {}) for name in testbed.list_node_names()},
+        cross_site_bytes=read_cross_site_bytes(),
+    )
+
+
+def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> Figures:
+    """Divide all that the cluster did between two samples by `unit_count`."""
+
+    def compute_increases(counter: str) -> dict[str, float]:
+        return {
+            name: counters.get(counter, 0) - start.disks[name].get(counter, 0)
+            for name, counters in end.disks.items()
+        }
+
+    busy_seconds = compute_increases("busy_seconds")
+    totals = {
+        "disk_ms": 1e3 * sum(busy_seconds.values()),
+        "seeks": sum(compute_increases("seek_count").values()),
+        "disk_read_mb": sum(compute_increases("read_bytes").values()) / 1e6,
+        "disk_written_mb": sum(compute_increases("write_bytes").values()) / 1e6,
+        "cross_site_mb": (end.cross_site_bytes - start.cross_site_bytes) / 1e6,
+        "cpu_ms": 1e3 * (end.server_cpu_seconds - start.server_cpu_seconds),
+    }
+    seconds = end.time - start.time
+    utilizations = {name: value / seconds for name, value in busy_seconds.items()}
+    busy_ticks = end.machine_busy_ticks - start.machine_busy_ticks
+    return {
+        "seconds": seconds,
+        "cost_unit": unit,
+        **{name: total / unit_count if unit_count else None for name, total in totals.items()},
+        "active_disk_count": sum(value > 0 for value in busy_seconds.values()),
+        "mean_disk_utilization": statistics.mean(utilizations.values()),
+        "max_disk_utilization": max(utilizations.values()),
+        "disk_utilizations": utilizations,
+        "machine_cpu_utilization": busy_ticks / max(1, end.machine_ticks - start.machine_ticks),
+    }

@@ -1,0 +1,135 @@
+"""Runs of `clast bench`, with the costs of exactly their measured period."""
+
+import json
+import math
+import os
+import subprocess
+import sys
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from typing import Any
+
+from testbed.cluster import Testbed, print_progress
+from testbed.costs import Figures, compute_costs, take_sample
+from testbed.emulators import start_process
+from testbed.outage import Outage, Repair, run_outage
+
+CHUNK_SIZE = 4 << 20
+HISTOGRAM_FILE_NAME = "histograms.json"
+# Pairs of a latency in milliseconds, or None for failed requests, and a count.
+Histogram = list[tuple[float | None, int]]
+
+
+class BenchProcess:
+    """A running `clast bench`. It fails if it finds a wrong byte or a lost file."""
+
+    def __init__(self, stack: ExitStack, testbed: Testbed, options: str) -> None:
+        self.options = options
+        self.report_path = testbed.directory / "report.json"
+        self.histogram_path = testbed.directory / HISTOGRAM_FILE_NAME
+        command = [testbed.config.load_generator, "bench", "--json", "--print-phases"]
+        command += [f"--histogram-file={self.histogram_path}", *options.split()]
+        with self.report_path.open("w") as output:
+            self.process = start_process(
+                stack,
+                *command,
+                env=os.environ | testbed.environment,
+                stdout=output,
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+
+    def wait_for_phase(self, phase: str | None) -> None:
+        """Forward error messages until `phase` is printed, or until the process exits if None."""
+        for line in self.process.stderr or []:
+            if line == f"measurement {phase}\n":
+                return
+            if not line.startswith("measurement "):
+                sys.stderr.write(line)
+        if (status := self.process.wait()) or phase:
+            raise SystemExit(f"error: `clast bench {self.options}` exited with status {status}")
+
+    def wait_for_report(self) -> Any:
+        self.wait_for_phase(None)
+        return json.loads(self.report_path.read_text())
+
+
+def store_dataset(testbed: Testbed, dataset_options: str) -> None:
+    print_progress(f"Storing the dataset: {dataset_options}")
+    with testbed.disks.suspend_delays(), ExitStack() as stack:
+        BenchProcess(
+            stack, testbed, f"{dataset_options} --duration 0s --warmup 0s"
+        ).wait_for_report()
+
+
+def measure_load(testbed: Testbed, options: str, outage: Outage | None = None) -> Figures:
+    """Run `clast bench` with `options`. The delay of `outage` starts after the warm-up."""
+    print_progress(f"Measuring: {options}")
+    with ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor())
+        cancellation = threading.Event()
+        stack.callback(cancellation.set)
+        bench = BenchProcess(stack, testbed, options)
+        bench.wait_for_phase("started")
+        repair = executor.submit(run_outage, testbed, outage, cancellation) if outage else None
+        start = take_sample(testbed)
+        bench.wait_for_phase("finished")
+        end = take_sample(testbed)
+        report = bench.wait_for_report()
+        figures = summarize_report(report) | compute_costs(start, end, *count_units(report))
+        if repair:
+            histograms = json.loads(bench.histogram_path.read_text())
+            figures |= repair.result().compute_figures(end.time)
+            if histograms := select_repair_seconds(histograms, start.time, repair.result()):
+                figures["read_p99_during_repair_ms"] = compute_p99(histograms)
+    return figures
+
+
+def count_units(report: Any) -> tuple[str, float]:
+    """Return what costs are divided by: successful reads, or else chunks written."""
+    if report["reads"]:
+        return "read", report["reads"]["success_count"]
+    megabytes = report["writes"]["megabytes_per_second"] * report["writes"]["elapsed_seconds"]
+    return "4 MiB written", megabytes * 1e6 / CHUNK_SIZE
+
+
+def summarize_report(report: Any) -> Figures:
+    figures = {name: report[name] for name in ["wrong_bytes", "lost_file_count"]}
+    for prefix in ["read", "write"]:
+        if not (operations := report[f"{prefix}s"]):
+            continue
+        values = operations["latency"] | {
+            "count": operations["success_count"],
+            "failure_count": operations["failure_count"],
+            "errors": operations["errors"],
+            "rate": operations["requests_per_second"],
+            "mb_per_second": operations["megabytes_per_second"],
+            "worst_10s_p99_ms": operations["worst_window"]["p99_ms"],
+            "p99_ms_by_second": operations["p99_ms_by_second"],
+        }
+        figures |= {f"{prefix}_{name}": value for name, value in values.items()}
+    return figures
+
+
+def select_repair_seconds(
+    histograms: list[Histogram], load_start_time: float, repair: Repair
+) -> list[Histogram]:
+    """Return the non-empty histograms of the seconds that overlap `repair`."""
+    return [
+        histogram
+        for second, histogram in enumerate(histograms)
+        if histogram and repair.start_time - 1 < load_start_time + second < repair.end_time
+    ]
+
+
+def compute_p99(histograms: list[Histogram]) -> float | None:
+    """Return None if the quantile falls among the failed requests."""
+    counts: Counter[float] = Counter()
+    for histogram in histograms:
+        counts.update(
+            {math.inf if latency is None else latency: count for latency, count in histogram}
+        )
+    p99 = sorted(counts.elements())[math.ceil(0.99 * counts.total()) - 1]
+    return p99 if math.isfinite(p99) else None

@@ -1,0 +1,84 @@
+"""The main number: 4 MiB reads per second beside ingest, while nodes fail and are repaired."""
+
+import math
+from collections.abc import Callable
+
+from scenarios import INGEST_MEGABYTES_PER_READ
+
+from testbed.cluster import print_progress
+from testbed.costs import Figures
+from testbed.outage import OUTAGE_SITE, Outage
+from testbed.run import Run
+
+CACHE_MEBIBYTES = 128
+MAX_P99_MS = 250
+P99_TARGET = f"read p99 of at most {MAX_P99_MS} ms"
+MAX_REFUSED_FRACTION = 0.001
+# The last upload ends after the period, so the measured rate can be below the offered one.
+MIN_INGEST_FRACTION = 0.85
+FAILED_SITE_FRACTION = 1 / 5
+HEALTHY_TIME_FRACTION = 1 / 5
+SEARCH_STEP_FACTOR = 1.5
+SEARCH_PRECISION = 0.05
+MIN_SEARCH_RATE = 1
+
+
+def is_within_limit(latency_ms: float | None, limit_ms: float) -> bool:
+    """A quantile is None if it falls among the failed requests."""
+    return latency_ms is not None and latency_ms <= limit_ms
+
+
+def list_missed_targets(figures: Figures, ingest_rate: float) -> list[str]:
+    """Wrong bytes and lost files are absent here, because they end the run with an error."""
+    failure_count = figures["read_failure_count"]
+    max_failure_count = MAX_REFUSED_FRACTION * (figures["read_count"] + failure_count)
+    targets = {
+        P99_TARGET: is_within_limit(figures["read_p99_ms"], MAX_P99_MS),
+        f"at most {MAX_REFUSED_FRACTION:.1%} of reads refused": failure_count <= max_failure_count,
+        "no failed write": figures["write_failure_count"] == 0,
+        "ingest at the offered rate": figures["write_mb_per_second"]
+        >= MIN_INGEST_FRACTION * ingest_rate,
+        "repair completes": figures["repair_end_seconds"] is not None,
+    }
+    return [description for description, is_met in targets.items() if not is_met]
+
+
+def measure_rate(run: Run, rate: float) -> list[str]:
+    """Run the scenario at `rate` on a new cluster, and return the missed targets."""
+    ingest_rate = rate * INGEST_MEGABYTES_PER_READ
+    options = f"--distribution mixed --zipf-exponent 0.9 --ingest-rate {ingest_rate:.3f}"
+    with run.start_cluster(cache_size=f"{CACHE_MEBIBYTES}MiB") as testbed:
+        failed_count = round(len(testbed.list_node_names(OUTAGE_SITE)) * FAILED_SITE_FRACTION)
+        paused_count = failed_count // 2
+        outage = Outage(
+            failed_count - paused_count, paused_count, run.seconds * HEALTHY_TIME_FRACTION
+        )
+        options += f" --writers {run.writer_count}"
+        figures = run.measure_reads(testbed, f"{rate:.0f}/s", rate, options, outage)
+    missed_targets = list_missed_targets(figures, ingest_rate)
+    figures |= {"is_passing": not missed_targets, "missed_targets": missed_targets}
+    print_progress(f"Targets missed at {rate:.0f} reads/s: {'; '.join(missed_targets) or 'none'}")
+    return missed_targets
+
+
+def find_highest_rate(start_rate: float, is_passing: Callable[[float], bool]) -> float | None:
+    """Return a passing rate within SEARCH_PRECISION of a failing one, or None if none passes."""
+    passing_rate, failing_rate, rate = 0.0, math.inf, start_rate
+    while failing_rate > passing_rate * (1 + SEARCH_PRECISION) and rate >= MIN_SEARCH_RATE:
+        if is_passing(rate):
+            passing_rate, rate = rate, rate * SEARCH_STEP_FACTOR
+        else:
+            failing_rate, rate = rate, rate / SEARCH_STEP_FACTOR
+        if passing_rate and math.isfinite(failing_rate):
+            rate = math.sqrt(passing_rate * failing_rate)
+    return passing_rate or None
+
+
+def run_main(run: Run) -> None:
+    """Reads and ingest while a fifth of a site fails, at --rate or the highest passing one."""
+    if run.rate:
+        run.missed_targets += measure_rate(run, run.rate)
+        return
+    rate = find_highest_rate(run.search_start_rate, lambda rate: not measure_rate(run, rate))
+    run.summary["highest_passing_rate"] = rate
+    run.check_target(f"a passing rate of at least {MIN_SEARCH_RATE} read/s", rate is not None)

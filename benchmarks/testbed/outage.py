@@ -1,0 +1,93 @@
+"""Failures of nodes in one site, and the progress of their repair."""
+
+import math
+import os
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+
+from testbed.cluster import Testbed, print_progress
+from testbed.costs import Figures
+
+OUTAGE_SITE = "site-1"
+POLL_INTERVAL_SECONDS = 0.1
+REPAIR_TIMEOUT_SECONDS = 300
+
+
+@dataclass(frozen=True)
+class Outage:
+    killed_count: int
+    paused_count: int = 0
+    delay_seconds: float = 0
+
+
+@dataclass
+class Repair:
+    """Times are on the monotonic clock."""
+
+    failure_time: float
+    # The last poll that found no transfer. Failure detection and the repair delay precede it.
+    start_time: float
+    # The time of each later poll, and the slot bytes committed on other nodes by then.
+    progress: list[tuple[float, int]]
+    end_time: float = math.inf
+
+    def compute_figures(self, load_end_time: float = math.inf) -> Figures:
+        """The rate excludes what was restored after `load_end_time`."""
+        samples = [sample for sample in self.progress if sample[0] <= load_end_time]
+        rate = samples[-1][1] / (samples[-1][0] - self.start_time) if samples else 0.0
+        is_complete = math.isfinite(self.end_time)
+        return {
+            "repair_mb": self.progress[-1][1] / 1e6 if self.progress else 0.0,
+            "repair_mb_per_second": rate / 1e6,
+            "repair_start_seconds": self.start_time - self.failure_time if self.progress else None,
+            "repair_end_seconds": self.end_time - self.failure_time if is_complete else None,
+        }
+
+
+def run_outage(testbed: Testbed, outage: Outage, cancellation: threading.Event) -> Repair:
+    """Fail the first nodes of OUTAGE_SITE for good, and wait until they hold no data."""
+    cancellation.wait(outage.delay_seconds)
+    signals = [signal.SIGKILL] * outage.killed_count + [signal.SIGSTOP] * outage.paused_count
+    failed_nodes = testbed.list_node_names(OUTAGE_SITE)[: len(signals)]
+    for name, number in zip(failed_nodes, signals, strict=True):
+        print_progress(f"Sending {number.name} to {name}")
+        os.kill(testbed.servers[name].pid, number)
+    return monitor_repair(testbed, set(failed_nodes), cancellation)
+
+
+def monitor_repair(
+    testbed: Testbed, failed_nodes: set[str], cancellation: threading.Event
+) -> Repair:
+    """Poll the volume table. `clast status` would wait for the failed Raft voters each time."""
+    failure_time = time.monotonic()
+    repair = Repair(failure_time, start_time=failure_time, progress=[])
+    # For each volume ID, the number of its slots that the failed nodes held at the last poll.
+    missing_counts: dict[int, int] = {}
+    restored_bytes = 0
+    while time.monotonic() < failure_time + REPAIR_TIMEOUT_SECONDS:
+        if cancellation.wait(POLL_INTERVAL_SECONDS):
+            break
+        try:
+            volumes = testbed.list_volumes()
+        except subprocess.CalledProcessError:
+            continue  # The `cluster` group is electing a leader.
+        now = time.monotonic()
+        missing_bytes = transfer_count = 0
+        for volume in volumes:
+            missing_count = sum(slot["node"] in failed_nodes for slot in volume["slots"])
+            restored_count = max(0, missing_counts.get(volume["id"], 0) - missing_count)
+            missing_counts[volume["id"]] = missing_count
+            missing_bytes += missing_count * volume["committed_length"]
+            restored_bytes += restored_count * volume["committed_length"]
+            transfer_count += len(volume["transfers"]) if missing_count else 0
+        if transfer_count or restored_bytes or repair.progress:
+            repair.progress.append((now, restored_bytes))
+        else:
+            repair.start_time = now
+        if not missing_bytes:
+            repair.end_time = now
+            break
+    return repair

@@ -1,0 +1,154 @@
+"""The scenarios. To add one, write a function with a docstring and list it in SCENARIOS."""
+
+import subprocess
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from scenarios import SMALL_READS
+
+from testbed.cluster import Testbed
+from testbed.costs import Figures, compute_costs, take_sample
+from testbed.emulators import Links
+from testbed.load import measure_load
+from testbed.main_scenario import MAX_P99_MS, P99_TARGET, is_within_limit, run_main
+from testbed.outage import Outage, run_outage
+from testbed.run import Run
+
+REPAIR_VOLUME_SIZE = "256MiB"
+NODE_FAILURE = Outage(killed_count=1)
+# One pass over a 20 TB disk in the default interval of 30 days.
+SCRUB_BYTES_PER_DISK_SECOND = 20e12 / (30 * 86_400)
+OVERLOAD_FACTOR = 3
+# Exceeds what the gateways queue, so that they, and not the client, have to shed the load.
+OVERLOAD_CONCURRENCY = 16_000
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """A function, whose docstring is the help text, and the defaults of its options."""
+
+    function: Callable[[Run], None]
+    seconds: float = 30
+    site_mbit: float = Links.site_mbit
+
+
+def run_chunk_reads(run: Run) -> None:
+    """Aligned 4 MiB reads, at --rate or in a closed loop."""
+    with run.start_cluster() as testbed:
+        run.measure_reads(testbed, "4 MiB", run.rate)
+
+
+def run_small_reads(run: Run) -> None:
+    """Unaligned 64 KiB reads, at --rate or in a closed loop."""
+    with run.start_cluster() as testbed:
+        run.measure_reads(testbed, "64 KiB", run.rate, SMALL_READS)
+
+
+def run_put(run: Run) -> None:
+    """PutObject of the dataset, as fast as possible."""
+    options = f"{run.build_dataset_options()} --workload put --writers {run.writer_count}"
+    with run.start_cluster(has_dataset=False) as testbed:
+        run.record_measurement(testbed, "PutObject", measure_load(testbed, options))
+
+
+def check_repair(run: Run, figures: Figures) -> None:
+    run.check_target("repair completes", figures["repair_end_seconds"] is not None)
+
+
+def run_idle_repair(run: Run) -> None:
+    """Repair of one killed node, without reads."""
+    with run.start_cluster(volume_size=REPAIR_VOLUME_SIZE) as testbed:
+        start = take_sample(testbed)
+        figures = run_outage(testbed, NODE_FAILURE, threading.Event()).compute_figures()
+        figures |= compute_costs(start, take_sample(testbed), "MB restored", figures["repair_mb"])
+        check_repair(run, run.record_measurement(testbed, "idle", figures))
+
+
+def run_saturated_repair(run: Run) -> None:
+    """Repair of one killed node, beside a closed loop of reads that saturates the disks."""
+    with run.start_cluster(volume_size=REPAIR_VOLUME_SIZE) as testbed:
+        check_repair(run, run.measure_reads(testbed, "saturated", run.rate, outage=NODE_FAILURE))
+
+
+def start_continuous_scrub(testbed: Testbed) -> None:
+    """Shorten the scrub interval until each disk is read as fast as a full one would be."""
+    volumes = testbed.list_volumes()
+    stored_bytes = sum(volume["committed_length"] * len(volume["slots"]) for volume in volumes)
+    seconds = stored_bytes / testbed.config.node_count / SCRUB_BYTES_PER_DISK_SECOND
+    testbed.run_command("cluster", "set", f"--scrub-interval={max(1, round(seconds))}s")
+
+
+def run_maintenance(run: Run) -> None:
+    """Reads at --rate or half their capacity: healthy, during scrub, and during repair too."""
+    with run.start_cluster() as testbed:
+        rate = run.rate or run.measure_capacity(testbed) / 2
+        healthy_p99 = run.measure_reads(testbed, "healthy", rate)["read_p99_ms"]
+        start_continuous_scrub(testbed)
+        run.measure_reads(testbed, "scrub", rate)
+        figures = run.measure_reads(testbed, "scrub, repair", rate, outage=NODE_FAILURE)
+    check_repair(run, figures)
+    repair_p99 = figures.get("read_p99_during_repair_ms")
+    run.summary["p99_increase_ms"] = (
+        repair_p99 - healthy_p99 if repair_p99 and healthy_p99 else None
+    )
+
+
+def measure_hedging(testbed: Testbed, generate_load: Callable[[], object]) -> float:
+    """Return the hedged fragments per read that the gateways count during `generate_load`."""
+    before = testbed.fetch_read_counters()
+    generate_load()
+    after = testbed.fetch_read_counters()
+    hedged_count = after["hedged_fragments"] - before["hedged_fragments"]
+    return hedged_count / max(1, after["requests"] - before["requests"])
+
+
+def run_overload(run: Run) -> None:
+    """Three times the reads that the cluster carries in a closed loop, or --rate."""
+    with run.start_cluster() as testbed:
+        hedged_count = measure_hedging(testbed, lambda: run.measure_capacity(testbed))
+        peak = run.measurements[-1]
+        peak["hedged_fragments_per_read"] = hedged_count
+        rate = run.rate or OVERLOAD_FACTOR * peak["read_rate"]
+        options = f"--concurrency {OVERLOAD_CONCURRENCY}"
+        hedged_count = measure_hedging(
+            testbed, lambda: run.measure_reads(testbed, "overload", rate, options)
+        )
+        overload = run.measurements[-1]
+        overload["hedged_fragments_per_read"] = hedged_count
+        run.summary["fraction_of_peak"] = overload["read_rate"] / peak["read_rate"]
+        run.summary["needless_repair_mb"] = testbed.get_status()["repair"]["restored_bytes"] / 1e6
+
+
+def run_ingest(run: Run) -> None:
+    """Unlimited ingest, beside reads at --rate or half their capacity."""
+    with run.start_cluster() as testbed:
+        rate = run.rate or run.measure_capacity(testbed) / 2
+        options = f"--unlimited-ingest --writers {run.writer_count}"
+        figures = run.measure_reads(testbed, "ingest", rate, options)
+    run.check_target(P99_TARGET, is_within_limit(figures["read_p99_ms"], MAX_P99_MS))
+
+
+def run_command(run: Run) -> None:
+    """Run the command after `--` against an empty cluster, and report its total costs."""
+    with run.start_cluster(has_dataset=False) as testbed:
+        start = take_sample(testbed)
+        status = subprocess.run(run.command, env=testbed.build_client_environment()).returncode
+        costs = compute_costs(start, take_sample(testbed), "command", 1)
+        run.record_measurement(testbed, "command", costs)
+    run.check_target(f"exit status 0 of the command, which returned {status}", status == 0)
+
+
+SCENARIOS = {
+    "main": Scenario(run_main, seconds=60),
+    "read-4mib": Scenario(run_chunk_reads),
+    "read-64kib": Scenario(run_small_reads),
+    "put": Scenario(run_put),
+    "repair-idle": Scenario(run_idle_repair),
+    "repair-saturated": Scenario(run_saturated_repair, seconds=90),
+    "maintenance": Scenario(run_maintenance),
+    "overload-disks": Scenario(run_overload),
+    "overload-links": Scenario(run_overload, site_mbit=500),
+    "ingest": Scenario(run_ingest),
+    "exec": Scenario(run_command),
+}
