@@ -78,11 +78,15 @@ class Clast(System):
         processes = description["nodes"] + description["gateways"]
         return [process["pid"] for process in processes if process["pid"]]
 
+    def fetch_admin_page(self, gateway: Any, path: str) -> str:
+        return fetch_text(
+            gateway["admin_endpoint"] + path, self.load_cluster_file().get("ca_bundle")
+        )
+
     def fetch_read_counters(self) -> dict[str, float]:
-        description = self.load_cluster_file()
         counters: dict[str, float] = defaultdict(float)
-        for gateway in description["gateways"]:
-            text = fetch_text(f"{gateway['admin_endpoint']}/metrics", description.get("ca_bundle"))
+        for gateway in self.load_cluster_file()["gateways"]:
+            text = self.fetch_admin_page(gateway, "/metrics")
             for name, value in re.findall(r"^clast_read_(\w+)_total (\S+)", text, re.MULTILINE):
                 counters[name] += float(value)
         return counters

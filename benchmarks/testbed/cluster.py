@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from systems import Clast, fetch_text, wait_until
+from systems import Clast, wait_until
 
 from testbed.emulators import (
     CLIENT_NETWORK,
@@ -23,10 +23,12 @@ from testbed.emulators import (
     start_network,
     start_process,
 )
+from testbed.host import SOURCE_DIRECTORY
 
 NODE_PORT, S3_PORT, ADMIN_PORT = 7000, 9000, 9100
 SEEDS = ",".join(f"{WAN_NETWORK}.{number}:{NODE_PORT}" for number in SITE_NUMBERS[:3])
 LOG_TAIL_LENGTH = 2000
+FETCH_SCRIPT = "import sys, systems; print(systems.fetch_text(sys.argv[1]))"
 
 
 @dataclass(frozen=True)
@@ -85,8 +87,7 @@ class Testbed(Clast):
     ) -> dict[str, Any]:
         name, site = f"{role}-{index}", f"site-{locate_server(index)[0]}"
         bundle = self.authority_directory / f"bundles/{name}.toml"
-        if not bundle.exists():
-            self.run_authority("issue", f"--site={site}", f"--role={role}", name)
+        self.run_authority("issue", f"--site={site}", f"--role={role}", name)
         command = ["ip", "netns", "exec", site, self.program, role, f"--bundle={bundle}"]
         command += [f"--seeds={SEEDS}", *(option.replace("{name}", name) for option in options)]
         variables = {f"CLAST_{key.upper()}": value for key, value in settings.items()}
@@ -103,11 +104,10 @@ class Testbed(Clast):
 
     def start_node(self, index: int) -> dict[str, Any]:
         directory = self.directory / f"data/node-{index}"
-        if not directory.exists():
-            disk = self.disks.mount_directory / directory.name
-            disk.mkdir()
-            directory.mkdir(parents=True)
-            (directory / "volumes").symlink_to(disk)
+        disk = self.disks.mount_directory / directory.name
+        disk.mkdir()
+        directory.mkdir(parents=True)
+        (directory / "volumes").symlink_to(disk)
         site_number, port_offset = locate_server(index)
         address = f"{WAN_NETWORK}.{site_number}:{NODE_PORT + port_offset}"
         options = [f"--listen={address}", f"--data-directories={directory}"]
@@ -121,13 +121,26 @@ class Testbed(Clast):
         s3_port, admin_port = S3_PORT + port_offset, ADMIN_PORT + port_offset
         options = [
             f"--listen=0.0.0.0:{s3_port}",
-            f"--admin-listen=0.0.0.0:{admin_port}",
+            f"--admin-listen=127.0.0.1:{admin_port}",
             f"--admin-key-file={self.authority_directory}/admin-key.toml",
             *self.config.gateway_options,
         ]
         entry = self.start_server("gateway", index, options, self.config.gateway_settings)
-        url = f"http://{CLIENT_NETWORK}.{site_number}"
-        return entry | {"endpoint": f"{url}:{s3_port}", "admin_endpoint": f"{url}:{admin_port}"}
+        return entry | {
+            "endpoint": f"http://{CLIENT_NETWORK}.{site_number}:{s3_port}",
+            "admin_endpoint": f"http://127.0.0.1:{admin_port}",
+        }
+
+    def fetch_admin_page(self, gateway: Any, path: str) -> str:
+        """Fetch it from within the gateway's site, because the endpoint listens on loopback."""
+        command = ["ip", "netns", "exec", gateway["site"], sys.executable, "-c", FETCH_SCRIPT]
+        url = gateway["admin_endpoint"] + path
+        result = subprocess.run(
+            [*command, url], cwd=SOURCE_DIRECTORY.parent, capture_output=True, text=True
+        )
+        if result.returncode:
+            raise OSError(f"cannot fetch {url} in {gateway['site']}:\n{result.stderr}")
+        return result.stdout
 
     def is_ready(self) -> bool:
         for name, process in self.servers.items():
@@ -136,7 +149,7 @@ class Testbed(Clast):
                 raise SystemExit(f"error: {name} exited with status {status}:\n{log}")
         try:
             for gateway in self.load_cluster_file()["gateways"]:
-                fetch_text(f"{gateway['admin_endpoint']}/health")
+                self.fetch_admin_page(gateway, "/health")
         except OSError:
             return False
         return bool(self.get_status()["nodes_up"] == self.config.node_count)

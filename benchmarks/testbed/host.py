@@ -47,6 +47,7 @@ def list_run_requirements() -> dict[str, bool]:
         "root, with permission to create namespaces (sudo, or a privileged container)": (
             os.geteuid() == 0 and is_successful("unshare", "--net", "--mount", "true")
         ),
+        "the unshare program (package util-linux)": bool(shutil.which("unshare")),
         "the ip program (package iproute2)": bool(shutil.which("ip")),
         "/dev/fuse (package fuse3, kernel module fuse)": Path("/dev/fuse").exists(),
         "/dev/net/tun (kernel module tun)": Path("/dev/net/tun").exists(),

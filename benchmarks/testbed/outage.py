@@ -47,21 +47,27 @@ class Repair:
         }
 
 
-def run_outage(testbed: Testbed, outage: Outage, cancellation: threading.Event) -> Repair:
-    """Fail the first nodes of OUTAGE_SITE for good, and wait until they hold no data."""
-    cancellation.wait(outage.delay_seconds)
-    signals = [signal.SIGKILL] * outage.killed_count + [signal.SIGSTOP] * outage.paused_count
+def fail_nodes(testbed: Testbed, killed_count: int, paused_count: int) -> set[str]:
+    """Fail the first nodes of OUTAGE_SITE permanently, and return their names."""
+    signals = [signal.SIGKILL] * killed_count + [signal.SIGSTOP] * paused_count
     failed_nodes = testbed.list_node_names(OUTAGE_SITE)[: len(signals)]
     for name, number in zip(failed_nodes, signals, strict=True):
         print_progress(f"Sending {number.name} to {name}")
         os.kill(testbed.servers[name].pid, number)
-    return monitor_repair(testbed, set(failed_nodes), cancellation)
+    return set(failed_nodes)
+
+
+def run_outage(testbed: Testbed, outage: Outage, cancellation: threading.Event) -> Repair:
+    """Fail nodes after the delay of `outage`, and wait until they hold no data."""
+    cancellation.wait(outage.delay_seconds)
+    failed_nodes = fail_nodes(testbed, outage.killed_count, outage.paused_count)
+    return monitor_repair(testbed, failed_nodes, cancellation)
 
 
 def monitor_repair(
     testbed: Testbed, failed_nodes: set[str], cancellation: threading.Event
 ) -> Repair:
-    """Poll the volume table. `clast status` would wait for the failed Raft voters each time."""
+    """Poll the volume table. `clast status` would search for every Raft leader each time."""
     failure_time = time.monotonic()
     repair = Repair(failure_time, start_time=failure_time, progress=[])
     # For each volume ID, the number of its slots that the failed nodes held at the last poll.
@@ -77,12 +83,13 @@ def monitor_repair(
         now = time.monotonic()
         missing_bytes = transfer_count = 0
         for volume in volumes:
-            missing_count = sum(slot["node"] in failed_nodes for slot in volume["slots"])
+            is_missing = [slot["node"] in failed_nodes for slot in volume["slots"]]
+            missing_count = sum(is_missing)
             restored_count = max(0, missing_counts.get(volume["id"], 0) - missing_count)
             missing_counts[volume["id"]] = missing_count
             missing_bytes += missing_count * volume["committed_length"]
             restored_bytes += restored_count * volume["committed_length"]
-            transfer_count += len(volume["transfers"]) if missing_count else 0
+            transfer_count += sum(is_missing[transfer["slot"]] for transfer in volume["transfers"])
         if transfer_count or restored_bytes or repair.progress:
             repair.progress.append((now, restored_bytes))
         else:

@@ -106,9 +106,12 @@ def measure_hedging(testbed: Testbed, generate_load: Callable[[], object]) -> fl
 def run_overload(run: Run) -> None:
     """Three times the reads that the cluster carries in a closed loop, or --rate."""
     with run.start_cluster() as testbed:
+        # Moved slots would count as restored bytes.
+        testbed.run_command("cluster", "set", "--rebalance=off")
         hedged_count = measure_hedging(testbed, lambda: run.measure_capacity(testbed))
         peak = run.measurements[-1]
         peak["hedged_fragments_per_read"] = hedged_count
+        initial_bytes = testbed.get_status()["repair"]["restored_bytes"]
         rate = run.rate or OVERLOAD_FACTOR * peak["read_rate"]
         options = f"--concurrency {OVERLOAD_CONCURRENCY}"
         hedged_count = measure_hedging(
@@ -117,7 +120,8 @@ def run_overload(run: Run) -> None:
         overload = run.measurements[-1]
         overload["hedged_fragments_per_read"] = hedged_count
         run.summary["fraction_of_peak"] = overload["read_rate"] / peak["read_rate"]
-        run.summary["needless_repair_mb"] = testbed.get_status()["repair"]["restored_bytes"] / 1e6
+        restored_bytes = testbed.get_status()["repair"]["restored_bytes"] - initial_bytes
+        run.summary["needless_repair_mb"] = restored_bytes / 1e6
 
 
 def run_ingest(run: Run) -> None:
@@ -147,8 +151,8 @@ SCENARIOS = {
     "repair-idle": Scenario(run_idle_repair),
     "repair-saturated": Scenario(run_saturated_repair, seconds=90),
     "maintenance": Scenario(run_maintenance),
-    "overload-disks": Scenario(run_overload),
-    "overload-links": Scenario(run_overload, site_mbit=500),
+    "overload-disks": Scenario(run_overload, seconds=60),
+    "overload-links": Scenario(run_overload, seconds=60, site_mbit=500),
     "ingest": Scenario(run_ingest),
     "exec": Scenario(run_command),
 }
