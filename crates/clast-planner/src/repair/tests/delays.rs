@@ -1,0 +1,63 @@
+//! When a repair starts.
+
+use super::*;
+
+#[test]
+fn a_failed_node_waits_for_the_repair_delay_and_a_lost_file_does_not() {
+    let mut cluster = Cluster::new(2);
+    assert_eq!(cluster.assess_volume(), None);
+    cluster.fail_holders([0]);
+    assert_eq!(cluster.get_delay_ms(), 5000);
+    let one_loss = cluster.assess_volume().unwrap();
+
+    cluster.volume.slots[8].state = SlotState::Lost;
+    assert_eq!(cluster.get_delay_ms(), 0);
+    let two_losses = cluster.assess_volume().unwrap();
+    assert_eq!(
+        two_losses.get_due_slots(Timestamp(FAILURE_TIME_MS)),
+        [SlotIndex(8)]
+    );
+    assert!(two_losses.priority < one_loss.priority);
+}
+
+#[test]
+fn failures_detected_close_together_start_together() {
+    let mut cluster = Cluster::new(2);
+    for (node, offset_ms) in [(0, 0), (8, 1000), (16, 4000)] {
+        cluster.fail_node(NodeId(node), FAILURE_TIME_MS + offset_ms);
+    }
+    assert_eq!(cluster.get_delay_ms(), 6000);
+}
+
+#[test]
+fn a_site_outage_delays_only_inter_site_repair_until_nine_slots_are_down() {
+    let mut cluster = Cluster::new(1);
+    for _ in 0..3 {
+        let node = cluster.add_node(0);
+        cluster.fail_node(node, FAILURE_TIME_MS);
+    }
+    for (loss_count, expected_delay_ms) in [(1, 5000), (2, 30_000), (8, 30_000)] {
+        cluster.fail_holders(0..loss_count);
+        assert_eq!(cluster.get_delay_ms(), expected_delay_ms);
+    }
+    cluster.fail_holders([8]);
+    let assessment = cluster.assess_volume().unwrap();
+    assert!(assessment.is_critical);
+    assert_eq!(
+        assessment
+            .get_due_slots(Timestamp(FAILURE_TIME_MS + 5000))
+            .len(),
+        9
+    );
+}
+
+#[test]
+fn old_failures_do_not_add_up_to_a_site_outage() {
+    let mut cluster = Cluster::new(2);
+    for index in 0..5 {
+        let node = cluster.add_node(0);
+        cluster.fail_node(node, index * 100_000);
+    }
+    cluster.fail_holders([0, 1]);
+    assert_eq!(cluster.get_delay_ms(), 5000);
+}
