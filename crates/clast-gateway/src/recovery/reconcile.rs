@@ -70,6 +70,8 @@ pub(super) struct Reconciled {
 pub(super) struct Holes {
     pub undecodable: RangeSet,
     /// Those that no returning file can make decodable, as a release in the lost history leaves them.
+    pub irrecoverable: RangeSet,
+    /// The irrecoverable ranges and those that a scan adds, unless a manifest refers to them.
     pub releasable: RangeSet,
     /// The ranges that slots lack although the entry does not list them as damaged.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
@@ -126,6 +128,7 @@ impl Evidence {
             is_provisional: coverage.possible_length > length || releasable != undecodable,
             holes: Holes {
                 undecodable,
+                irrecoverable: releasable.clone(),
                 releasable,
                 absences: BTreeMap::new(),
             },
@@ -210,9 +213,12 @@ impl Evidence {
             if self.can_retain_file(matrix, file) {
                 slot.chosen.extend(valid.iter());
             }
-            // Any other short file may be superseded, or an unfinished transfer.
+            // Any other short file may be superseded, or an unfinished transfer. But the length of an
+            // unreconciled entry may itself come from an uncommitted tail, so there every file counts.
             let witnessed_length = match (file.witnessed_length, &self.entry) {
-                (Some(length), Some(entry)) if self.is_current_file(file) => {
+                (Some(length), Some(entry))
+                    if self.is_current_file(file) || entry.is_unreconciled() =>
+                {
                     Some(length.max(entry.committed_length))
                 }
                 (length, _) => length,

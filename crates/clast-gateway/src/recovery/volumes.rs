@@ -159,7 +159,7 @@ fn record_outcome(
 }
 
 /// Commits what the scan and the check found, and fences the writers of the lost history on the
-/// holders (I9). Nothing of an unreconciled volume is released or truncated.
+/// holders (I9). An unreconciled volume is not truncated, and only its irrecoverable holes are released.
 pub(super) async fn finalize_volumes(
     context: &Context,
     recovery_epoch: u32,
@@ -173,15 +173,16 @@ pub(super) async fn finalize_volumes(
     stream::iter(volumes)
         .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |(entry, holes)| async move {
             let mut volume = Volume::clone(entry);
-            if !report.unreconciled_volumes.contains(&entry.id) {
-                holes
-                    .releasable
-                    .iter()
-                    .for_each(|hole| volume.released.insert(hole));
-            } else if !entry.is_unreconciled() {
-                request_reserved_write_epoch(&mut volume, None, recovery_epoch);
+            let mut released = holes.releasable.clone();
+            if report.unreconciled_volumes.contains(&entry.id) {
+                released = released.intersection(&holes.irrecoverable);
+                if !entry.is_unreconciled() {
+                    request_reserved_write_epoch(&mut volume, None, recovery_epoch);
+                }
             }
+            volume.released.extend(released.iter());
             mark_damaged_ranges(&mut volume, holes);
+            volume.prune_retained_files();
             if volume != **entry {
                 let commit = || {
                     context

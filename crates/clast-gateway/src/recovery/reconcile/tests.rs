@@ -249,3 +249,24 @@ fn hole_is_explained_only_if_more_files_than_the_tolerance_extend_beyond_it() {
         );
     }
 }
+
+#[test]
+fn uncommitted_tail_of_an_earlier_run_is_releasable_once_every_file_is_reachable() {
+    let mut evidence = create_evidence(&[(1, 0..100)]);
+    for file in &mut evidence.files[..4] {
+        file.runs[0].1.end = 150;
+        file.witnessed_length = Some(150);
+    }
+    let mut earlier = evidence.clone();
+    earlier.entry = None;
+    earlier.files.truncate(6);
+    let mut entry = earlier.reconcile_volume().unwrap().volume;
+    assert_eq!(entry.committed_length, 150);
+    let last = WriteEpoch(clast_planner::epochs::WRITE_EPOCHS_PER_EPOCH).skip_unreserved();
+    entry.write_epochs.push((WriteEpoch(last.0 + 1), 150));
+    assert!(entry.is_unreconciled());
+    evidence.entry = Some(Arc::new(entry));
+    let reconciled = evidence.reconcile_volume().unwrap();
+    assert!(!reconciled.is_provisional);
+    assert_eq!(list_bounds(&reconciled.holes.irrecoverable), [(100, 150)]);
+}
