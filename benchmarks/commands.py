@@ -165,6 +165,8 @@ def time_reports(timer: Timer) -> None:
         *[f"volume show {volume}", f"volume files {volume}", f"ls s3://{BUCKET}"],
         run_count=RUN_COUNT,
     )
+    # The volume is reconciled, so this times only the lookup, not a scan of slot files.
+    timer.time_command(f"volume finalize {volume}", RUN_COUNT)
     for path in ["/health", "/", "/status.json", "/metrics", "/metrics/nodes"]:
         timer.time_http(path)
     for operation in ["list_objects", "list_objects_v2"]:
