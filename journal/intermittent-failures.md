@@ -44,3 +44,11 @@ took 612 and 650 ms of CPU time without the setting and 680 and 619 with it; a r
 
 Thirty-two concurrent availability queries of 864,000 spans each took a gateway to 5.6 GiB. With a shared budget it peaked at 918 MiB,
 answered two and refused the others. Waiting for the budget was rejected: a query learns its size in steps, so queries would deadlock.
+
+## A conflict for a key that did not exist
+
+`checker_catches_an_unverified_read` failed once on `6635764`: it expects `WrongBytes`, and got `ChangedFile`. The history had one
+write of the key, a server-side copy, and its answer was a 409. The workload had gained copies. With the planted bug, the relocation of
+the source's rotten chunk read wrong bytes, noticed that their hash differed, and reported that as a conflict. Every caller has already
+established that the content is equal, so a mismatch there is a fault of the gateway, such as bad memory. It is now a 503. The test is
+unchanged.

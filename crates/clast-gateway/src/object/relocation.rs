@@ -89,7 +89,10 @@ impl Objects {
         let data = reservation.attach_bytes(read.await?);
         let copy = self.writer.store_pending_chunk(kind, data).await?;
         if copy.get_reference().hash != chunk.hash {
-            return Err(ObjectError::Conflict);
+            // `content` is known to have these bytes, so this says nothing about the key.
+            return Err(ObjectError::Unavailable(format!(
+                "the {length} bytes that were read at offset {offset} do not match their chunk hash"
+            )));
         }
         Ok(copy)
     }
