@@ -2,7 +2,8 @@
 
 `benchmarks/commands.py` times every command and the S3, FDSN and monitoring endpoints; the commands cover the admin API.
 A full run fails if `--help` lists a command that it has not timed. The station proxy is left out, because its time is the
-upstream server's. Figures are from 60 nodes on an 8-core machine, one run unless a range is given.
+upstream server's. Figures are from 60 nodes on an 8-core machine, one run unless a range is given. They predate format 2,
+except in [the last section](#the-cost-of-format-2-and-of-the-fragment-checks), which has its own method.
 
 ## Before the fixes
 
@@ -69,3 +70,76 @@ One run, while a build ran at the lowest priority. The source is sparse, and the
   is two appends to 48 nodes and three Raft commits, less what concurrent uploads share.
 - On a loaded machine, `cluster drain --wait` and `remove --wait` of a nearly empty node took 3 to 4 s, `dev up` 3.4 s,
   `cluster recover --apply` 4.7 s, `simulate` 14 s and `demo` 30 s. Other administrative commands took under 0.4 s.
+
+## The cost of format 2 and of the fragment checks
+
+Version 0.3.0 adds [a Raft commit](publication.md) to each write and a metadata read to each FDSN query. Completions, copies,
+a repeated `put` and `verify` now have [every holder check its fragments](repeated-writes.md).
+
+Release builds of `c04a748` (0.2.0) and `7bf3c68` ran alternately, three times each without a warm-up, on an otherwise idle
+32-core AMD EPYC VM with 128 GiB, no GFNI and one ext4 disk. Both used the script of `7bf3c68`, with a wrapper that skipped
+the commands that a build lacks. Every run passed. `standalone` was left out.
+
+```sh
+for workload in small large directory waveforms administration; do
+    CLAST_PROGRAM="$build" .venv/bin/python benchmarks/commands.py --workloads "$workload" \
+        --large-size 2000000000 --file-count 500 --waveform-size 200000000
+done
+```
+
+Figures are medians in milliseconds, with the range in parentheses. A ratio is given only where the ranges do not overlap.
+The host was shared: the VM's cores waited for it for 17 to 113 s in all per run of about 90 to 100 s. One run of each build
+had small-file times of up to several times the others', so these runs cannot resolve the cost of one Raft commit.
+
+| Input | Operation | `c04a748` | `7bf3c68` | Ratio |
+|---|---|---|---|---|
+| 1,000 bytes | PutObject | 19 (19-69) | 28 (24-58) | |
+| | CopyObject | 20 (17-36) | 52 (20-64) | |
+| | CompleteMultipartUpload | 18 (15-54) | 35 (20-42) | |
+| | `put` | 49 (35-74) | 43 (41-158) | |
+| | Repeated `put` | 16 (13-21) | 43 (39-94) | 2.7 |
+| | `verify` | 26 (13-30) | 36 (35-66) | 1.4 |
+| | `stat` | 14 (12-21) | 20 (18-47) | |
+| 2 GB | PutObject | 4,039 (3,684-4,056) | 3,803 (3,718-3,839) | |
+| | CopyObject | 28 (20-29) | 305 (304-327) | **11** |
+| | UploadPartCopy | 3,060 (2,893-3,076) | 3,694 (3,680-3,834) | 1.2 |
+| | CompleteMultipartUpload | 24 (22-28) | 363 (318-373) | **15** |
+| | GetObject | 1,219 (1,030-1,234) | 1,074 (965-1,123) | |
+| | `put` | 2,040 (1,758-2,401) | 3,379 (3,018-3,481) | **1.7** |
+| | Repeated `put` | 148 (134-151) | 1,098 (1,076-1,153) | **7.4** |
+| | `verify` | 150 (141-202) | 437 (356-458) | 2.9 |
+| | `stat` | 13 (12-19) | 21 (19-38) | |
+| | `get` | 1,720 (1,591-7,047) | 2,523 (1,627-2,839) | |
+| 500 files of 4 KiB | `put` | 2,802 (2,698-2,991) | 4,364 (2,914-5,843) | |
+| | Repeated `put` | 167 (141-188) | 2,171 (2,145-2,271) | **13** |
+| | `get` | 473 (359-505) | 469 (425-472) | |
+| | Repeated `get`, first two runs | 107, 104 | 405, 412 | 3.9 |
+| | `status` | 15 (14-17) | 20 (20-25) | 1.3 |
+| 200 MB of miniSEED | `put`, 9,000 alternating channels | 617 (600-983) | 709 (674-841) | |
+| | Dataselect, one window of that file | 6.8 (6.8-14) | 6.5 (5.9-7.0) | |
+| | Dataselect, one minute of 3,000 channels | 148 (142-271) | 126 (124-133) | 0.85 |
+| A nearly empty cluster | `dev down` | 79 (77-85) | 189 (164-265) | 2.4 |
+| | `dev up` after that | 751 (744-826) | 1,400 (1,361-1,437) | 1.9 |
+| | `cluster recover --apply` | 8,446 (6,598-9,384) | 8,940 (7,677-9,320) | |
+
+| New command | Milliseconds | Condition |
+|---|---|---|
+| `cluster format` | 13 (12-15) | |
+| `cluster ok-to-stop` | 27 (26-30) | Every node answers |
+| `bucket waveforms` | 15 (15-17) | The bucket is already marked |
+| `integrity unreadable` | 14 (12-16) | No file is unreadable |
+| `volume finalize` | 19 (19-21) | The volume is reconciled, so no slot file is scanned |
+| `waveform reindex` | 48 (46-49) | The index of the alternating file is current, so it is not rebuilt |
+
+The causes below come from reading the code. Nothing was profiled.
+
+- **Copies and completions now take time in proportion to the file.** The holders read 1.5 times its size. On hard disks
+  that will take longer than here. `put` uploads a large file in parts, so it pays for the check at its completion.
+  It lost 1.3 s rather than 0.3 s, probably because appends bypass the page cache, so that its check reads from the disk.
+  PutObject needs no such read, because the holders have confirmed their records within the same request.
+- **A repeated `put` asks 48 holders about each file and its manifest copy.** In the first run it took 29 ms of cluster CPU
+  per small file, against 0.3 ms before and 51 ms for the upload itself. A request that checks many files could share those calls.
+- A repeated `put` of 2 GB takes 2.5 times as long as `verify`. It hashes before the check instead of during it, and it
+  probably finds fewer fragments in the page cache, since `verify` follows a download.
+- A repeated `get` calls `stat` for each file, which now reloads the manifest instead of answering from the gateway's cache.
+- A node now reports that it is stopping, which probably explains `dev down`. The cause of the slower `dev up` was not investigated.
