@@ -17,10 +17,13 @@ node answer the recovery's surveys and audits meanwhile, and to run the check on
 For 200 s, every `cluster recover --apply` reported seven `unreadable_ranges` of 512 bytes in volume 5, at offsets 10,752 to 32,768,
 and no other loss. The harness had started the absent holders. The groups stayed closed, as they should after a reported loss.
 
-The cause is unknown. Adjacent ranges are listed separately and each has the length of one small record, which suggests manifest
-copies that one slot proved and that could not be decoded. They may be left over from an undecodable range that was released on some
-holders only: `releases.rs` assumes that copies are never released, which no longer holds for undecodable ones. That is a guess. A
-real loss of manifest copies has not been ruled out.
+The logs point to a false report. 27 s before the disaster, while only 4 slots of volume 5 were usable, a gateway logged "released
+undecodable ranges to which no file refers" for 3,584 bytes of it, which is 7 x 512. Those were probably manifest copies, which are
+stored again before such a release, and holders that were down still have their records. `releases.rs` assumes that copies are never
+released, so the recovery takes them for a loss. The offsets were not compared, and the schedule's files were not checked afterwards.
+
+Two questions remain. Why did those ranges count as undecodable for good while their holders were only down? And how can a recovery
+tell a released copy from a lost one?
 
 ## A weak check
 
