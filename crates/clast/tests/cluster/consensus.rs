@@ -104,7 +104,11 @@ async fn a_node_whose_replicas_cannot_be_opened_starts_and_rebuilds_them() {
     std::fs::write(directory.join("owner"), [0; 40]).unwrap();
 
     cluster.run_dev("start", &["node-8"]);
-    assert!(replicas.iter().all(|replica| !replica.exists()));
+    // A node listens before it opens its replicas.
+    wait_until("the damaged replicas are moved", async || {
+        replicas.iter().all(|replica| !replica.exists())
+    })
+    .await;
     // A write needs every node.
     write_and_list_keys(&cluster, 1).await;
     let count_entries = |name| directory.join(name).read_dir().unwrap().count();
