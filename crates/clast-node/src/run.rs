@@ -1,5 +1,6 @@
 //! The life cycle of a node process.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
     create_machines,
 };
+use clast_planner::SlotFileId;
 use clast_raft::{HostConfig, HostError, RaftClient, RaftHost, Timing};
 use clast_rpc::{Bundle, Client, CredentialError, Role, Router, TransportConfig};
 use tokio::net::TcpListener;
@@ -26,6 +28,7 @@ use crate::{DirectoryError, SlotRequirement, StorageNode};
 const RAFT_DIRECTORY_NAME: &str = "raft";
 const REVOCATION_FILE_NAME: &str = "revocations.toml";
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that gets no probe for this long asks whether it was retired.
 const RETIREMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -197,7 +200,7 @@ async fn join_cluster(
 ) -> Result<(), MetadataError> {
     let usage = node.store.get_space_usage();
     let mut failure_count = 0_u64;
-    let assignment = loop {
+    let (is_open, assignment) = loop {
         let registration = NodeRegistration {
             address,
             capacity_bytes: usage.capacity,
@@ -205,7 +208,9 @@ async fn join_cluster(
         };
         let attempt = async {
             check_data_ownership(host, metadata).await?;
-            metadata.register_node(registration).await
+            let is_open = is_cluster_open(metadata, address).await;
+            let assignment = metadata.register_node(registration).await?;
+            Ok((is_open, assignment))
         };
         match attempt.await {
             Err(error @ MetadataError::Unavailable(..)) => {
@@ -219,8 +224,11 @@ async fn join_cluster(
         }
     };
     host.record_membership().await;
-    let requirements = assignment.slots.iter().filter_map(get_requirement);
-    node.check_slots(requirements.collect()).await;
+    // A restored table can name files that were deleted after a move in the lost history.
+    let (deferred, requirements): (Vec<_>, _) = (assignment.slots.iter())
+        .filter_map(get_requirement)
+        .partition(|required| !is_open && node.store.get_slot(required.slot_file).is_err());
+    node.check_slots(requirements).await;
     let lost_slots = node.store.list_lost_slots();
     tracing::info!(
         node = %assignment.node,
@@ -233,7 +241,38 @@ async fn join_cluster(
     {
         tracing::warn!(%error, "cannot report lost slots; the next probe will");
     }
+    if !deferred.is_empty() {
+        let files = deferred.iter().map(|required| required.slot_file);
+        check_deferred_files(node, metadata, address, files.collect()).await;
+    }
     Ok(())
+}
+
+/// Whether `cluster` answers a query that it refuses during a recovery.
+async fn is_cluster_open(metadata: &MetadataClient, address: SocketAddr) -> bool {
+    let result = metadata.needs_registration(address).await;
+    !matches!(result, Err(MetadataError::Unavailable(..)))
+}
+
+/// Runs the restart check of the missing `files` once a recovery has reconciled the volume table.
+async fn check_deferred_files(
+    node: &Arc<StorageNode>,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+    files: HashSet<SlotFileId>,
+) {
+    let mut slots = loop {
+        if is_cluster_open(metadata, address).await {
+            match metadata.get_own_slots().await {
+                Err(MetadataError::Unavailable(..)) => {}
+                result => break result.map(|own| own.slots).unwrap_or_default(),
+            }
+        }
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+    };
+    slots.retain(|slot| slot.state == ExpectedSlotState::Active && files.contains(&slot.file));
+    let requirements = slots.iter().filter_map(get_requirement);
+    node.check_slots(requirements.collect()).await;
 }
 
 /// Returns `None` for a slot that need not have a file.
@@ -265,7 +304,7 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
 
 #[cfg(test)]
 mod tests {
-    use clast_planner::{SlotFileId, WriteEpoch};
+    use clast_planner::WriteEpoch;
 
     use super::*;
 
