@@ -33,8 +33,9 @@ struct Report {
 impl Report {
     /// Without some holders, a release that was under way looks like a lost range.
     fn lacks_only_ranges(&self) -> bool {
-        (self.losses.iter())
-            .all(|(field, entries)| entries.is_empty() != (field == "unreadable_ranges"))
+        !self.is_complete
+            && (self.losses.iter())
+                .all(|(field, entries)| entries.is_empty() != (field == "unreadable_ranges"))
     }
 }
 
@@ -60,7 +61,7 @@ impl Testbed {
             .await
     }
 
-    /// Recovers the lost groups. The `absent` nodes are started if the command reports losses without them.
+    /// Recovers the lost groups. The `absent` nodes may be started if they exceed the tolerance.
     pub async fn recover_groups(
         &mut self,
         absent: &[String],
@@ -98,10 +99,13 @@ impl Testbed {
             "recoveries without some holders"
         };
         let complete_recovery = async || {
-            if let Some(report) = self.run_recovery_command::<Report>(&options).await? {
-                if !report.is_complete && report.lacks_only_ranges() {
-                    self.start_processes(absent);
-                }
+            let mut report = self.run_recovery_command::<Report>(&options).await?;
+            // The holders stay absent, and the checker still requires every key.
+            if !absent.is_empty() && report.as_ref().is_some_and(Report::lacks_only_ranges) {
+                let options = ["--apply", "--accept-data-loss"];
+                report = self.run_recovery_command(&options).await?;
+            }
+            if let Some(report) = report {
                 ensure!(
                     report.is_complete,
                     "`cluster recover` reports losses: {:.1000}",
