@@ -9,7 +9,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use clast_metadata::MetadataError;
+use clast_metadata::{ChunkRef, MetadataError};
 use clast_node::protocol::SURVEY_WINDOW_LENGTH;
 use clast_node::record::ChunkKind;
 use clast_planner::{RangeSet, Volume};
@@ -52,18 +52,20 @@ pub(super) async fn scan_volumes(
     let rebuild = Rebuild::new(context, Reader::new(context.clone()), epochs, holes, report);
     let view = retry_request(|| context.cluster.refresh()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
+    let concurrency = concurrency.max(MIN_CONCURRENT_VOLUME_COUNT);
     stream::iter(view.volumes().map(Ok))
-        .try_for_each_concurrent(concurrency.max(MIN_CONCURRENT_VOLUME_COUNT), |volume| {
-            rebuild.scan_volume(volume)
-        })
+        .try_for_each_concurrent(concurrency, |volume| rebuild.scan_volume(volume))
         .await?;
+    rebuild.release_replaced_copies(&view, concurrency).await;
     rebuild.retry_unindexed_manifests().await
 }
 
 pub(super) struct Rebuild<'a> {
     pub context: &'a Context,
     pub epochs: &'a BTreeMap<GroupId, u32>,
-    holes: Mutex<&'a mut HoleTable>,
+    pub holes: Mutex<&'a mut HoleTable>,
+    /// The manifest copies that one slot has proven and another lacks.
+    pub disputed_copies: Mutex<Vec<ChunkRef>>,
     /// The newest tag key of the scanned records.
     pub max_key_id: AtomicU32,
     pub copy_permits: Semaphore,
@@ -86,6 +88,7 @@ impl<'a> Rebuild<'a> {
             context,
             epochs,
             holes: Mutex::new(holes),
+            disputed_copies: Mutex::default(),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             reader,
             assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
@@ -154,7 +157,7 @@ impl<'a> Rebuild<'a> {
             }
             holes.absences = evidence.absences;
         }
-        // Copies are never released, and a hole that no release explains has been reported.
+        // A copy is stored again before its release, and any other hole has been reported.
         holes
             .undecodable
             .iter()
@@ -200,6 +203,13 @@ impl<'a> Rebuild<'a> {
                 evidence.add_proven_record(record.kind, record_range.clone());
                 scanned.insert(record_range);
             }
+            let disputed = (copies.iter())
+                .filter(|copy| evidence.is_disputed(copy.address.offset))
+                .map(|copy| ChunkRef {
+                    address: copy.address,
+                    hash: copy.chunk_hash,
+                });
+            self.disputed_copies.lock().extend(disputed);
             for damaged in outcome.damaged {
                 // A node stops reading in a long run of damage, so its end may hold records.
                 if damaged.end - damaged.start <= SURVEY_WINDOW_LENGTH {

@@ -25,6 +25,7 @@ mod objects;
 mod reconcile;
 mod reconciler;
 mod releases;
+mod replaced_copies;
 mod report;
 mod runs;
 mod slot_files;

@@ -59,7 +59,7 @@ pub(super) struct ReleaseEvidence {
     /// The records that one slot has proven and another lacks. Further slots are audited on these
     /// and not on `absences`, because honest nodes would confirm a claim that splits a record.
     disputed: RangeSet,
-    /// The manifest copies among them, which are never released.
+    /// The manifest copies among them, which count as released only if they were stored again.
     disputed_copies: RangeSet,
 }
 
@@ -75,6 +75,10 @@ impl ReleaseEvidence {
                 self.disputed_copies.insert(range);
             }
         }
+    }
+
+    pub fn is_disputed(&self, offset: u64) -> bool {
+        self.disputed.contains(offset)
     }
 
     pub fn iter_disputed_ranges(&self) -> impl Iterator<Item = Range<u64>> {

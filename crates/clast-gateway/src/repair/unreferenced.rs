@@ -166,14 +166,12 @@ impl RangeReleaser {
         };
         search.remove_referenced_ranges().await?;
         // An outage makes whole volumes undecodable, and their copies return with their holders.
-        let is_outage = !volume.has_all_slots(view.topology());
-        let copy_ranges = if is_outage {
-            &search.ranges
-        } else {
-            &undecodable
-        };
-        replace_manifest_copies(&self.context, &self.objects, volume.id, copy_ranges).await?;
-        if may_release && !search.ranges.is_empty() {
+        // Releasing only some of the ranges would not let the repair continue.
+        let awaits_holders = !volume.has_all_slots(view.topology()) && search.ranges != undecodable;
+        if !awaits_holders {
+            replace_manifest_copies(&self.context, &self.objects, volume.id, &undecodable).await?;
+        }
+        if may_release && !awaits_holders && !search.ranges.is_empty() {
             let (metadata, byte_count) = (&self.context.metadata, search.ranges.total_length());
             metadata
                 .release_undecodable_ranges(view.topology(), volume, search.ranges.clone())

@@ -1,11 +1,15 @@
 //! Data that `--accept-data-loss` gave up becomes readable when its holders return.
 
+use std::os::unix::fs::FileExt;
+
 use clast_gateway::status::VolumeReport;
 
 use super::histories::{RaftBackup, lose_metadata};
 use super::*;
 use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 
+/// The length of the record of a small manifest's copy.
+const COPY_RECORD_LENGTH: usize = 512;
 const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
 
 async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
@@ -285,4 +289,56 @@ fn remount_volumes(cluster: &TestCluster, nodes: &[String]) {
         }
     }
     cluster.run_dev("start", nodes);
+}
+
+#[tokio::test]
+async fn manifest_copy_that_was_stored_again_and_released_is_not_a_loss() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    // The first symbol of a manifest copy contains this field name in plain text.
+    let find_copy = |volume: &VolumeReport| {
+        (0..volume.slots.len()).find_map(|slot| {
+            let bytes = fs::read(get_slot_path(&cluster, volume, slot)).ok()?;
+            let position = bytes
+                .windows(13)
+                .position(|name| name == b"manifest_hash")?;
+            let offset = position / COPY_RECORD_LENGTH * COPY_RECORD_LENGTH;
+            Some((
+                volume.id,
+                slot,
+                offset,
+                bytes[offset..][..COPY_RECORD_LENGTH].to_vec(),
+            ))
+        })
+    };
+    let (id, slot, offset, record) = volumes.iter().find_map(find_copy).unwrap();
+    let path = format!("volumes/{id}");
+    let fetch_volume = async || cluster.get_report::<VolumeReport>(&path, &[]).await;
+    let write_record = |volume: &VolumeReport, slot, record: &[u8]| {
+        let file = fs::File::options()
+            .write(true)
+            .open(get_slot_path(&cluster, volume, slot));
+        file.unwrap().write_all_at(record, offset as u64).unwrap();
+    };
+    let volume = fetch_volume().await;
+    for slot in 0..volume.slots.len() {
+        write_record(&volume, slot, &[0xFF; COPY_RECORD_LENGTH]);
+    }
+    cluster.try_command(&["scrub", "--wait"]);
+    wait_until("the copy is released", async || {
+        !fetch_volume().await.released.is_empty()
+    })
+    .await;
+    cluster.wait_until_repaired().await;
+    let volume = fetch_volume().await;
+
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    // This holder is now like one that was down during the release.
+    write_record(&volume, slot, &record);
+    let holders = Vec::from_iter(volume.slots.iter().map(|slot| &slot.node));
+    cluster.run_dev("start", &holders);
+    wait_for_nodes(&cluster).await;
+    assert_eq!(run_recovery(&cluster, &["--apply"])["object_count"], 4);
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_until_adopted(&cluster, BUCKET, 0..4).await;
 }
