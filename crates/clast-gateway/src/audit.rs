@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
-use clast_node::protocol::{Audit, AuditReport, RecordSpan, SlotError};
+use clast_node::protocol::{Audit, AuditReport, IoClass, RecordSpan, SlotError};
 use clast_node::record::{ChunkIdentity, get_record_length};
 use clast_planner::{Node, SlotFileId, SlotIndex, Volume};
 use clast_rpc::{CallError, Payload, Peer};
@@ -130,6 +130,7 @@ pub async fn audit_batch(
         },
         seed: AuditSeed::generate(),
         omits_proof: false,
+        class: Some(IoClass::Repair),
     };
     let (report, proof) = context
         .rpc

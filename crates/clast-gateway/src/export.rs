@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clast_metadata::{ChunkRef, MetadataError};
 use clast_node::fragment::{Fragment, FragmentFileError};
-use clast_node::protocol::{Read, SlotError};
+use clast_node::protocol::{IoClass, Read, SlotError};
 use clast_node::record::get_record_length;
 use clast_planner::SlotIndex;
 use clast_rpc::{CallError, Payload};
@@ -54,8 +54,9 @@ impl Gateway {
             slot_file: volume.get_slot_file(slot),
             offset: address.offset,
             length: get_record_length(&context.profile, address.length as usize) as u64,
+            class: Some(IoClass::ClientRead),
         };
-        let ((), bytes) = (context.rpc)
+        let (_, bytes) = (context.rpc)
             .call(&get_peer(holder), &request, Payload::empty(), READ_TIMEOUT)
             .await?;
         let fragment = Fragment::parse_record(context.profile, &bytes)?;

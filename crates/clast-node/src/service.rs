@@ -108,10 +108,10 @@ impl StorageNode {
             add_empty_payload(node.open_slot(request).await)
         });
         self.register_method(router, async |node, _, request: Append, records| {
-            add_empty_payload(node.append_records(request, records).await)
+            add_empty_payload(node.append_records(request, records).await.map(|()| None))
         });
         self.register_method(router, async |node, _, request: Read, _| {
-            Ok(((), node.read_range(request).await?))
+            Ok((None, node.read_range(request).await?))
         });
         self.register_method(router, async |node, _, _: ListSlots, _| {
             add_empty_payload(node.get_store().map(Store::list_slots))
@@ -266,6 +266,7 @@ impl StorageNode {
             slot_file,
             offset,
             length,
+            ..
         } = request;
         if length > MAX_READ_LENGTH {
             let message = format!("read length {length} exceeds {MAX_READ_LENGTH}");
@@ -293,6 +294,7 @@ impl StorageNode {
             span,
             seed,
             omits_proof,
+            ..
         } = request;
         let slot = self.get_slot(slot_file)?;
         let validator =

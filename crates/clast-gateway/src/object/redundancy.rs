@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clast_codec::{AuditSeed, Profile};
 use clast_metadata::{ChunkRef, ClusterView};
-use clast_node::protocol::{Audit, RecordSpan};
+use clast_node::protocol::{Audit, IoClass, RecordSpan};
 use clast_planner::{ChunkAddress, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::{join, join_all};
@@ -213,6 +213,7 @@ impl RecordVerifier<'_> {
             },
             seed: AuditSeed::generate(),
             omits_proof: true,
+            class: Some(IoClass::Append),
         };
         let call = (self.context.rpc).call(&peer, &request, Payload::empty(), RUN_TIMEOUT);
         let (report, _) = call.await.ok()?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::ChunkRef;
 use clast_node::{
-    protocol::{Read, SlotError},
+    protocol::{IoClass, Read, SlotError},
     record::get_record_length,
 };
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
@@ -80,6 +80,7 @@ impl RecordSource<'_> {
             slot_file: self.get_slot_file(slot),
             offset: range.start,
             length: range.end - range.start,
+            class: Some(IoClass::ClientRead),
         }
     }
 
@@ -162,7 +163,7 @@ impl RecordSource<'_> {
             .call(&get_peer(holder), &request, Payload::empty(), timeout)
             .await
         {
-            Ok(((), bytes)) if bytes.len() as u64 == request.length => {
+            Ok((_, bytes)) if bytes.len() as u64 == request.length => {
                 self.record_response(holder, started_at, request.length);
                 Ok(bytes)
             }

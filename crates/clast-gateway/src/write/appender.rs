@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clast_codec::{Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
 use clast_metadata::ChunkRef;
-use clast_node::protocol::{Append, Deallocate, OpenSlot, SlotError};
+use clast_node::protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
 use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
 use clast_rpc::{CallError, Method, Payload, Peer};
@@ -123,6 +123,7 @@ impl Appender {
             slot_file,
             write_epoch: self.volume.current_write_epoch(),
             offset: references[0].address.offset,
+            class: Some(IoClass::Append),
         };
         let payloads = records.into_iter().map(Payload::from).collect();
         self.call_holders(build_request, payloads).await?;
@@ -188,7 +189,7 @@ impl Appender {
     }
 
     /// Calls all holders concurrently, and fails as soon as one of them fails or stalls.
-    async fn call_holders<M: Method<Response = (), Error = SlotError>>(
+    async fn call_holders<M: Method<Error = SlotError>>(
         &self,
         build_request: impl Fn(SlotFileId) -> M,
         payloads: Vec<Payload>,

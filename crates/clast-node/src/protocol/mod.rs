@@ -20,6 +20,7 @@ macro_rules! define_method {
 
 mod chain;
 mod chain_client;
+mod disk;
 mod formats;
 mod metrics;
 mod revocations;
@@ -29,6 +30,7 @@ mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
+pub use disk::*;
 pub use formats::*;
 pub use metrics::*;
 pub use revocations::*;

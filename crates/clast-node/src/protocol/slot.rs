@@ -1,12 +1,14 @@
 //! Methods that involve one node: probe, append, read, audit, list, deallocate and delete.
 
 use std::ops::{AddAssign, Range};
+use std::time::Duration;
 
 use clast_codec::AuditSeed;
 use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
 use clast_raft::BootstrapId;
 use serde::{Deserialize, Serialize};
 
+use super::{IoClass, IoReport};
 use crate::record::ChunkIdentity;
 
 /// The largest `length` of a [`Read`].
@@ -43,6 +45,14 @@ pub enum SlotError {
     InvalidRecord { message: String },
     #[error("invalid request: {message}")]
     InvalidRequest { message: String },
+    /// The disk works, but has more requests than it can serve. Nothing was read or written.
+    #[error("disk is overloaded; its queue delay is {queue_delay:.1?}")]
+    Overloaded { queue_delay: Duration },
+    /// The slot is down, not lost.
+    #[error("disk is stalled")]
+    DiskStalled,
+    #[error("range has unreadable sectors")]
+    Unreadable,
 }
 
 /// Asks for a node's health. Answered before the node is ready too.
@@ -114,8 +124,11 @@ pub struct Append {
     pub slot_file: SlotFileId,
     pub write_epoch: WriteEpoch,
     pub offset: u64,
+    /// `None` from version 0.2.0, which accepts no [`IoReport`] and sends none.
+    #[serde(default)]
+    pub class: Option<IoClass>,
 }
-define_method!(Append => Result<(), SlotError>,
+define_method!(Append => Result<Option<IoReport>, SlotError>,
     id: 302, lane: Bulk, caller: Gateway, cancellable: false);
 
 /// Asks for exactly `length` unverified bytes at any `offset`, as the response's payload.
@@ -124,8 +137,11 @@ pub struct Read {
     pub slot_file: SlotFileId,
     pub offset: u64,
     pub length: u64,
+    /// `None` from version 0.2.0, which accepts no [`IoReport`] and sends none.
+    #[serde(default)]
+    pub class: Option<IoClass>,
 }
-define_method!(Read => Result<(), SlotError>,
+define_method!(Read => Result<Option<IoReport>, SlotError>,
     id: 303, lane: Read, caller: Gateway, cancellable: true);
 
 /// Lists every slot file, including staged ones and lost ones whose file is missing.
@@ -205,6 +221,9 @@ pub struct Audit {
     /// Asks only for the report. A node that does not know this field also sends the proof.
     #[serde(default)]
     pub omits_proof: bool,
+    /// `None` from version 0.2.0, whose audits count as repair.
+    #[serde(default)]
+    pub class: Option<IoClass>,
 }
 define_method!(Audit => Result<AuditReport, SlotError>,
     id: 306, lane: Bulk, caller: Gateway, cancellable: true);

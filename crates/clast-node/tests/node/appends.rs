@@ -1,4 +1,6 @@
-use clast_node::protocol::{Append, DeleteSlot, ListSlots, MAX_READ_LENGTH, Probe, SlotError};
+use clast_node::protocol::{
+    Append, DeleteSlot, IoClass, ListSlots, MAX_READ_LENGTH, Probe, SlotError,
+};
 use clast_planner::WriteEpoch;
 use futures::future::try_join_all;
 use rand::SeedableRng;
@@ -80,6 +82,7 @@ async fn invalid_requests_are_refused_and_change_nothing() {
         slot_file,
         write_epoch: WriteEpoch(1),
         offset: volume.get_length(),
+        class: Some(IoClass::Append),
     };
     for payload in [corrupt, truncated, volume.encode_record(row, 0)] {
         let result = call_peer(&network.client, &node.peer, request, payload).await;

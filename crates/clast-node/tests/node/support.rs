@@ -12,7 +12,9 @@ use clast_codec::{
     AuditSeed, Matrix, Profile, TagKey, draw_certified_matrix, hash_chunk, hash_symbol, multiply,
     split_chunk,
 };
-use clast_node::protocol::{Append, Audit, AuditReport, OpenSlot, Read, RecordSpan, SlotError};
+use clast_node::protocol::{
+    Append, Audit, AuditReport, IoClass, OpenSlot, Read, RecordSpan, SlotError,
+};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_node::{DirectoryError, SlotRequirement, StorageNode};
 use clast_planner::{ChunkAddress, Generation, SlotFileId, SlotIndex, VolumeId, WriteEpoch};
@@ -278,6 +280,7 @@ impl TestNode {
             slot_file,
             write_epoch: volume.chunks[index].0,
             offset: volume.offsets[index],
+            class: Some(IoClass::Append),
         };
         let record = volume.encode_record(volume.matrix.row(slot_file.slot.as_usize()), index);
         call_peer(&self.gateway_client, &self.peer, request, record)
@@ -304,6 +307,7 @@ impl TestNode {
             slot_file,
             offset: range.start,
             length: range.end - range.start,
+            class: Some(IoClass::ClientRead),
         };
         Ok(
             call_peer(&self.gateway_client, &self.peer, request, Payload::empty())
@@ -339,6 +343,7 @@ impl TestNode {
             span,
             seed,
             omits_proof: false,
+            class: Some(IoClass::Background),
         };
         let (report, proof) =
             call_peer(&self.gateway_client, &self.peer, request, Payload::empty()).await?;

@@ -1,8 +1,8 @@
 use std::time::SystemTime;
 
 use clast_node::protocol::{
-    BeginTransfer, ChainClaims, ChainError, Deliver, FinishTransfer, Read, Recode, SlotError,
-    TransferId,
+    BeginTransfer, ChainClaims, ChainError, Deliver, FinishTransfer, IoClass, Read, Recode,
+    SlotError, TransferId,
 };
 use clast_planner::VolumeEpoch;
 use clast_rpc::{CallError, Payload};
@@ -70,6 +70,7 @@ async fn a_helper_serves_only_its_successor_once_under_a_valid_ticket() {
         slot_file: hop.slot_file,
         offset: 0,
         length,
+        class: Some(IoClass::ClientRead),
     };
     let client = create_client(&network.issue_bundle("helper-1"));
     let result = client
