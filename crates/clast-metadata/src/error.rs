@@ -79,6 +79,9 @@ pub enum Rejection {
     /// The multipart upload is unknown or closed.
     #[error("the multipart upload does not exist or is closed")]
     NoSuchUpload,
+    /// A part reached the catalog after its staging volume had been selected for deletion.
+    #[error("the staging volume of the part was closed before the part was recorded")]
+    StagingVolumeFenced,
     /// A part was uploaded again after the completion read it.
     #[error("part {part_number} is missing or was replaced")]
     PartChanged {

@@ -38,9 +38,12 @@ impl ClusterView {
     ///
     /// A file of an unknown volume or an unissued generation is not superseded: the metadata was
     /// recovered from an old replica, and the file may be the evidence of what that replica missed.
+    /// The exception is an unknown staging volume, which has been deleted and holds no file's data.
     pub fn is_superseded(&self, file: SlotFileId) -> bool {
         self.get_volume(file.volume)
-            .is_some_and(|volume| volume.iter_files().all(|(current, _)| current != file))
+            .map_or(file.volume.is_staging(), |volume| {
+                volume.iter_files().all(|(current, _)| current != file)
+            })
             && self.has_issued(file.generation)
     }
 
@@ -50,7 +53,7 @@ impl ClusterView {
     /// until the slot has been repaired. Every file of an unreconciled volume is kept.
     pub fn is_deletable(&self, file: SlotFileId) -> bool {
         let Some(volume) = self.get_volume(file.volume) else {
-            return false;
+            return self.is_superseded(file);
         };
         let precedes_recovery =
             file.generation.get_recovery_epoch() < self.next_generation().get_recovery_epoch();

@@ -82,6 +82,18 @@ impl ClusterView {
         self.volumes.values()
     }
 
+    /// Iterates over the volumes that can hold the chunks and manifest copies of files.
+    pub fn archive_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        let entries = self.volumes.range(..VolumeId::STAGING_BASE);
+        entries.map(|(_, volume)| volume)
+    }
+
+    /// Iterates over the staging volumes, without visiting the others.
+    pub fn staging_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        let entries = self.volumes.range(VolumeId::STAGING_BASE..);
+        entries.map(|(_, volume)| volume)
+    }
+
     /// Returns the number of volumes.
     pub fn volume_count(&self) -> usize {
         self.volumes.len()
@@ -239,7 +251,7 @@ impl ClusterView {
                         volume.id
                     ))
                 })?;
-                self.insert_volume(volume.with_matrix(Arc::clone(matrix)));
+                self.replace_volume(volume.id, Some(volume.with_matrix(Arc::clone(matrix))));
             }
             Change::CommittedLength(id, length) => {
                 if let Some(volume) = self.volumes.get_mut(&id) {
@@ -247,6 +259,13 @@ impl ClusterView {
                         .remove(&(volume.committed_length, id));
                     self.volumes_by_length.insert((length, id));
                     Arc::make_mut(volume).committed_length = length;
+                }
+            }
+            Change::StagingVolumeIds(ids) => {
+                let known_ids = BTreeSet::from_iter(self.staging_volumes().map(|volume| volume.id));
+                for &id in known_ids.difference(&ids) {
+                    self.replace_volume(id, None);
+                    self.scrub_progress.remove(&id);
                 }
             }
             Change::TemplateMatrix(matrix) => self.template_matrix = Some(matrix),
@@ -261,14 +280,13 @@ impl ClusterView {
         Ok(())
     }
 
-    fn insert_volume(&mut self, volume: Volume) {
-        let id = volume.id;
+    /// Inserts, replaces or removes the entry of volume `id`.
+    fn replace_volume(&mut self, id: VolumeId, volume: Option<Volume>) {
+        let has_transfers = volume.iter().any(|volume| !volume.transfers.is_empty());
+        let is_open = volume.iter().any(|volume| volume.owner.is_some());
         for (index, is_member) in [
-            (
-                &mut self.volumes_with_transfers,
-                !volume.transfers.is_empty(),
-            ),
-            (&mut self.open_volumes, volume.owner.is_some()),
+            (&mut self.volumes_with_transfers, has_transfers),
+            (&mut self.open_volumes, is_open),
         ] {
             if is_member {
                 index.insert(id);
@@ -276,17 +294,20 @@ impl ClusterView {
                 index.remove(&id);
             }
         }
-        let (nodes, length) = (
-            BTreeSet::from_iter(volume.iter_nodes()),
-            volume.committed_length,
-        );
+        let nodes = BTreeSet::from_iter(volume.iter().flat_map(Volume::iter_nodes));
+        let length = volume.as_ref().map(|volume| volume.committed_length);
+        let previous = match volume {
+            Some(volume) => self.volumes.insert(id, Arc::new(volume)),
+            None => self.volumes.remove(&id),
+        };
         let mut previous_nodes = BTreeSet::new();
-        if let Some(previous) = self.volumes.insert(id, Arc::new(volume)) {
+        if let Some(previous) = previous {
             previous_nodes = previous.iter_nodes().collect();
             self.volumes_by_length
                 .remove(&(previous.committed_length, id));
         }
-        self.volumes_by_length.insert((length, id));
+        self.volumes_by_length
+            .extend(length.map(|length| (length, id)));
         for node in previous_nodes.difference(&nodes) {
             if let Some(count @ 2..) = self.node_volume_counts.remove(node) {
                 self.node_volume_counts.insert(*node, count - 1);

@@ -20,7 +20,7 @@ const RESERVED_WRITE_EPOCH_STRIDE: u32 = 1 << 12;
 impl VolumeId {
     /// Returns the recovery epoch in which the volume was created.
     pub fn get_recovery_epoch(self) -> u32 {
-        u32::try_from(self.0 / VOLUME_IDS_PER_EPOCH).unwrap_or(u32::MAX)
+        u32::try_from(self.get_sequence_number() / VOLUME_IDS_PER_EPOCH).unwrap_or(u32::MAX)
     }
 }
 

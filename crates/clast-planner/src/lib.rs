@@ -15,6 +15,7 @@ pub mod simulation;
 mod timestamp;
 mod topology;
 mod volume;
+mod volume_class;
 
 pub use ids::{
     ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
@@ -25,3 +26,4 @@ pub use retained::{RetainedFile, SalvagedFile};
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
 pub use volume::{Slot, SlotState, Transfer, Volume};
+pub use volume_class::VolumeClass;

@@ -211,8 +211,8 @@ impl Gateway {
             number: view.scrub_request().number + 1,
             last_volume: view
                 .volumes()
-                .next_back()
                 .map(|volume| volume.id)
+                .max_by_key(|id| id.get_sequence_number())
                 .unwrap_or_default(),
         };
         self.context.metadata.request_scrub(request).await?;

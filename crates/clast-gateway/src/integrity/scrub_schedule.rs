@@ -77,7 +77,7 @@ impl ScrubSchedule {
     }
 
     fn has_new_request(&self, volume: VolumeId, progress: Option<&ScrubProgress>) -> bool {
-        volume <= self.request.last_volume
+        volume.get_sequence_number() <= self.request.last_volume.get_sequence_number()
             && progress.map_or(0, |progress| progress.request_number) < self.request.number
     }
 

@@ -53,7 +53,7 @@ pub(super) async fn scan_volumes(
     let view = retry_request(|| context.cluster.refresh()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     let concurrency = concurrency.max(MIN_CONCURRENT_VOLUME_COUNT);
-    stream::iter(view.volumes().map(Ok))
+    stream::iter(view.archive_volumes().map(Ok))
         .try_for_each_concurrent(concurrency, |volume| rebuild.scan_volume(volume))
         .await?;
     rebuild.release_replaced_copies(&view, concurrency).await;

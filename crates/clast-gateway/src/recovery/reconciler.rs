@@ -80,7 +80,8 @@ struct Candidate {
 }
 
 fn is_candidate(context: &Context, view: &ClusterView, id: VolumeId) -> bool {
-    let is_of_lost_history = id.get_recovery_epoch() < view.next_generation().get_recovery_epoch();
+    let is_of_lost_history =
+        !id.is_staging() && id.get_recovery_epoch() < view.next_generation().get_recovery_epoch();
     (view.get_volume(id)).map_or(is_of_lost_history, |volume| volume.is_unreconciled())
         && is_assigned(context, view, id.0)
 }

@@ -39,7 +39,7 @@ impl Rebuild<'_> {
             }
         }
         let unreadable = Mutex::new(unreadable);
-        stream::iter(view.volumes())
+        stream::iter(view.archive_volumes())
             .for_each_concurrent(concurrency, |volume| {
                 self.find_duplicates(view, volume, &unreadable)
             })

@@ -1,5 +1,6 @@
 //! Makes the restored volume table agree with the slot files of all reachable nodes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -42,7 +43,10 @@ pub(super) async fn restore_volumes(
 
     let listed_nodes = &Arc::new(listing.nodes);
     let (mut holes, mut max_key_id) = (HoleTable::new(), u32::MAX);
-    stream::iter(listing.headers.into_iter().rev())
+    let mut headers = Vec::from_iter(listing.headers);
+    headers.sort_by_key(|(id, _)| Reverse(id.get_sequence_number()));
+    let mut undecodable_staging_ids = Vec::new();
+    stream::iter(headers)
         .map(|(id, headers)| async move {
             let evidence =
                 Arc::new(collect_evidence(context, view, id, &headers, listed_nodes).await);
@@ -51,12 +55,21 @@ pub(super) async fn restore_volumes(
         })
         .buffered(MAX_CONCURRENT_VOLUME_COUNT)
         .map(|(file_count, evidence, reconciled)| {
-            record_outcome(report, file_count, &evidence, reconciled.as_ref());
+            let is_staging = evidence.id.is_staging();
+            if !is_staging {
+                record_outcome(report, file_count, &evidence, reconciled.as_ref());
+            } else if !reconciled.iter().any(|reconciled| reconciled.is_decodable) {
+                // This is what a deletion in the lost history leaves, and no file can need it.
+                undecodable_staging_ids.push(evidence.id);
+                return None;
+            }
             let mut reconciled = reconciled?;
             let tag_key_id = limit_tag_key(view, &evidence, &mut reconciled, &mut max_key_id);
             let (entry, mut volume) = (evidence.entry.as_deref(), reconciled.volume);
             // Only a gateway lifts the mark, after it has restored the volume's manifest copies.
-            if reconciled.is_provisional || entry.is_some_and(Volume::is_unreconciled) {
+            if !is_staging
+                && (reconciled.is_provisional || entry.is_some_and(Volume::is_unreconciled))
+            {
                 report.unreconciled_volumes.insert(volume.id);
                 request_reserved_write_epoch(&mut volume, entry, recovery_epoch);
             }
@@ -70,6 +83,10 @@ pub(super) async fn restore_volumes(
             retry_request(commit).await.map(drop)
         })
         .await?;
+    if !undecodable_staging_ids.is_empty() {
+        let metadata = &context.metadata;
+        retry_request(|| metadata.delete_staging_volumes(undecodable_staging_ids.clone())).await?;
+    }
     Ok(holes)
 }
 

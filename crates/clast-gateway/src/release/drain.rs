@@ -76,7 +76,7 @@ async fn release_chunks(
     let Some(volume) = view.get_volume(id) else {
         return Ok(());
     };
-    if volume.released.iter().count() >= MAX_RELEASED_RANGE_COUNT {
+    if has_too_many_released_ranges(volume) {
         tracing::warn!(volume = %id, chunk_count = addresses.len(), "keeping unreferenced chunks, because the volume has {MAX_RELEASED_RANGE_COUNT} released ranges");
         return Ok(());
     }
@@ -89,9 +89,13 @@ async fn release_chunks(
     deallocate_ranges(context, id, &ranges).await
 }
 
+pub(super) fn has_too_many_released_ranges(volume: &Volume) -> bool {
+    volume.released.iter().count() >= MAX_RELEASED_RANGE_COUNT
+}
+
 /// Returns the records at `addresses`. An address that its write epoch does not cover is omitted:
 /// after a recovery from old metadata, its offset may hold another chunk.
-fn find_record_ranges<M>(
+pub(super) fn find_record_ranges<M>(
     profile: Profile,
     volume: &Volume<M>,
     addresses: &[ChunkAddress],

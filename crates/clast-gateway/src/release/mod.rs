@@ -2,11 +2,12 @@
 //!
 //! Every such chunk passes through the release queue of a catalog shard. The catalog queues the
 //! chunks that it has seen, `pending` adds those of requests that failed earlier, and `expiry`
-//! aborts idle multipart uploads. `drain` empties the queues.
+//! aborts idle multipart uploads. `drain` empties the queues. `staging` frees staging volumes instead.
 
 mod drain;
 mod expiry;
 mod pending;
+mod staging;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +31,13 @@ pub(crate) fn spawn(context: &Arc<Context>) {
         registry.add_metric("released_bytes", "Chunk bytes released, before coding");
     let expired_uploads: Counter =
         registry.add_metric("expired_uploads", "Idle multipart uploads aborted");
+    let deleted_volumes: Counter = registry.add_metric(
+        "deleted_staging_volumes",
+        "Staging volumes deleted after their uploads closed",
+    );
     drop(registry);
+    context
+        .spawn(staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes());
     let scan_interval =
         (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
 

@@ -165,6 +165,9 @@ pub struct GatewayReport {
 pub struct VolumeReport {
     /// The volume ID.
     pub id: u64,
+    /// Whether the volume stores files, or the parts of open multipart uploads.
+    #[serde(default)]
+    pub class: clast_planner::VolumeClass,
     /// The version of the entry.
     pub epoch: u64,
     /// The committed length of each slot file in bytes.

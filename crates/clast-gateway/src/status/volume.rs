@@ -40,6 +40,7 @@ pub(super) fn describe_volume(
         .and_then(|session| view.get_gateway(session.gateway));
     VolumeReport {
         id: volume.id.0,
+        class: volume.id.get_class(),
         epoch: volume.epoch.0,
         committed_length: volume.committed_length,
         released: volume.released.iter().collect(),

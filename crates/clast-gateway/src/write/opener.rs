@@ -13,7 +13,7 @@ use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
     PlacementError, accepts_data, has_one_site_per_group, place_volume,
 };
-use clast_planner::{Node, NodeId, Slot, Volume, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_planner::{Node, NodeId, Slot, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
@@ -191,7 +191,9 @@ impl Opener {
                 if !is_urgent && self.has_reusable_volume(&view) {
                     return Err(OpenError::Deferred);
                 }
-                let volume = metadata.create_volume(session, matrix, holders).await?;
+                let volume = metadata
+                    .create_volume(session, VolumeClass::Archive, matrix, holders)
+                    .await?;
                 return Ok((view, volume));
             };
             match metadata.reopen_volume(session, id, epoch).await {

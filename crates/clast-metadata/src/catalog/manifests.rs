@@ -9,6 +9,7 @@ use super::publication::{check_not_pending, request_copy};
 use super::release::{ChunkSet, queue_unreferenced};
 use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
+use super::staging::check_not_staged;
 use super::superseded::find_superseded;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
@@ -48,6 +49,7 @@ pub(super) fn store_manifest(
     profile: Profile,
 ) -> Outcome<()> {
     ensure_argument!(!manifest.key.is_empty(), "the object key is empty");
+    check_not_staged(manifest)?;
     check_content(&manifest.chunks, manifest.size, profile)?;
     let name = (&manifest.bucket, &manifest.key);
     let previous = MANIFESTS.get(transaction, name)?;

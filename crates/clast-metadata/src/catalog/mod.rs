@@ -13,6 +13,7 @@ pub(crate) mod recovery;
 pub(crate) mod release;
 mod schema;
 pub(crate) mod secondary;
+pub(crate) mod staging;
 pub(crate) mod superseded;
 pub(crate) mod types;
 pub(crate) mod uploads;
@@ -28,6 +29,7 @@ use recovery::{
 };
 use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
 use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
+use staging::{FenceStagingVolumes, FindUsedStagingVolumes, ListStagedChunks};
 use superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
     ListSupersededChunks, ResolveSupersededChunks,
@@ -60,6 +62,7 @@ crate::request::define_machine! {
         AddReplacementChunks,
         FenceChunks,
         ResolveSupersededChunks,
+        FenceStagingVolumes,
     },
     CatalogQuery {
         GetRecoveryEpoch,
@@ -81,5 +84,7 @@ crate::request::define_machine! {
         ListVolumeFiles,
         ListVolumeCopies,
         ListUnreferencedChunks,
+        FindUsedStagingVolumes,
+        ListStagedChunks,
     },
 }

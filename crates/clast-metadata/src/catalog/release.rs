@@ -5,7 +5,8 @@
 //! for other references, so no reference count is needed.
 //!
 //! A chunk is queued by the same command that makes it unreachable. A gateway then releases its
-//! range in the `cluster` group and removes it from the queue; both steps are idempotent.
+//! range in the `cluster` group and removes it from the queue; both steps are idempotent. Chunks in
+//! staging volumes are never queued, because `staging` lets a gateway free them all at once.
 
 use std::collections::BTreeSet;
 
@@ -74,7 +75,7 @@ pub(super) fn queue_unreferenced(
 ) -> Outcome<()> {
     let referenced = BTreeSet::from_iter(referenced);
     for address in candidates.filter(|address| !referenced.contains(address)) {
-        if !SUPERSEDED_CHUNKS.contains(transaction, address)? {
+        if !address.volume.is_staging() && !SUPERSEDED_CHUNKS.contains(transaction, address)? {
             UNREFERENCED_CHUNKS.put(transaction, address, &address)?;
         }
     }

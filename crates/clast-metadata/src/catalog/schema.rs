@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use clast_codec::Hash;
-use clast_planner::ChunkAddress;
+use clast_planner::{ChunkAddress, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::BackfillCursor;
@@ -53,6 +53,10 @@ pub(super) const SUPERSEDED_CHUNKS: Table<()> = Table::new(44);
 pub(super) const SUPERSEDED_QUEUE: Table<SupersededChunk> = Table::new(45);
 /// The chunks of revised manifests, by hash and address. The hash determines the shard.
 pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
+/// The chunks that current parts have in staging volumes, by address.
+pub(super) const STAGED_CHUNKS: Table<ChunkAddress> = Table::new(50);
+/// One row: the IDs of the staging volumes in which no new part may have a chunk.
+pub(super) const FENCED_STAGING_VOLUMES: Table<RangeSet> = Table::new(51);
 /// One row once the shard has been recovered in format 2.
 pub(super) const LAST_RECOVERY_EPOCH: Table<u32> = Table::new(60);
 

@@ -24,6 +24,7 @@ use super::schema::{
     CLOSED_UPLOADS, ClosedUpload, MANIFESTS, OPEN_UPLOADS, PART_HISTORY, PARTS, PartDecision,
     UPLOAD_CHUNK_COUNTS,
 };
+use super::staging::{add_references, is_fenced, remove_references};
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::{
@@ -63,6 +64,7 @@ pub(super) fn close_upload(
 ) -> Outcome<()> {
     for part in parts {
         PARTS.delete(transaction, (upload, part.number))?;
+        remove_references(transaction, part)?;
     }
     for decision in PART_HISTORY.scan_all(transaction, upload)? {
         PART_HISTORY.delete(transaction, (upload, decision.id))?;
@@ -114,6 +116,10 @@ impl Command for PutPart {
         }
         let is_accepted = match PART_HISTORY.get(transaction, (upload, part.id))? {
             Some(decision) => decision.is_accepted,
+            None if is_fenced(transaction, part)? => {
+                release_chunks(transaction, upload, part.iter_owned_addresses())?;
+                return Ok(Err(Rejection::StagingVolumeFenced));
+            }
             None => {
                 let is_accepted = store_part(transaction, upload, part)?;
                 PART_HISTORY.put(
@@ -149,6 +155,10 @@ fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) ->
     }
     UPLOAD_CHUNK_COUNTS.put(transaction, upload, &chunk_count)?;
     PARTS.put(transaction, (upload, part.number), part)?;
+    if let Some(replaced) = &replaced {
+        remove_references(transaction, replaced)?;
+    }
+    add_references(transaction, part)?;
     queue_unreferenced(
         transaction,
         replaced.iter().flat_map(Part::iter_owned_addresses),

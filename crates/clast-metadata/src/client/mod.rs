@@ -8,6 +8,7 @@ mod membership;
 mod publication;
 mod recovery;
 mod secondary;
+mod staging;
 mod superseded;
 mod volumes;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use clast_codec::Matrix;
 use clast_planner::{
     GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Topology, Volume,
-    VolumeEpoch, VolumeId, WriteEpoch,
+    VolumeClass, VolumeEpoch, VolumeId, WriteEpoch,
 };
 use clast_rpc::FormatVersion;
 
@@ -31,12 +31,13 @@ impl<T: Transport> MetadataClient<T> {
         self.propose_to_cluster(SetTemplateMatrix { matrix }).await
     }
 
-    /// Creates a volume that `session` owns, with slot `i` on `holders[i]`.
+    /// Creates a volume of `class` that `session` owns, with slot `i` on `holders[i]`.
     ///
     /// The caller has certified `matrix` (I1), and opens every slot before it appends.
     pub async fn create_volume(
         &self,
         session: GatewaySession,
+        class: VolumeClass,
         matrix: Arc<Matrix>,
         holders: Vec<NodeId>,
     ) -> Result<Volume> {
@@ -45,6 +46,7 @@ impl<T: Transport> MetadataClient<T> {
             session,
             matrix,
             holders,
+            class,
         })
         .await
     }

@@ -27,6 +27,7 @@ use super::schema::{
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
 use super::settings::{ClusterSettings, load_settings};
+use super::staging::list_staging_volumes;
 use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
 use crate::error::Outcome;
@@ -49,6 +50,8 @@ pub(super) enum Entity {
     Gateway(GatewayId),
     Volume(VolumeId),
     CommittedLength(VolumeId),
+    /// Stands for every deletion, so that the log needs no row for a deleted staging volume.
+    StagingVolumeIds,
     TemplateMatrix,
     RepairCounters,
     Findings(NodeId),
@@ -71,6 +74,7 @@ pub(crate) enum Change {
     Volume(StoredVolume),
     /// Can precede its volume, whose own change then carries the length.
     CommittedLength(VolumeId, u64),
+    StagingVolumeIds(BTreeSet<VolumeId>),
     TemplateMatrix(Arc<Matrix>),
     RepairCounters(RepairCounters),
     Findings(NodeId, NodeFindings),
@@ -95,8 +99,9 @@ pub(super) fn record_change(transaction: &mut Transaction, entity: Entity) -> Ou
 /// Removes `entity` from the log.
 pub(super) fn delete_change(transaction: &mut Transaction, entity: &Entity) -> Outcome<()> {
     let key = encoding::encode(entity);
-    let revision = ENTITY_REVISIONS.get_referenced(transaction, &key[..])?;
-    CHANGES.delete(transaction, revision)?;
+    if let Some(revision) = ENTITY_REVISIONS.get(transaction, &key[..])? {
+        CHANGES.delete(transaction, revision)?;
+    }
     ENTITY_REVISIONS.delete(transaction, &key[..])
 }
 
@@ -117,6 +122,7 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         Entity::CommittedLength(id) => {
             Change::CommittedLength(id, VOLUME_HEADS.get_referenced(view, id)?.committed_length)
         }
+        Entity::StagingVolumeIds => Change::StagingVolumeIds(list_staging_volumes(view)?),
         Entity::TemplateMatrix => Change::TemplateMatrix(TEMPLATE_MATRIX.get_referenced(view, ())?),
         Entity::RepairCounters => Change::RepairCounters(REPAIR_COUNTERS.get_referenced(view, ())?),
         Entity::Findings(id) => Change::Findings(id, FINDINGS.get_referenced(view, id)?),

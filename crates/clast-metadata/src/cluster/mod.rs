@@ -17,6 +17,7 @@ pub(crate) mod security;
 pub(crate) mod settings;
 pub(crate) mod shutdown;
 pub(crate) mod slots;
+pub(crate) mod staging;
 pub(crate) mod stuck_volumes;
 pub(crate) mod types;
 pub(crate) mod undecodable;
@@ -45,6 +46,7 @@ use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
 use shutdown::AnnounceShutdown;
 use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
+use staging::DeleteStagingVolumes;
 use stuck_volumes::ReportStuckVolumes;
 use undecodable::ReleaseUndecodableRanges;
 use volumes::{
@@ -78,6 +80,7 @@ crate::request::define_machine! {
         CreateVolume,
         ReopenVolume,
         SealVolume,
+        DeleteStagingVolumes,
         AdvanceLengths,
         ReleaseRanges,
         ReleaseUndecodableRanges,

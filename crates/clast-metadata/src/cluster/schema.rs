@@ -57,6 +57,8 @@ pub(super) const REPAIR_COUNTERS: Table<RepairCounters> = Table::new(18);
 pub(super) const BUCKETS: Table<Bucket> = Table::new(19);
 /// By ID.
 pub(super) const ACCESS_KEYS: Table<AccessKey> = Table::new(20);
+/// The key of its row in [`VOLUME_CREATIONS`], by staging volume.
+pub(super) const STAGING_CREATIONS: Table<UniqueId> = Table::new(25);
 /// One row, absent until a setting is changed.
 pub(super) const SETTINGS: Table<ClusterSettings> = Table::new(30);
 /// By gateway.

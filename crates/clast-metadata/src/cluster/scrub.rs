@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
 use super::schema::{SCRUB_PROGRESS, SCRUB_REQUEST};
+use super::staging::is_deleted;
 use crate::error::Outcome;
 use crate::request::Command;
 
@@ -70,7 +71,9 @@ impl Command for RecordScrubProgress {
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let stored = SCRUB_PROGRESS.get(transaction, self.volume)?;
-        if stored.is_some_and(|stored| stored.sequence >= self.progress.sequence) {
+        if stored.is_some_and(|stored| stored.sequence >= self.progress.sequence)
+            || is_deleted(transaction, self.volume)?
+        {
             return Ok(());
         }
         SCRUB_PROGRESS.put(transaction, self.volume, &self.progress)?;

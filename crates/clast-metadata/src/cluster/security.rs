@@ -40,7 +40,7 @@ impl SecurityState {
         let rotation = self
             .first_volumes
             .iter()
-            .rfind(|(_, first)| **first <= volume);
+            .rfind(|(_, first)| first.get_sequence_number() <= volume.get_sequence_number());
         rotation.map_or(0, |(&key_id, _)| key_id)
     }
 

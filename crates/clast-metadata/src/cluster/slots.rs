@@ -11,6 +11,7 @@ use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, StoredVolume, get_next_generation};
+use super::staging::is_deleted;
 use super::volume_store::{interrupt_volume, load_volume, modify_volume, seal_volume};
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
@@ -55,6 +56,9 @@ impl Command for MarkSlotsLost {
             .map(|name| find_node_id(transaction, &name))
             .transpose()?;
         for file in self.files {
+            if is_deleted(transaction, file.volume)? {
+                continue;
+            }
             modify_volume(transaction, file.volume, |volume| {
                 match (mark_file_lost(volume, file), reporter) {
                     (Some(holder), Some(reporter)) if holder != reporter => {

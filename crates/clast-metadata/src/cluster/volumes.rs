@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use clast_codec::{Matrix, Profile};
-use clast_planner::{GatewaySession, NodeId, RangeSet, Slot, Volume, VolumeId, WriteEpoch};
+use clast_planner::{
+    GatewaySession, NodeId, RangeSet, Slot, Volume, VolumeClass, VolumeId, WriteEpoch,
+};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,9 @@ use super::changes::{Entity, record_change};
 use super::gateways::check_lease;
 use super::nodes::is_in_service;
 use super::placement::{check_placement, check_recipients};
-use super::schema::{Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation};
+use super::schema::{
+    STAGING_CREATIONS, Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation,
+};
 use super::volume_store::{
     VolumeFence, load_volume, modify_volume, resolve_matrix, retain_matrix, seal_volume,
     store_volume,
@@ -81,10 +85,19 @@ pub(crate) struct CreateVolume {
     pub session: GatewaySession,
     pub matrix: Arc<Matrix>,
     pub holders: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "VolumeClass::is_archive")]
+    pub class: VolumeClass,
 }
 
 impl Command for CreateVolume {
     type Response = Volume;
+
+    fn get_required_format(&self) -> FormatVersion {
+        match self.class {
+            VolumeClass::Archive => FormatVersion::V1,
+            VolumeClass::Staging => FormatVersion::V2,
+        }
+    }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
         let Self {
@@ -92,6 +105,7 @@ impl Command for CreateVolume {
             session,
             matrix,
             holders,
+            class,
         } = self;
         if let Some(id) = VOLUME_CREATIONS.get(transaction, request)? {
             let volume = load_volume(transaction, id)?;
@@ -112,7 +126,7 @@ impl Command for CreateVolume {
         check_recipients(transaction, holders.iter().copied(), is_in_service)?;
         check_placement(transaction, profile, &holders, &[])?;
 
-        let id = VolumeId(Sequence::Volume.issue_number(transaction)?);
+        let id = VolumeId::new(class, Sequence::Volume.issue_number(transaction)?);
         let create_slot = |node| Ok(Slot::new(node, issue_generation(transaction)?));
         let slots = holders
             .into_iter()
@@ -122,6 +136,9 @@ impl Command for CreateVolume {
         volume.owner = Some(session);
         store_volume(transaction, &volume, &BTreeSet::new())?;
         VOLUME_CREATIONS.put(transaction, request, &id)?;
+        if id.is_staging() {
+            STAGING_CREATIONS.put(transaction, id, &request)?;
+        }
         Ok(volume.with_matrix(matrix))
     }
 }
@@ -138,6 +155,8 @@ impl Command for ReopenVolume {
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Volume> {
         self.fence.swap_volume(transaction, |transaction, volume| {
             check_lease(transaction, self.session)?;
+            let id = volume.id;
+            ensure_argument!(!id.is_staging(), "staging volume {id} cannot be reopened");
             let is_idle = volume.owner.is_none() && volume.transfers.is_empty();
             if !is_idle || !volume.slots.iter().all(Slot::is_intact) {
                 return Err(Rejection::Conflict.into());

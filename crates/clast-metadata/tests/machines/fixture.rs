@@ -86,7 +86,12 @@ impl Fixture {
     pub async fn place_volume(&self, holders: &[u32]) -> Result<Volume, MetadataError> {
         let holders = holders.iter().copied().map(NodeId).collect();
         self.client
-            .create_volume(self.session, Arc::clone(&self.matrix), holders)
+            .create_volume(
+                self.session,
+                VolumeClass::Archive,
+                Arc::clone(&self.matrix),
+                holders,
+            )
             .await
     }
 

@@ -12,6 +12,7 @@ mod recovery;
 mod repair;
 mod retained_files;
 mod secondary;
+mod staging;
 mod transport;
 mod uploads;
 mod volumes;

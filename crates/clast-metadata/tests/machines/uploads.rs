@@ -1,6 +1,7 @@
 //! Multipart uploads and the release of their chunks.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use clast_metadata::*;
 use clast_planner::Timestamp;
@@ -10,7 +11,10 @@ use proptest::sample::Index;
 use crate::fixture::*;
 
 pub fn build_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Part {
-    let chunks = build_chunks(offsets);
+    build_part_from_chunks(number, build_chunks(offsets))
+}
+
+pub fn build_part_from_chunks(number: u32, chunks: Arc<[ChunkRef]>) -> Part {
     Part {
         number,
         id: UniqueId::generate(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use clast_codec::{Matrix, draw_certified_matrix, draw_combination};
 use clast_metadata::{LengthAdvance, MetadataClient, MetadataError, ScrubProgress};
-use clast_planner::{GatewaySession, NodeId, Timestamp};
+use clast_planner::{GatewaySession, NodeId, Timestamp, VolumeClass};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
@@ -57,8 +57,15 @@ async fn load_volume(
     holders: Vec<NodeId>,
 ) -> Result<(), MetadataError> {
     let matrix = Arc::new(draw_repaired_matrix(&template));
-    let volume =
-        retry_request(|| client.create_volume(session, matrix.clone(), holders.clone())).await?;
+    let volume = retry_request(|| {
+        client.create_volume(
+            session,
+            VolumeClass::Archive,
+            matrix.clone(),
+            holders.clone(),
+        )
+    })
+    .await?;
     let (volume, write_epoch) = (volume.id, volume.current_write_epoch());
     let advance = LengthAdvance {
         volume,

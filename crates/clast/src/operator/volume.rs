@@ -93,8 +93,13 @@ fn write_summaries(output: &mut dyn Write, volumes: &[VolumeReport]) -> io::Resu
     for volume in volumes {
         writeln!(
             output,
-            "{}\t{}\t{}\t{}/{}\t{}",
+            "{}{}\t{}\t{}\t{}/{}\t{}",
             volume.id,
+            if volume.class.is_archive() {
+                ""
+            } else {
+                " (staging)"
+            },
             volume.epoch,
             ByteSize(volume.committed_length),
             volume
