@@ -12,6 +12,7 @@ impl StorageNode {
     pub(crate) fn describe_data(&self) -> NodeData {
         NodeData {
             directories: self.store.list_directories(),
+            required_entry: "identity.toml".into(),
             recovery_epoch: self.store.find_latest_recovery_epoch(),
         }
     }

@@ -9,6 +9,7 @@ mod chain;
 pub mod forgery;
 pub mod fragment;
 mod history;
+mod metadata;
 mod metrics;
 pub mod protocol;
 pub mod record;
@@ -20,6 +21,7 @@ mod store;
 mod survey;
 mod validator;
 
+pub use metadata::LocationError;
 pub use run::{NodeConfig, NodeError, run_node};
 pub use service::StorageNode;
 pub use store::header as slot_header;

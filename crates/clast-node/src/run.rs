@@ -10,22 +10,21 @@ use std::time::Duration;
 
 use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
-    create_machines,
 };
 use clast_planner::SlotFileId;
-use clast_raft::{HostConfig, HostError, RaftClient, RaftHost, Timing};
-use clast_rpc::{Bundle, Client, CredentialError, Role, Router, TransportConfig};
+use clast_raft::{HostError, RaftClient, RaftHost};
+use clast_rpc::{Bundle, Client, CredentialError, Role, TransportConfig};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::history::check_data_ownership;
+use crate::metadata::{LocationError, MetadataService};
 use crate::protocol::{AddRevocations, ProbeFormats};
 use crate::released::deallocate_periodically;
 use crate::shutdown::announce_shutdown;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
-const RAFT_DIRECTORY_NAME: &str = "raft";
 const REVOCATION_FILE_NAME: &str = "revocations.toml";
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,8 +39,10 @@ pub struct NodeConfig {
     /// The address at which other processes reach this one. Defaults to the bound address.
     pub advertise: Option<SocketAddr>,
     pub seeds: Vec<SocketAddr>,
-    /// Usually one per disk. The first also gets the Raft store.
+    /// Usually one per disk.
     pub data_directories: Vec<PathBuf>,
+    /// Holds the Raft store. Defaults to one of the data directories.
+    pub metadata_directory: Option<PathBuf>,
     /// Whether this node may take part in creating a new cluster.
     pub may_bootstrap: bool,
     pub transport: TransportConfig,
@@ -67,6 +68,10 @@ pub enum NodeError {
     },
     #[error("other processes cannot connect to {0}; set a specific advertised address")]
     UnspecifiedAddress(SocketAddr),
+    #[error(transparent)]
+    MetadataDirectory(#[from] LocationError),
+    #[error("cannot start the threads of the metadata store")]
+    Runtime(#[source] io::Error),
     #[error("metadata replica failed")]
     Raft(#[from] HostError),
     #[error("cluster refused to register this node")]
@@ -83,10 +88,9 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let client = Client::new(&bundle, config.transport);
     // The directory locks also protect the Raft store, so they come first.
     let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
-    bundle.revocations().attach_file(
-        node.find_subdirectory(RAFT_DIRECTORY_NAME)
-            .with_file_name(REVOCATION_FILE_NAME),
-    )?;
+    bundle
+        .revocations()
+        .attach_file(find_revocation_file(&node))?;
 
     // The Raft host tells its peers this address, which would divert a running node's messages.
     let raft = RaftClient::new(client.clone(), &bundle, config.seeds.clone(), None);
@@ -96,24 +100,11 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     }
     let (listener, address) = bind_listener(&config)?;
 
-    let mut router = Router::new();
+    let (service, mut router) = MetadataService::start(&config, &node, address).await?;
+    let host = &service.host;
     AddRevocations::register_handler(&mut router, bundle.clone());
     ProbeFormats::register_handler(&mut router);
     node.register_methods(&mut router);
-    let host_config = HostConfig {
-        directory: node.find_subdirectory(RAFT_DIRECTORY_NAME),
-        advertised_address: address,
-        seeds: config.seeds,
-        may_bootstrap: config.may_bootstrap,
-        data: node.describe_data(),
-        voter_count: bundle.parameters().profile.voter_count(),
-        timing: Timing {
-            voter_replacement_delay: config.voter_replacement_delay,
-            ..Timing::default()
-        },
-    };
-    let machines = create_machines(bundle.parameters().profile);
-    let host = RaftHost::start(host_config, &bundle, client, machines, &mut router).await?;
     node.raft.get_or_init(|| host.get_client());
     let server = clast_rpc::serve(
         listener,
@@ -127,10 +118,10 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
 
     let metadata = MetadataClient::new(host.get_client());
     let join_and_deallocate = async {
-        join_cluster(&node, &host, &metadata, address).await?;
+        join_cluster(&node, host, &metadata, address).await?;
         tokio::select! {
             _ = deallocate_periodically(&node, &metadata) => Ok(()),
-            result = maintain_registration(&node, &host, &metadata, address) => result,
+            result = maintain_registration(&node, host, &metadata, address) => result,
         }
     };
     let result = tokio::select! {
@@ -138,12 +129,20 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
             announce_shutdown(&node, &metadata, address).await;
             Ok(())
         }
-        error = wait_for_fatal_failure(&host, config.data_directories.len()) => Err(error.into()),
+        () = service.stop_after_failure() => Ok(()),
+        () = service.reserve_space(&node) => Ok(()),
         Err(error) = join_and_deallocate => Err(error.into()),
     };
     drop(server);
-    host.shut_down().await;
+    service.shut_down().await;
     result
+}
+
+/// Returns the file of the data directory that has one, otherwise of the first.
+fn find_revocation_file(node: &StorageNode) -> PathBuf {
+    let directories = node.store.list_directories().into_iter();
+    let paths = directories.map(|directory| directory.join(REVOCATION_FILE_NAME));
+    paths.min_by_key(|path| !path.exists()).unwrap_or_default()
 }
 
 /// Returns the listener and the address to advertise.
@@ -158,18 +157,6 @@ fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeE
         return Err(NodeError::UnspecifiedAddress(advertised));
     }
     Ok((listener, advertised))
-}
-
-/// Returns the failure of the Raft store if the node has only that disk. A node with other disks
-/// stops voting and keeps serving their slots.
-async fn wait_for_fatal_failure(host: &RaftHost, directory_count: usize) -> HostError {
-    let error = host.wait_for_failure().await;
-    if directory_count == 1 {
-        return error;
-    }
-    tracing::error!(%error, "the metadata store failed; this node does not vote until a restart");
-    host.shut_down().await;
-    std::future::pending().await
 }
 
 /// Joins the cluster again after a retirement during a long partition or pause, or after the end of
@@ -210,7 +197,10 @@ async fn join_cluster(
             check_data_ownership(host, metadata).await?;
             let is_open = is_cluster_open(metadata, address).await;
             let assignment = metadata.register_node(registration).await?;
-            Ok((is_open, assignment))
+            // A group that has never been restored was only electing a leader.
+            let history = metadata.raft().get_history();
+            let is_original = history.is_some_and(|history| history.recovery_epoch == 0);
+            Ok((is_open || is_original, assignment))
         };
         match attempt.await {
             Err(error @ MetadataError::Unavailable(..)) => {
@@ -243,7 +233,7 @@ async fn join_cluster(
     }
     if !deferred.is_empty() {
         let files = deferred.iter().map(|required| required.slot_file);
-        check_deferred_files(node, metadata, address, files.collect()).await;
+        check_deferred_files(node, metadata, address, files.collect()).await?;
     }
     Ok(())
 }
@@ -260,12 +250,12 @@ async fn check_deferred_files(
     metadata: &MetadataClient,
     address: SocketAddr,
     files: HashSet<SlotFileId>,
-) {
+) -> Result<(), MetadataError> {
     let mut slots = loop {
         if is_cluster_open(metadata, address).await {
             match metadata.get_own_slots().await {
                 Err(MetadataError::Unavailable(..)) => {}
-                result => break result.map(|own| own.slots).unwrap_or_default(),
+                result => break result?.slots,
             }
         }
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
@@ -273,6 +263,7 @@ async fn check_deferred_files(
     slots.retain(|slot| slot.state == ExpectedSlotState::Active && files.contains(&slot.file));
     let requirements = slots.iter().filter_map(get_requirement);
     node.check_slots(requirements.collect()).await;
+    Ok(())
 }
 
 /// Returns `None` for a slot that need not have a file.

@@ -81,12 +81,6 @@ impl StorageNode {
         self.has_checked_slots.store(true, Ordering::Release);
     }
 
-    /// Returns the subdirectory `name` of the data directory that has one, otherwise of the first,
-    /// so that reordering the data directories does not abandon it.
-    pub fn find_subdirectory(&self, name: &str) -> PathBuf {
-        self.store.find_subdirectory(name)
-    }
-
     /// Registers every method of [`crate::protocol`].
     pub fn register_methods(self: &Arc<Self>, router: &mut Router) {
         self.register_method(router, async |node, _, _: Probe, _| {

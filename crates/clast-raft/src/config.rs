@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct HostConfig {
     /// Holds the replicas and the peer cache. It is created if absent.
     pub directory: PathBuf,
+    /// Why `directory` must not be used. The host then refuses every seat, and only provides a client.
+    pub directory_error: Option<String>,
     /// The address at which other processes reach this node.
     pub advertised_address: SocketAddr,
     /// Addresses of a few nodes. A seed lists itself too, and first bootstrap needs every seed.
@@ -28,6 +30,8 @@ pub struct HostConfig {
 pub struct NodeData {
     /// The directories that hold the data. Each gets a `history` file.
     pub directories: Vec<PathBuf>,
+    /// An entry that each of `directories` has while its disk is mounted.
+    pub required_entry: PathBuf,
     /// The latest recovery epoch that the data showed at start-up, or `None` if there was no data.
     pub recovery_epoch: Option<u32>,
 }

@@ -34,5 +34,6 @@ pub use group::GroupId;
 pub use host::{HostError, RaftHost};
 pub use local::LocalMachine;
 pub use machine::{Candidate, MachineError, Machines, StateMachine};
+pub use plan::space::SpaceUsage;
 pub use storage::{ReadView, StoreError, Transaction};
 pub use types::BootstrapId;

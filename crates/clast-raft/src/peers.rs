@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::GroupId;
 use crate::fences::Fences;
-use crate::protocol::{Inspect, NodeReport, ReplicaReport};
+use crate::protocol::{Inspect, NodeReport, Refusal, ReplicaReport};
 use crate::types::{Member, Members, ReplicaId};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -142,6 +142,16 @@ impl Peers {
         group: GroupId,
         names: &[String],
     ) -> Option<NodeReport> {
+        self.try_inspect_peer(peer, group, names).await.ok()
+    }
+
+    /// Like [`Self::inspect_peer`], but returns the cause of a failure.
+    pub(crate) async fn try_inspect_peer(
+        &self,
+        peer: Peer,
+        group: GroupId,
+        names: &[String],
+    ) -> Result<NodeReport, CallError<Refusal>> {
         self.send_inspection(peer, self.build_inspection(group, names))
             .await
     }
@@ -167,7 +177,7 @@ impl Peers {
             is_cluster_leader: true,
             ..self.build_inspection(GroupId::Cluster, &[])
         };
-        self.send_inspection(peer, request).await
+        self.send_inspection(peer, request).await.ok()
     }
 
     fn build_inspection(&self, group: GroupId, names: &[String]) -> Inspect {
@@ -181,14 +191,17 @@ impl Peers {
         }
     }
 
-    async fn send_inspection(&self, peer: Peer, request: Inspect) -> Option<NodeReport> {
+    async fn send_inspection(
+        &self,
+        peer: Peer,
+        request: Inspect,
+    ) -> Result<NodeReport, CallError<Refusal>> {
         let result = self
             .rpc
             .call_and_identify(&peer, &request, Payload::empty(), INSPECT_TIMEOUT)
             .await;
-        let (mut report, _, responder) = result
-            .inspect_err(|error| tracing::trace!(%peer, %error, "inspection failed"))
-            .ok()?;
+        let (mut report, _, responder) =
+            result.inspect_err(|error| tracing::trace!(%peer, %error, "inspection failed"))?;
         report.member.name.clone_from(&responder.name);
         report.member.site.clone_from(&responder.site);
         report.may_vote = responder.may_vote;
@@ -200,7 +213,7 @@ impl Peers {
             self.mark_cluster_seen();
         }
         self.record_contact(report.member.clone());
-        Some(report)
+        Ok(report)
     }
 }
 

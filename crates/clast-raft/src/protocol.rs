@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::GroupId;
 use crate::directory::GroupRecord;
 use crate::fences::FenceTicket;
+use crate::plan::space::SpaceLevel;
 use crate::storage::RangeDigest;
 use crate::types::{
     BootstrapId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
@@ -34,6 +35,9 @@ pub(crate) enum Refusal {
     /// A retry would fail again.
     #[error("{0}")]
     Rejected(String),
+    /// The node's metadata disk is stalled, full or has failed. Requires format 2.
+    #[error("{0}")]
+    Storage(String),
 }
 
 impl Refusal {
@@ -146,6 +150,21 @@ pub(crate) struct ReplicaReport {
     /// Set if the replica replaces a damaged one under the same IDs, which acknowledged no later entry.
     #[serde(default)]
     pub lost_log_id: Option<LogId>,
+    #[serde(default)]
+    pub disk: DiskReport,
+}
+
+/// The condition of the disk of a replica that works.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DiskReport {
+    pub is_slow: bool,
+    pub space: SpaceLevel,
+}
+
+impl DiskReport {
+    pub(crate) fn can_lead(self) -> bool {
+        !self.is_slow && self.space < SpaceLevel::Full
+    }
 }
 
 impl ReplicaReport {
@@ -215,7 +234,7 @@ pub(crate) struct InstanceReport {
 }
 
 /// Makes a node run a replica under a new ID, keeping whatever intact log and state it has.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Enlist {
     pub group: GroupId,
     pub fences: Vec<FenceTicket>,
@@ -223,6 +242,9 @@ pub(crate) struct Enlist {
     /// Whether a damaged replica is kept too, because the caller cannot supply a better state.
     #[serde(default)]
     pub keeps_damaged_replica: bool,
+    /// The size of the group's state, if the node should refuse the seat unless it has room for it.
+    #[serde(default)]
+    pub state_size: Option<u64>,
 }
 
 /// Writes the first log entry of a new group, if the replica was enlisted as one of `voters`.

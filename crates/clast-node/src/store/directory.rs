@@ -29,6 +29,7 @@ pub struct DataDirectory {
     device: u64,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
+    metadata_reserve: AtomicU64,
     failed: AtomicBool,
     write_check: Mutex<()>,
 }
@@ -54,6 +55,7 @@ impl DataDirectory {
             handle,
             capacity_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
+            metadata_reserve: AtomicU64::new(0),
             failed: AtomicBool::new(false),
             write_check: Mutex::new(()),
         };
@@ -82,6 +84,11 @@ impl DataDirectory {
     pub fn get_usable_bytes(&self) -> u64 {
         self.free_bytes()
             .saturating_sub(compute_enforced_reserve(self.capacity_bytes()))
+            .saturating_sub(self.metadata_reserve.load(Ordering::Relaxed))
+    }
+
+    pub fn set_metadata_reserve(&self, size: u64) {
+        self.metadata_reserve.store(size, Ordering::Relaxed);
     }
 
     /// Fails with `ENOSPC` unless slot files may take `length` more bytes. Blocks.

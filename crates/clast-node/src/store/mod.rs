@@ -6,7 +6,7 @@
 mod append;
 mod deallocation;
 mod directory;
-mod disk;
+pub(crate) mod disk;
 mod error;
 pub mod header;
 mod scanner;
@@ -205,14 +205,15 @@ impl Store {
             .collect()
     }
 
-    pub fn find_subdirectory(&self, name: &str) -> PathBuf {
-        let get_path = |directory: &Arc<DataDirectory>| directory.path().join(name);
-        let existing = self
+    /// Keeps `size` bytes of the file system `device` free for the Raft store.
+    pub fn set_metadata_reserve(&self, device: u64, size: u64) {
+        for directory in self
             .directories
             .iter()
-            .map(get_path)
-            .find(|path| path.is_dir());
-        existing.unwrap_or_else(|| get_path(&self.directories[0]))
+            .filter(|directory| directory.device() == device)
+        {
+            directory.set_metadata_reserve(size);
+        }
     }
 
     pub fn has_usable_directory(&self) -> bool {

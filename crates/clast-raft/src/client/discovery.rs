@@ -17,13 +17,13 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::seq::{IndexedRandom, SliceRandom};
-use serde::{Deserialize, Serialize};
 
 use super::confirmation::Evidence;
+use super::peer_cache::{PeerCache, PeerCacheFile};
 use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::ReplicaReport;
-use crate::storage::{read_file, write_file};
+use crate::storage::read_file;
 use crate::types::{BootstrapId, Member, collect_voters, continues_origin};
 
 /// How long a search waits for one node before it also asks the next.
@@ -39,12 +39,6 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OUTAGE_GAP: Duration = Duration::from_secs(5);
 /// How long a node that was confirmed as the leader is believed when it claims to lead again.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(30);
-
-#[derive(Serialize, Deserialize)]
-struct PeerCache {
-    origin: u64,
-    voters: Vec<Member>,
-}
 
 #[derive(Default)]
 struct Route {
@@ -84,7 +78,7 @@ pub(crate) struct Discovery {
     pub peers: Arc<Peers>,
     own_name: String,
     voter_count: usize,
-    cache_path: Option<PathBuf>,
+    cache_file: Option<PeerCacheFile>,
     /// The first cluster found. Replicas of any other bootstrap are ignored.
     origin: Mutex<Option<u64>>,
     foreign_leader_warning: Once,
@@ -98,14 +92,13 @@ impl Discovery {
             peers,
             own_name: bundle.identity().name.clone(),
             voter_count: bundle.parameters().profile.voter_count(),
-            cache_path,
+            cache_file: cache_path.clone().map(PeerCacheFile::new),
             origin: Mutex::default(),
             foreign_leader_warning: Once::new(),
             is_pinned: AtomicBool::new(false),
             routes: Mutex::default(),
         };
-        match discovery
-            .cache_path
+        match cache_path
             .as_deref()
             .map_or(Ok(None), read_file::<PeerCache>)
         {
@@ -241,10 +234,9 @@ impl Discovery {
         let previous_voters = std::mem::replace(&mut self.lock_route(group).voters, voters.clone());
         if group == GroupId::Cluster
             && (previous_voters != voters || previous_origin != Some(origin))
-            && let Some(path) = &self.cache_path
-            && let Err(error) = write_file(path, &PeerCache { origin, voters }).await
+            && let Some(file) = &self.cache_file
         {
-            tracing::warn!(%error, "cannot write the peer cache");
+            file.store_cache(PeerCache { origin, voters }).await;
         }
     }
 

@@ -5,6 +5,7 @@ mod discovery;
 mod failed_queries;
 mod history;
 mod lineage;
+mod peer_cache;
 pub(crate) mod restore;
 mod running_node;
 pub(crate) mod voters;
@@ -211,6 +212,9 @@ impl RaftClient {
                 {
                     Ok(reply) => return Ok(reply),
                     Err(Refusal::Rejected(reason)) => return Err(RaftError::Rejected(reason)),
+                    Err(Refusal::Storage(reason)) => {
+                        return Err(RaftError::Unavailable { group, reason });
+                    }
                     Err(error) => last_error = Some(format!("leader {leader}: {error}")),
                 }
                 self.discovery.forget_leader(group, &leader);

@@ -5,19 +5,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use clast_rpc::Peer;
+use clast_rpc::{CallError, Peer};
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use tokio::time::{sleep, timeout};
 
 use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient};
 use crate::GroupId;
-use crate::protocol::{NodeReport, ReplicaReport};
+use crate::protocol::{NodeReport, Refusal, ReplicaReport};
 use crate::types::{Member, ReplicaId};
 
 const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A voter that lacks more entries than this may need a snapshot before it can acknowledge one.
 const MAX_VOTER_LAG: u64 = 5000;
+
+/// A node's report, or the fault of its metadata disk that prevents one.
+type Answer = Result<NodeReport, String>;
 
 /// What the members of a group answered.
 #[derive(Clone, Debug)]
@@ -27,7 +30,7 @@ pub struct VoterSurvey {
     /// For each voter's name, whether it runs under its seat's ID and follows a leader. A change of
     /// membership has two sets, and needs a majority of each. Without a leader, no voter counts.
     pub voter_sets: Vec<BTreeMap<String, bool>>,
-    /// The nodes whose replica is damaged, with the cause.
+    /// The nodes whose replica is damaged, or on a stalled, full or failed disk, with the cause.
     pub damaged_replicas: BTreeMap<String, String>,
 }
 
@@ -99,7 +102,7 @@ impl RaftClient {
                 .map_or_else(|| id.to_string(), |member| member.name.clone());
             let replica = reports
                 .get(&name)
-                .and_then(|report| report.replica.as_ref());
+                .and_then(|answer| answer.as_ref().ok()?.replica.as_ref());
             (
                 name,
                 replica.is_some_and(|replica| is_active(replica, *id, &leader)),
@@ -118,7 +121,12 @@ impl RaftClient {
     /// Returns whether most of the last known voters of `group` answer, with or without a leader.
     pub async fn is_majority_reachable(&self, group: GroupId) -> bool {
         let voters = self.discovery.list_voters(group);
-        self.inspect_members(group, &voters).await.len() > voters.len() / 2
+        self.inspect_members(group, &voters)
+            .await
+            .values()
+            .flatten()
+            .count()
+            > voters.len() / 2
     }
 
     /// Returns whether `group` has a leader, and a learner whose node answers.
@@ -131,14 +139,17 @@ impl RaftClient {
             (membership.membership().non_write_voter_ids())
                 .filter_map(|id| membership.get_node(&id).cloned()),
         );
-        !self.inspect_members(group, &learners).await.is_empty()
+        self.inspect_members(group, &learners)
+            .await
+            .values()
+            .any(Result::is_ok)
     }
 
     /// Waits for a leader, and returns its name and report.
     async fn inspect_leader(&self, group: GroupId) -> (String, ReplicaReport) {
         loop {
             let leader = self.discovery.find_leader(group, Duration::ZERO).await;
-            if let Some(report) = self.inspect_first(group, Vec::from_iter(leader)).await
+            if let Some(Ok(report)) = self.inspect_first(group, Vec::from_iter(leader)).await
                 && let Some(replica) = report.replica.filter(ReplicaReport::is_leader)
             {
                 return (report.member.name, replica);
@@ -152,31 +163,40 @@ impl RaftClient {
         &self,
         group: GroupId,
         members: &[Member],
-    ) -> BTreeMap<String, NodeReport> {
+    ) -> BTreeMap<String, Answer> {
         let inspections = Vec::from_iter(members.iter().map(|member| {
             let addresses = self.discovery.peers.resolve_members([member]);
             timeout(VOTER_TIMEOUT, self.inspect_first(group, addresses))
         }));
-        let reports = join_all(inspections).await.into_iter().flatten().flatten();
-        reports
-            .map(|report| (report.member.name.clone(), report))
+        (members.iter().zip(join_all(inspections).await))
+            .filter_map(|(member, answer)| Some((member.name.clone(), answer.ok()??)))
             .collect()
     }
 
     /// Returns the report of the first of `peers` that answers.
-    async fn inspect_first(&self, group: GroupId, peers: Vec<Peer>) -> Option<NodeReport> {
+    async fn inspect_first(&self, group: GroupId, peers: Vec<Peer>) -> Option<Answer> {
         for peer in peers {
-            if let Some(report) = self.discovery.peers.inspect_peer(peer, group, &[]).await {
-                return Some(report);
+            match self
+                .discovery
+                .peers
+                .try_inspect_peer(peer, group, &[])
+                .await
+            {
+                Ok(report) => return Some(Ok(report)),
+                Err(CallError::Remote(Refusal::Storage(cause))) => return Some(Err(cause)),
+                Err(_) => {}
             }
         }
         None
     }
 }
 
-fn collect_damage(reports: &BTreeMap<String, NodeReport>) -> BTreeMap<String, String> {
+fn collect_damage(reports: &BTreeMap<String, Answer>) -> BTreeMap<String, String> {
     (reports.iter())
-        .filter_map(|(name, report)| Some((name.clone(), report.damage.clone()?)))
+        .filter_map(|(name, answer)| match answer {
+            Ok(report) => Some((name.clone(), report.damage.clone()?)),
+            Err(cause) => Some((name.clone(), cause.clone())),
+        })
         .collect()
 }
 

@@ -70,7 +70,8 @@ impl Comparison<'_> {
             return Ok(false);
         }
         let last_step = run_blocking(move || view.get_comparison_step()).await;
-        let interval = compute_pass_interval(&self.host.config.timing, store.get_table_size());
+        let interval =
+            compute_pass_interval(&self.host.config.timing, store.get_table_size().await);
         let mut range = match last_step.map_err(Refusal::from_transient)? {
             Some(ComparisonStep {
                 range: Some(range), ..

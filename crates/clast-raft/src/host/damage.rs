@@ -8,6 +8,7 @@ use clast_rpc::FormatVersion;
 use itertools::Itertools;
 
 use super::Host;
+use crate::plan::space::SpaceLevel;
 use crate::protocol::Refusal;
 use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
 use crate::storage::{
@@ -23,11 +24,14 @@ const CAUSE_FILE: &str = "cause";
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Host {
-    /// Returns why this node's replica of `group` is damaged, or is being rebuilt.
+    /// Returns why this node's replica of `group` is damaged, is being rebuilt, or cannot grow.
     pub(super) fn get_damage_cause(&self, group: GroupId) -> Option<String> {
         let damage = (self.get_replica(group).ok()).and_then(|replica| replica.store.get_damage());
         (damage.map(|damage| damage.cause))
             .or_else(|| self.rebuild_causes.read().get(&group).cloned())
+            .or_else(|| {
+                (self.get_space_level() == SpaceLevel::Full).then(|| self.describe_full_disk())
+            })
     }
 
     /// Replaces the stored replica of `group` if it is damaged. The caller holds `replica_set_lock`.

@@ -23,7 +23,8 @@ const EXCLUSION_AFTER_REJECTION: Duration = Duration::from_secs(600);
 pub(super) struct Enlister<'a> {
     host: &'a Host,
     request: Enlist,
-    excluded_until: HashMap<String, Instant>,
+    /// The start and the duration of the last exclusion of each node.
+    exclusions: HashMap<String, (Instant, Duration)>,
 }
 
 impl<'a> Enlister<'a> {
@@ -35,8 +36,9 @@ impl<'a> Enlister<'a> {
                 bootstrap_id,
                 fences: host.peers.fences.list_tickets(),
                 keeps_damaged_replica: true,
+                state_size: None,
             },
-            excluded_until: HashMap::new(),
+            exclusions: HashMap::new(),
         }
     }
 
@@ -46,35 +48,44 @@ impl<'a> Enlister<'a> {
     }
 
     pub(super) fn is_excluded(&self, name: &str) -> bool {
-        self.excluded_until
+        self.exclusions
             .get(name)
-            .is_some_and(|until| Instant::now() < *until)
+            .is_some_and(|(start, duration)| start.elapsed() < *duration)
     }
 
     /// Whether the last attempt to enlist the node `name` failed.
     pub(super) fn has_failed(&self, name: &str) -> bool {
-        self.excluded_until.contains_key(name)
+        self.exclusions.contains_key(name)
     }
 
     pub(super) fn has_exclusions(&self) -> bool {
-        self.excluded_until
-            .keys()
-            .any(|name| self.is_excluded(name))
+        self.exclusions.keys().any(|name| self.is_excluded(name))
     }
 
     /// Returns the new IDs of those `members` that started a replica, and excludes the others.
-    pub(super) async fn enlist_members(&mut self, members: Vec<Member>) -> Members {
-        let calls = members.iter().map(|member| {
-            self.host
-                .peers
-                .call_member(member, &self.request, TRANSITION_TIMEOUT)
-        });
+    pub(super) async fn enlist_members(
+        &mut self,
+        members: Vec<Member>,
+        get_state_size: impl Fn(&Member) -> Option<u64>,
+    ) -> Members {
+        let peers = &self.host.peers;
+        let calls = Vec::from_iter(members.iter().map(|member| {
+            let request = Enlist {
+                state_size: get_state_size(member),
+                ..self.request.clone()
+            };
+            async move {
+                peers
+                    .call_member(member, &request, TRANSITION_TIMEOUT)
+                    .await
+            }
+        }));
         let results = join_all(calls).await;
         let mut enlisted = Members::new();
         for (member, result) in members.into_iter().zip(results) {
             match result {
                 Ok(id) => {
-                    self.excluded_until.remove(&member.name);
+                    self.exclusions.remove(&member.name);
                     enlisted.insert(id, member);
                 }
                 Err(error) => {
@@ -86,10 +97,16 @@ impl<'a> Enlister<'a> {
                                 .await;
                             EXCLUSION_AFTER_REJECTION
                         }
+                        // The backoff lets the search get past any number of full nodes.
+                        _ if get_state_size(&member).is_some() => {
+                            (self.exclusions.get(&member.name))
+                                .map_or(EXCLUSION_AFTER_FAILURE, |&(_, previous)| 2 * previous)
+                                .min(EXCLUSION_AFTER_REJECTION)
+                        }
                         _ => EXCLUSION_AFTER_FAILURE,
                     };
-                    self.excluded_until
-                        .insert(member.name, Instant::now() + duration);
+                    self.exclusions
+                        .insert(member.name, (Instant::now(), duration));
                 }
             }
         }
@@ -116,7 +133,7 @@ impl<'a> Enlister<'a> {
             if missing.is_empty() {
                 return Some(voters);
             }
-            voters.extend(self.enlist_members(missing).await);
+            voters.extend(self.enlist_members(missing, |_| None).await);
         }
     }
 }

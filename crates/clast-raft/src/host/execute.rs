@@ -1,6 +1,7 @@
 //! Executes clients' commands and queries on a leader.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use crate::client::check_command_length;
 use crate::directory::{CandidateTable, GroupRecord, list_groups};
 use crate::protocol::{Execute, Operation, Refusal};
 use crate::replica::{Instance, Replica};
-use crate::storage::{Severity, run_blocking};
+use crate::storage::{OperationKind, Severity, run_blocking};
 use crate::types::Command;
 use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
 
@@ -49,6 +50,7 @@ pub(super) async fn execute_operation(
             "only gateways may use group {group}"
         )));
     }
+    host.check_storage(group).map_err(Refusal::from_transient)?;
     let replica = host.get_replica(group)?;
     let instance = replica
         .get_instance()
@@ -65,6 +67,11 @@ pub(super) async fn execute_operation(
                 return Err(Refusal::from_transient("the command precedes a recovery"));
             }
             check_command_length(&body).map_err(Refusal::Rejected)?;
+            // The cluster group must still register the nodes that will take over the seats.
+            if group != GroupId::Cluster && instance.needs_full_voter.load(Ordering::Relaxed) {
+                let cause = "the metadata disks of its voters are full; add nodes or free space";
+                return Err(host.build_storage_refusal(cause.to_owned()));
+            }
             // The copy returns the transport's buffer, which the log's tail would otherwise hold.
             let authorize = move || {
                 replica
@@ -164,6 +171,7 @@ async fn read_state(
     // The state may have stalled below the index that the caller waited for.
     instance.check_state()?;
     run_blocking(move || {
+        let _operation = replica.store.activity.begin_operation(OperationKind::Query);
         let view = replica.store.get_view();
         let applied_index = view.get_applied_index();
         if applied_index < min_index {

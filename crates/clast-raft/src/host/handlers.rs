@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_rpc::{Identity, Method, Payload, Role, Router};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Host;
 use super::execute::execute_operation;
@@ -63,8 +64,23 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
 
     let host = host.clone();
     router.register(move |caller, request: Execute, body| {
-        execute_operation(host.clone(), caller, request, body)
+        run_handler(
+            &host,
+            execute_operation(host.clone(), caller, request, body),
+        )
     });
+}
+
+/// Runs `handler` on the host's runtime, so that it cannot block that of the RPC server.
+fn run_handler<T: Send + 'static, F>(
+    host: &Host,
+    handler: F,
+) -> impl Future<Output = F::Output> + use<T, F>
+where
+    F: Future<Output = Result<T, Refusal>> + Send + 'static,
+{
+    let task = AbortOnDropHandle::new(host.runtime.spawn(handler));
+    async { task.await.map_err(Refusal::from_transient)? }
 }
 
 struct Registry<'a> {
@@ -83,8 +99,8 @@ impl Registry<'_> {
     {
         let host = self.host.clone();
         self.router.register(move |caller, request: M, _| {
-            let host = host.clone();
-            async move { Ok((handler(host, caller, request).await?, Payload::empty())) }
+            let response = run_handler(&host, handler(host.clone(), caller, request));
+            async move { Ok((response.await?, Payload::empty())) }
         });
     }
 
@@ -96,6 +112,7 @@ impl Registry<'_> {
         F: Future<Output = Result<<Addressed<T> as Method>::Response, Refusal>> + Send + 'static,
     {
         self.add_method(move |host, caller, request: Addressed<T>| async move {
+            host.check_storage(request.group)?;
             let replica = host.get_replica(request.group)?;
             let instance = replica.find_instance(request.target).await?;
             host.authorize_member(&replica, &caller.name).await?;
@@ -110,6 +127,7 @@ async fn authorize_caller(
     caller: &Identity,
     group: GroupId,
 ) -> Result<Arc<Replica>, Refusal> {
+    host.check_storage(group)?;
     let replica = host.get_replica(group)?;
     host.authorize_member(&replica, &caller.name).await?;
     Ok(replica)
@@ -142,8 +160,15 @@ async fn handle_inspect(
             }));
         }
     }
-    let replica = match host.get_replica(request.group) {
-        Ok(replica) => Some(replica.get_report().await?),
+    // A replica that is closed or reopened during the check is found before or after it.
+    let replica = host.get_replica(request.group);
+    host.check_storage(request.group)?;
+    let replica = match replica.or_else(|_| host.get_replica(request.group)) {
+        Ok(replica) => {
+            let mut report = replica.get_report().await?;
+            report.disk.space = host.get_space_level();
+            Some(report)
+        }
         // A host that is shutting down has closed its replicas, and must not look like an empty disk.
         Err(refusal) if host.shutdown.is_cancelled() => return Err(refusal),
         Err(_) => None,
@@ -172,6 +197,7 @@ async fn handle_inspect(
 /// Returns the voters of `group` if this node has the group directory, and otherwise nodes that do.
 async fn list_referrals(host: &Host, group: GroupId) -> Vec<Member> {
     if let Ok(replica) = host.get_replica(GroupId::Cluster)
+        && !replica.store.activity.is_slow()
         && let Ok(Some(record)) =
             run_blocking(move || get_group(&replica.store.get_view(), group)).await
     {

@@ -4,17 +4,23 @@
 //! It is outside the Raft directory so that it lasts as long as the data. It vetoes a bootstrap,
 //! keeps the node out of any other cluster, and lets a recovery choose an epoch that is unused.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Host, HostError, RaftHost};
+use crate::StoreError;
 use crate::fences::FenceTicket;
 use crate::storage::{read_file, write_file};
 use crate::types::{BootstrapId, continues_origin};
 
 const HISTORY_FILE: &str = "history";
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct HistoryRecord {
@@ -27,6 +33,8 @@ struct HistoryRecord {
 #[derive(Default)]
 pub(super) struct StoredHistory {
     origin: Mutex<Option<u64>>,
+    /// The files that are being written.
+    pending_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// The record that this process last wrote to every file.
     written_record: tokio::sync::Mutex<Option<HistoryRecord>>,
 }
@@ -103,13 +111,29 @@ impl Host {
         if written_record.as_ref() == Some(&record) {
             return;
         }
-        let mut is_complete = true;
-        for path in self.list_history_paths() {
-            if let Err(error) = write_file(&path, &record).await {
-                tracing::warn!(%error, "cannot write a history file");
-                is_complete = false;
-            }
+        let paths = self.list_history_paths().into_iter();
+        let results = join_all(paths.map(|path| self.write_history(path, record.clone()))).await;
+        *written_record = (!results.contains(&false)).then_some(record);
+    }
+
+    /// Returns whether `record` was written in time. A hung disk occupies one thread at most.
+    async fn write_history(&self, path: PathBuf, record: HistoryRecord) -> bool {
+        let pending_paths = self.history.pending_paths.clone();
+        if !pending_paths.lock().insert(path.clone()) {
+            return false;
         }
-        *written_record = is_complete.then_some(record);
+        let required_path = path.with_file_name(&self.config.data.required_entry);
+        let task = self.runtime.spawn(async move {
+            let result = match tokio::fs::metadata(&required_path).await {
+                Ok(_) => write_file(&path, &record).await,
+                Err(error) => Err(StoreError::File(required_path, error)),
+            };
+            pending_paths.lock().remove(&path);
+            result.inspect_err(|error| tracing::warn!(%error, "cannot write a history file"))
+        });
+        matches!(
+            tokio::time::timeout(WRITE_TIMEOUT, task).await,
+            Ok(Ok(Ok(())))
+        )
     }
 }

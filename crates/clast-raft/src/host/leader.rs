@@ -249,7 +249,14 @@ impl Leader<'_> {
             Some(Step::AddLearners(members)) => {
                 // Enlisting restarts a node's replica, which a deposed leader must not do.
                 self.instance.read_barrier.wait_until_current().await?;
-                let learners = enlister.enlist_members(members).await;
+                let state_size = self.instance.store.get_table_size().await;
+                // A member rejoins, and an incomplete group grows, however little space is left.
+                let is_optional = |member: &Member| {
+                    seats.len() >= self.host.voter_count
+                        && seats.iter().all(|seat| seat.member.name != member.name)
+                };
+                let get_state_size = |member: &Member| is_optional(member).then_some(state_size);
+                let learners = enlister.enlist_members(members, get_state_size).await;
                 (!learners.is_empty()).then_some(ChangeMembers::AddNodes(learners))
             }
             None => self.plan_address_change(seats),
@@ -261,10 +268,11 @@ impl Leader<'_> {
             return None;
         }
         let has_exclusions = enlister.has_exclusions();
-        let step = self
-            .planner
-            .lock()
-            .plan_step(seats, |name| enlister.is_excluded(name));
+        // Retrying a node would make the learner that was enlisted instead of it obsolete.
+        let has_learner = seats.iter().any(|seat| !seat.is_voter);
+        let is_excluded =
+            |name: &str| enlister.is_excluded(name) || (has_learner && enlister.has_failed(name));
+        let step = self.planner.lock().plan_step(seats, is_excluded);
         if step.is_none() && !has_exclusions {
             *self.settled_seats.lock() = seats.to_vec();
         }
@@ -327,6 +335,7 @@ impl Leader<'_> {
                     }
                     .assess_health(has_learner)
                 }),
+                lacks_space: self.monitor.lacks_space(id),
                 is_caught_up: matched_index >= promotion_index.max(membership.log_id().index()),
             }
         };

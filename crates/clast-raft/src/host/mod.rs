@@ -5,6 +5,7 @@ mod bootstrap;
 mod catalogs;
 mod comparison;
 mod damage;
+mod disk;
 mod enlistment;
 mod execute;
 mod handlers;
@@ -33,7 +34,7 @@ use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};
 use crate::replica::{Replica, ReplicaIdentity};
-use crate::storage::write_file;
+use crate::storage::{OperationKind, REPLICAS_DIRECTORY, STALL_TIMEOUT, write_file};
 use crate::types::{LogId, Member, ReplicaId};
 use crate::{GroupId, HostConfig, Machines, RaftClient, StoreError};
 
@@ -69,6 +70,9 @@ pub struct RaftHost(Arc<Host>);
 impl RaftHost {
     /// Opens the stored replicas and registers the RPC methods. Bootstrap or rejoin proceeds in the
     /// background once `router` is served.
+    ///
+    /// All work runs on the current runtime, whichever one serves `router`. A hung disk can block
+    /// that runtime, because closing a database writes to it.
     pub async fn start(
         config: HostConfig,
         bundle: &Bundle,
@@ -76,12 +80,16 @@ impl RaftHost {
         machines: Machines,
         router: &mut Router,
     ) -> Result<Self, HostError> {
-        startup::claim_directory(&config, bundle).await?;
+        let (tombstones, failure) = match startup::open_directory(&config, bundle).await {
+            Err(HostError::Store(error)) => (BTreeMap::new(), Some(error.to_string())),
+            result => (result?, None),
+        };
+        let get_path = |name| failure.is_none().then(|| config.directory.join(name));
         let identity = bundle.identity();
         let profile = bundle.parameters().profile;
         let peers = Arc::new(Peers::new(
             rpc,
-            Fences::load(bundle, Some(config.directory.join("fences"))),
+            Fences::load(bundle, get_path("fences")),
             config.seeds.clone(),
             Some(config.advertised_address),
         ));
@@ -94,13 +102,9 @@ impl RaftHost {
             may_vote: identity.may_vote,
             voter_count: config.voter_count,
             slot_count: profile.slot_count(),
-            client: RaftClient::with_peers(
-                peers.clone(),
-                bundle,
-                Some(config.directory.join("peers")),
-            ),
-            replicas_directory: config.directory.join("replicas"),
-            tombstones: RwLock::new(startup::load_tombstones(&config).await?),
+            client: RaftClient::with_peers(peers.clone(), bundle, get_path("peers")),
+            replicas_directory: config.directory.join(REPLICAS_DIRECTORY),
+            tombstones: RwLock::new(tombstones),
             config,
             peers,
             machines,
@@ -108,16 +112,16 @@ impl RaftHost {
             replicas: RwLock::default(),
             rebuild_causes: RwLock::default(),
             replica_set_lock: Mutex::default(),
-            failure: SetOnce::new(),
+            disk: disk::DiskState::default(),
+            runtime: tokio::runtime::Handle::current(),
+            failure: SetOnce::new_with(failure),
             shutdown: CancellationToken::new(),
         }));
         host.0.load_history().await?;
-        if let Err(error) = host.0.open_replicas().await {
-            host.0.report_failure(error.to_string());
-            host.0.shutdown.cancel();
-        }
+        // If the disk hangs, the node starts meanwhile, and the replicas follow when it answers.
+        let opening = tokio::spawn(startup::start_replicas(host.0.clone()));
+        let _ = tokio::time::timeout(STALL_TIMEOUT, opening).await;
         handlers::register_methods(&host.0, router);
-        host.0.spawn_task(bootstrap::join_cluster(host.0.clone()));
         Ok(host)
     }
 
@@ -126,7 +130,7 @@ impl RaftHost {
         self.0.client.clone()
     }
 
-    /// Resolves when the disk has failed or is full, or a replica needs a later program.
+    /// Resolves when the disk has failed, or a replica needs a later program.
     pub async fn wait_for_failure(&self) -> HostError {
         HostError::ReplicaFailed(self.0.failure.wait().await.clone())
     }
@@ -164,6 +168,8 @@ struct Host {
     rebuild_causes: RwLock<BTreeMap<GroupId, String>>,
     /// Serializes the creation and deletion of replicas.
     replica_set_lock: Mutex<()>,
+    disk: disk::DiskState,
+    runtime: tokio::runtime::Handle,
     failure: SetOnce<String>,
     shutdown: CancellationToken,
 }
@@ -192,12 +198,13 @@ impl Host {
     fn add_replica(self: &Arc<Self>, replica: Replica) -> Arc<Replica> {
         let replica = Arc::new(replica);
         self.replicas.write().insert(replica.group, replica.clone());
+        self.disk.replica_added.notify_one();
         self.spawn_task(supervisor::supervise_replica(self.clone(), replica.clone()));
         replica
     }
 
-    /// Locks the set of replicas in order to add one.
-    async fn lock_replica_set(&self) -> Result<MutexGuard<'_, ()>, Refusal> {
+    /// Locks the set of replicas in order to add one of `group`.
+    async fn lock_replica_set(&self, group: GroupId) -> Result<MutexGuard<'_, ()>, Refusal> {
         if !self.may_vote {
             return Err(Refusal::Rejected(
                 "the certificate of this node does not allow voting".to_owned(),
@@ -207,6 +214,7 @@ impl Host {
         if self.shutdown.is_cancelled() {
             return Err(Refusal::from_transient("the node is shutting down"));
         }
+        self.check_storage(group)?;
         Ok(guard)
     }
 
@@ -220,6 +228,7 @@ impl Host {
             bootstrap_id,
             fences,
             keeps_damaged_replica,
+            state_size,
         } = request;
         self.peers.fences.receive_tickets(fences).await;
         if self.peers.fences.is_superseded(group, bootstrap_id) {
@@ -228,7 +237,9 @@ impl Host {
             )));
         }
         self.authorize_enlistment(group, caller_name).await?;
-        let _guard = self.lock_replica_set().await?;
+        let _operation = self.disk.activity.begin_operation(OperationKind::Write);
+        self.check_enlistment(group, state_size).await?;
+        let _guard = self.lock_replica_set(group).await?;
         // An abandoned bootstrap attempt leaves empty replicas, and a recovery superseded ones.
         if let Some(replica) = self.get_stored_replica(group)
             && replica.bootstrap_id != bootstrap_id

@@ -1,6 +1,8 @@
-//! Tells a leader which voters are damaged or not yet compared, and makes a damaged leader step down.
+//! Tells a leader the condition of its voters, and makes it step down if its own replica is damaged
+//! or its disk is slow or full.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,11 +10,13 @@ use tokio::time::{sleep, timeout};
 
 use super::Host;
 use crate::GroupId;
+use crate::plan::space::SpaceLevel;
 use crate::protocol::ReplicaReport;
 use crate::replica::Instance;
 use crate::types::ReplicaId;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const DISK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct VoterMonitor<'a> {
     host: &'a Host,
@@ -34,18 +38,43 @@ impl<'a> VoterMonitor<'a> {
 
     /// Runs until it is cancelled.
     pub(super) async fn monitor_voters(&self) {
-        let store = &self.instance.store;
         loop {
             let voters = self.instance.list_responsive_voters();
             let reports = self.host.peers.inspect_instances(self.group, &voters).await;
+            let is_full = |report: &&ReplicaReport| report.disk.space == SpaceLevel::Full;
+            let full_count = reports.values().filter(is_full).count();
+            let voter_count = self
+                .instance
+                .get_metrics()
+                .membership_config
+                .voter_ids()
+                .count();
+            let needs_full_voter = full_count > 0 && voters.len() - full_count <= voter_count / 2;
+            (self.instance.needs_full_voter).store(needs_full_voter, Ordering::Relaxed);
             *self.reports.lock() = reports;
-            if store.is_damaged() {
-                self.transfer_leadership().await;
+            if let Ok(cause) = timeout(POLL_INTERVAL, self.wait_for_impairment()).await {
+                self.transfer_leadership(cause).await;
                 sleep(POLL_INTERVAL).await;
-            } else {
-                let _ = timeout(POLL_INTERVAL, store.wait_for_damage()).await;
             }
         }
+    }
+
+    /// Returns why another voter should lead.
+    async fn wait_for_impairment(&self) -> &'static str {
+        let store = &self.instance.store;
+        while (timeout(DISK_POLL_INTERVAL, store.wait_for_damage()).await).is_err() {
+            if store.activity.is_slow() {
+                return "the metadata disk is slow or hung";
+            }
+            if self.host.get_space_level() == SpaceLevel::Full {
+                return "the metadata disk is full";
+            }
+        }
+        "the replica is damaged"
+    }
+
+    pub(super) fn lacks_space(&self, id: ReplicaId) -> bool {
+        (self.reports.lock().get(&id)).is_some_and(|report| report.disk.space >= SpaceLevel::Low)
     }
 
     pub(super) fn is_damaged(&self, id: ReplicaId) -> bool {
@@ -66,10 +95,16 @@ impl<'a> VoterMonitor<'a> {
                 .is_some_and(|report| !report.needs_comparison)
     }
 
-    async fn transfer_leadership(&self) {
+    async fn transfer_leadership(&self, cause: &str) {
         let metrics = self.instance.get_metrics();
-        let is_intact =
-            |id| (self.reports.lock().get(id)).is_some_and(ReplicaReport::is_intact_voter);
+        let store = &self.instance.store;
+        // A slow or full successor is better only than a leader that serves nothing.
+        let accepts_any_disk = store.is_damaged() || store.activity.is_stalled();
+        let is_intact = |id| {
+            (self.reports.lock().get(id)).is_some_and(|report| {
+                report.is_intact_voter() && (accepts_any_disk || report.disk.can_lead())
+            })
+        };
         // A voter that needs a snapshot would never catch up, and the transfer would stop the group.
         let successor = (metrics.replication.iter().flatten())
             .filter(|&(id, matched)| {
@@ -77,7 +112,7 @@ impl<'a> VoterMonitor<'a> {
             })
             .max_by_key(|(_, matched)| **matched);
         if let Some((&id, _)) = successor {
-            tracing::warn!(group = %self.group, successor = %id, "stepping down: the replica is damaged");
+            tracing::warn!(group = %self.group, successor = %id, "stepping down: {cause}");
             // The supervisor handles an instance that has failed.
             let _ = self.instance.raft.trigger().transfer_leader(id).await;
         }

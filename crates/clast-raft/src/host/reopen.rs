@@ -3,44 +3,87 @@
 //! The replica is not rebuilt, because the cause, such as a disk that was briefly full, can affect
 //! every voter at once. It rejoins with its log, as it does after a restart of the node.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Host;
 use crate::replica::Replica;
-use crate::storage::{probe_write, run_blocking};
+use crate::storage::{probe_write, release_ballast, run_blocking};
+use crate::{GroupId, StoreError};
 
 /// The size of a flushed memtable. A smaller write could succeed on a disk that fails every flush.
 const PROBE_SIZE: usize = 8 << 20;
+/// The space in which a replica can vote and replicate a change of membership.
+const MIN_OPENING_SIZE: usize = 256 << 10;
 /// Longer than the requests in progress, which keep the database open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns whether the store of `replica` is poisoned, and its disk accepts a synced write.
-pub(super) async fn can_reopen(replica: &Replica) -> bool {
-    let (store, directory) = (replica.store.clone(), replica.directory.clone());
-    run_blocking(move || store.is_poisoned() && probe_write(&directory, PROBE_SIZE).is_ok()).await
+/// Returns whether the store of `replica` is poisoned, and its disk works or is only full.
+pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
+    let store = replica.store.clone();
+    if !run_blocking(move || store.is_poisoned()).await {
+        return false;
+    }
+    let result = probe_disk(host, &replica.directory, PROBE_SIZE).await;
+    result.err().is_none_or(|error| error.may_lack_space())
+}
+
+/// Writes and syncs `size` bytes in `directory`, and releases the ballast if they do not fit.
+async fn probe_disk(host: &Host, directory: &Path, size: usize) -> Result<(), StoreError> {
+    let (root, directory) = (host.config.directory.clone(), directory.to_owned());
+    run_blocking(move || {
+        let result = probe_write(&directory, size).map_err(StoreError::for_path(&directory));
+        if result.as_ref().is_err_and(StoreError::may_lack_space) {
+            release_ballast(&root);
+        }
+        result
+    })
+    .await
 }
 
 /// Closes the database of `replica`, which has been shut down, and opens its directory again.
 pub(super) async fn reopen_replica(host: &Arc<Host>, replica: Arc<Replica>) {
-    let _guard = host.replica_set_lock.lock().await;
+    let guard = host.replica_set_lock.lock().await;
     let (group, directory) = (replica.group, replica.directory.clone());
     if !(host.get_stored_replica(group)).is_some_and(|stored| Arc::ptr_eq(&stored, &replica)) {
         return;
     }
     tracing::error!(%group, "reopening a replica, because a write to its store failed");
+    let cause = format!("a write to {} failed", directory.display());
+    host.disk.closed_replicas.write().insert(group, cause);
     host.replicas.write().remove(&group);
     let store_closed = replica.store.closed.clone();
     drop(replica);
-    let result = match timeout(CLOSE_TIMEOUT, store_closed.cancelled()).await {
-        Ok(()) => host.open_or_replace_replica(&directory).await,
-        Err(_) => Err(fjall::Error::Locked.into()),
-    };
-    if let Err(error) = result {
-        host.report_failure(format!(
-            "cannot reopen the replica of group {group}: {error}"
-        ));
+    drop(guard);
+    match timeout(CLOSE_TIMEOUT, store_closed.cancelled()).await {
+        Ok(()) => host.spawn_task(open_when_writable(host.clone(), group, directory)),
+        Err(_) => host.report_failure(format!("cannot close the replica of group {group}")),
+    }
+}
+
+/// Opens the closed replica of `group` in `directory` as soon as its disk has space.
+pub(super) async fn open_when_writable(host: Arc<Host>, group: GroupId, directory: PathBuf) {
+    loop {
+        let attempt = async {
+            probe_disk(&host, &directory, MIN_OPENING_SIZE).await?;
+            let _guard = host.replica_set_lock.lock().await;
+            host.open_or_replace_replica(&directory).await
+        };
+        match attempt.await {
+            Ok(()) => return drop(host.disk.closed_replicas.write().remove(&group)),
+            Err(error) if error.may_lack_space() => {
+                (host.disk.closed_replicas.write()).insert(group, error.to_string());
+            }
+            Err(error) => {
+                return host.report_failure(format!(
+                    "cannot reopen the replica of group {group}: {error}"
+                ));
+            }
+        }
+        sleep(RETRY_INTERVAL).await;
     }
 }

@@ -17,6 +17,7 @@ impl Host {
         if self.shutdown.is_cancelled() {
             return Err(Refusal::from_transient("the node is shutting down"));
         }
+        (self.client.list_groups()).try_for_each(|group| self.check_storage(group))?;
         let stored_replicas = self.replicas.read().clone();
         let mut replicas = BTreeMap::new();
         for (group, replica) in stored_replicas {
@@ -41,6 +42,7 @@ impl Host {
         &self,
         request: FenceGroup,
     ) -> Result<Option<ReplicaReport>, Refusal> {
+        self.check_storage(request.group)?;
         let fences = &self.peers.fences;
         let merge = fences.merge_tickets(vec![request.ticket.clone()]);
         merge.await.map_err(Refusal::from_transient)?;
@@ -69,7 +71,7 @@ impl Host {
         request: RestoreGroup,
     ) -> Result<(), Refusal> {
         let (group, bootstrap_id) = (request.group, request.bootstrap_id);
-        let _guard = self.lock_replica_set().await?;
+        let _guard = self.lock_replica_set(group).await?;
         let fenced_epoch = self.peers.fences.get_epoch(group);
         if bootstrap_id.recovery_epoch != fenced_epoch || fenced_epoch == 0 {
             return Err(Refusal::Rejected(format!(

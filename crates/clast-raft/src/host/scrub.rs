@@ -29,7 +29,7 @@ pub(super) fn compute_pass_interval(timing: &Timing, size: u64) -> Duration {
 
 /// Runs until the replica is damaged.
 pub(super) async fn scrub_periodically(replica: &Replica, timing: &Timing) {
-    let size = replica.store.get_table_size();
+    let size = replica.store.get_table_size().await;
     if size > SMALL_STORE_SIZE {
         sleep(compute_pass_interval(timing, size).mul_f64(rand::random())).await;
     }

@@ -1,22 +1,61 @@
 //! Opens the Raft directory of a node. Damage in it never keeps the node from starting.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use clast_rpc::{Bundle, ClusterId};
 use serde::de::DeserializeOwned;
 
-use super::{Host, HostError, TOMBSTONES_FILE};
+use super::{Host, HostError, TOMBSTONES_FILE, bootstrap, disk, reopen};
 use crate::protocol::Tombstone;
 use crate::replica::Replica;
 use crate::storage::{
-    add_missing_checksum, create_directory, list_directory, read_file, remove_file, write_file,
+    BALLAST_FILE, STALL_TIMEOUT, add_missing_checksum, create_directory, list_directory, read_file,
+    remove_file, run_blocking, write_file,
 };
 use crate::{GroupId, HostConfig, StoreError};
 
+/// Claims the directory and returns its tombstones. Fails if the disk does not answer.
+pub(super) async fn open_directory(
+    config: &HostConfig,
+    bundle: &Bundle,
+) -> Result<BTreeMap<GroupId, Tombstone>, HostError> {
+    let to_error = StoreError::for_path(&config.directory);
+    if let Some(error) = &config.directory_error {
+        return Err(to_error(io::Error::other(error.clone())).into());
+    }
+    let (config, bundle) = (config.clone(), bundle.clone());
+    let opening = run_blocking(move || {
+        tokio::runtime::Handle::current().block_on(async {
+            claim_directory(&config, &bundle).await?;
+            // A node that has lost its tombstones answers like one with an empty disk.
+            let tombstones = read_or_discard(&config.directory.join(TOMBSTONES_FILE)).await?;
+            Ok(tombstones.unwrap_or_default())
+        })
+    });
+    (tokio::time::timeout(STALL_TIMEOUT, opening).await).map_err(|error| to_error(error.into()))?
+}
+
+/// Opens the stored replicas and starts the host's tasks, unless the directory has failed.
+pub(super) async fn start_replicas(host: Arc<Host>) {
+    if !host.failure.initialized()
+        && let Err(error) = host.open_replicas().await
+    {
+        host.report_failure(error.to_string());
+    }
+    if host.failure.initialized() {
+        return host.shutdown.cancel();
+    }
+    host.disk.is_open.store(true, Ordering::Release);
+    host.spawn_task(disk::monitor_space(host.clone()));
+    host.spawn_task(bootstrap::join_cluster(host.clone()));
+}
+
 /// Records the owner of a new directory, and checks that of an existing one.
-pub(super) async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), HostError> {
+async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), HostError> {
     let path = config.directory.join("owner");
     let owner = (bundle.identity().cluster_id, bundle.identity().name.clone());
     match read_or_discard::<(ClusterId, String)>(&path).await? {
@@ -35,20 +74,13 @@ pub(super) async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Res
     }
     for path in list_directory(&config.directory)? {
         if path.is_file()
+            && !path.ends_with(BALLAST_FILE)
             && let Err(error) = add_missing_checksum(&path).await
         {
             tracing::warn!(%error, "cannot add a checksum to a file");
         }
     }
     Ok(())
-}
-
-/// A node that has lost its tombstones answers like one with an empty disk.
-pub(super) async fn load_tombstones(
-    config: &HostConfig,
-) -> Result<BTreeMap<GroupId, Tombstone>, StoreError> {
-    let tombstones = read_or_discard(&config.directory.join(TOMBSTONES_FILE)).await?;
-    Ok(tombstones.unwrap_or_default())
 }
 
 /// Reads the value in `path`, or deletes the file if it is damaged.
@@ -71,7 +103,25 @@ impl Host {
         self.resume_rebuilds()?;
         let paths = list_directory(&self.replicas_directory)?;
         for path in paths.iter().filter(|path| path.is_dir()) {
-            self.open_or_replace_replica(path).await?;
+            match (
+                self.open_or_replace_replica(path).await,
+                self.parse_group(path),
+            ) {
+                (Err(error), Some(group)) if error.may_lack_space() => {
+                    tracing::error!(%group, %error, "cannot open a replica yet");
+                    self.peers.mark_cluster_seen();
+                    self.disk
+                        .closed_replicas
+                        .write()
+                        .insert(group, error.to_string());
+                    self.spawn_task(reopen::open_when_writable(
+                        self.clone(),
+                        group,
+                        path.clone(),
+                    ));
+                }
+                (result, _) => result?,
+            }
         }
         Ok(())
     }

@@ -135,7 +135,7 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) -> bool {
                     if diagnose_failure(replica).await {
                         continue;
                     }
-                    if can_reopen(replica).await {
+                    if can_reopen(host, replica).await {
                         replica.shut_down().await;
                         return true;
                     }
@@ -156,7 +156,7 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) -> bool {
         // A stopped replica has no instance that would report the failure of its store.
         if replica.get_instance().is_none()
             && !replica.closed.is_cancelled()
-            && can_reopen(replica).await
+            && can_reopen(host, replica).await
             && !diagnose_failure(replica).await
         {
             replica.shut_down().await;

@@ -3,5 +3,6 @@
 pub(crate) mod cold_start;
 pub(crate) mod comparison;
 pub(crate) mod seats;
+pub(crate) mod space;
 #[cfg(test)]
 mod tests;

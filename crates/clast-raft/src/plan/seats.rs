@@ -1,8 +1,9 @@
 //! Chooses the nodes that hold a group's seats, and the next membership change towards them.
 //!
 //! Seats are assigned to the sites in rounds, so that they are as even as the candidates allow.
-//! Within a site, members keep their seats, and a node takes a second seat before another node takes
-//! its first. A group never shrinks: without a replacement, even a dead voter keeps its seat.
+//! Within a site, members keep their seats unless they lack space, and a node takes a second seat
+//! before another node takes its first. A group never shrinks: without a replacement, even a dead
+//! voter keeps its seat.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -57,6 +58,7 @@ pub(crate) struct Seat {
     pub is_voter: bool,
     pub health: Health,
     pub is_caught_up: bool,
+    pub lacks_space: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -84,6 +86,7 @@ pub(crate) fn select_rebuild(seats: &[Seat], is_damaged: impl Fn(&Seat) -> bool)
 /// A node's suitability for a seat; smaller is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    lacks_space: bool,
     /// The node's seats in other groups, or 1 if it has none.
     load: usize,
     is_newcomer: bool,
@@ -271,6 +274,7 @@ impl SeatPlanner {
             .filter(|group| seat.is_none() || **group < self.group)
             .count();
         Rank {
+            lacks_space: seat.is_some_and(|seat| seat.lacks_space),
             load: seat_count.max(1),
             is_newcomer: seat.is_none(),
             is_learner: seat.is_some_and(|seat| !seat.is_voter),

@@ -55,6 +55,7 @@ fn build_reports(nodes: Range<u64>, configurations: &[Vec<u64>], last_index: u64
         is_damaged: false,
         needs_comparison: false,
         lost_log_id: None,
+        disk: Default::default(),
     };
     nodes
         .map(|index| (build_member(index).name, Some(build_report(index))))
@@ -131,6 +132,7 @@ fn a_damaged_voter_is_rebuilt_only_alone_and_while_the_others_are_a_quorum() {
                 Health::Responsive
             },
             is_caught_up: true,
+            lacks_space: false,
         };
         let seats = (0..23).map(build_seat).collect_vec();
         let seat = select_rebuild(&seats, |_| true);
@@ -210,6 +212,7 @@ fn converge_group(
                 is_voter: false,
                 health: Health::Responsive,
                 is_caught_up: true,
+                lacks_space: false,
             })),
         }
     }
@@ -315,6 +318,7 @@ fn a_voter_that_cannot_be_enlisted_does_not_displace_its_replacement() {
         is_voter: false,
         health: Health::Responsive,
         is_caught_up: false,
+        lacks_space: false,
     });
     // The exclusion after the failed enlistment has ended.
     let outage = Outage {

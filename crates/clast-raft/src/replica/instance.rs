@@ -1,6 +1,7 @@
 //! A running openraft instance under one ID.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use clast_rpc::FormatVersion;
@@ -27,8 +28,8 @@ const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
 /// and a follower refuses its vote for this long after a message from a leader.
 const MAX_ELECTION_TIMEOUT_MS: u64 = 3000;
 pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIMEOUT_MS);
-/// A damaged replica leaves an election to the others for this long. Then it campaigns, because it
-/// may have the only log that can win.
+/// A damaged or slow replica leaves an election to the others for this long. Then it campaigns,
+/// because it may have the only log that can win.
 const DAMAGED_ELECTION_DELAY: Duration = LEADER_LEASE.saturating_mul(3);
 
 pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
@@ -38,6 +39,8 @@ pub(crate) struct Instance {
     pub raft: Raft,
     pub failures: Arc<Failures>,
     pub read_barrier: ReadBarrier,
+    /// On a leader, whether every quorum includes a voter whose disk is full.
+    pub needs_full_voter: AtomicBool,
     /// The most advanced log reported at the cold start that resumed this instance.
     pub(super) best_log_id: Option<LogId>,
     /// The start, the last message from a leader, or the last observation of leading with a quorum.
@@ -89,6 +92,7 @@ impl Instance {
         let instance = Self {
             id,
             read_barrier: ReadBarrier::start(raft.clone()),
+            needs_full_voter: AtomicBool::new(false),
             raft,
             failures,
             best_log_id,
@@ -276,9 +280,10 @@ impl Instance {
 
     /// A candidate votes for itself, so the cold-start rule applies to its own log too.
     fn check_candidacy(&self) -> Result<(), Refusal> {
-        if self.store.is_damaged() && self.leader_seen_at.lock().elapsed() < DAMAGED_ELECTION_DELAY
+        if (self.store.is_damaged() || self.store.activity.is_slow())
+            && self.leader_seen_at.lock().elapsed() < DAMAGED_ELECTION_DELAY
         {
-            return Err(Refusal::from_transient("the replica is damaged"));
+            return Err(Refusal::from_transient("the replica is damaged or slow"));
         }
         self.check_candidate_log(self.get_last_log_id())
     }

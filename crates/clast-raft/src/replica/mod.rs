@@ -28,7 +28,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::Peers;
-use crate::protocol::{LogSummary, Refusal, ReplicaReport};
+use crate::protocol::{DiskReport, LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
     LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, run_blocking,
 };
@@ -264,6 +264,10 @@ impl Replica {
             is_damaged: self.store.is_damaged(),
             needs_comparison: self.needs_comparison(&lifecycle.identity),
             lost_log_id: lifecycle.identity.lost_log_id,
+            disk: DiskReport {
+                is_slow: self.store.activity.is_slow(),
+                ..DiskReport::default()
+            },
         })
     }
 

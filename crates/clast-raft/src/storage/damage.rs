@@ -34,12 +34,24 @@ impl StoreError {
         use fjall::Error::{Io, KeyspaceDeleted, Locked, Poisoned, Storage};
         match self {
             Self::File(_, error) | Self::Engine(Io(error) | Storage(LsmError::Io(error))) => {
-                is_damage_error(error)
+                is_damage_error(error) && !self.may_lack_space()
             }
             Self::Engine(KeyspaceDeleted | Locked | Poisoned)
             | Self::UnknownCommand { .. }
             | Self::UnsupportedFormat { .. } => false,
             Self::Engine(_) | Self::Corrupt(_) => true,
+        }
+    }
+
+    /// Whether a lack of space may be the cause. fjall does not say why a store is poisoned.
+    pub(crate) fn may_lack_space(&self) -> bool {
+        use fjall::Error::{Io, Poisoned, Storage};
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self {
+            Self::File(_, error) | Self::Engine(Io(error) | Storage(LsmError::Io(error))) => {
+                matches!(error.kind(), StorageFull | QuotaExceeded)
+            }
+            error => matches!(error, Self::Engine(Poisoned)),
         }
     }
 

@@ -53,7 +53,9 @@ fn find_unchecked_value(bytes: &[u8]) -> Option<&[u8]> {
 
 /// Rewrites the file `path` if it was written without a checksum.
 pub(crate) async fn add_missing_checksum(path: &Path) -> Result<(), StoreError> {
-    let bytes = std::fs::read(path).map_err(StoreError::for_path(path))?;
+    let bytes = tokio::fs::read(path)
+        .await
+        .map_err(StoreError::for_path(path))?;
     match find_unchecked_value(&bytes) {
         Some(value) => replace_file(path, frame_value(value)).await,
         None => Ok(()),

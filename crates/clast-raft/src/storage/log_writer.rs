@@ -12,7 +12,7 @@ use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 
 use super::store::read_value;
-use super::{Severity, Store, StoreError};
+use super::{OperationKind, Severity, Store, StoreError};
 use crate::types::{Command, Entry, LogId, TypeConfig, Vote};
 
 pub(super) const VOTE_KEY: &str = "vote";
@@ -110,6 +110,10 @@ pub(super) fn commit_writes(
     tail: &Mutex<Tail>,
     writes: &[LogWrite],
 ) -> Result<(), StoreError> {
+    if (writes.iter()).all(|write| matches!(write, LogWrite::Barrier)) {
+        return Ok(());
+    }
+    let _operation = store.activity.begin_operation(OperationKind::LogSync);
     let mut last_index = None;
     for write in writes {
         // Items of one batch share a sequence number, so writes to one key need separate batches.
@@ -149,12 +153,7 @@ pub(super) fn commit_writes(
         }
         store.commit_log_batch(batch, last_log_id)?;
     }
-    if !writes
-        .iter()
-        .all(|write| matches!(write, LogWrite::Barrier))
-    {
-        store.sync_log()?;
-    }
+    store.sync_log()?;
     if let Some(index) = last_index {
         tail.lock().evict_entries(index);
     }

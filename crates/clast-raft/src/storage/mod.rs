@@ -1,5 +1,6 @@
 //! A replica's persistent state, and openraft's storage traits on top of it.
 
+mod activity;
 mod damage;
 mod digest;
 #[cfg(feature = "fault-injection")]
@@ -11,6 +12,7 @@ mod log_writer;
 mod scrub;
 mod sequence;
 mod snapshot;
+mod space;
 mod state;
 mod store;
 #[cfg(test)]
@@ -18,6 +20,7 @@ mod tests;
 mod view;
 mod watermark;
 
+pub(crate) use activity::{Activity, OperationKind, STALL_TIMEOUT};
 pub(crate) use damage::Severity;
 pub(crate) use digest::{ComparisonStep, RangeDigest, RowRange};
 pub(crate) use file::{
@@ -27,6 +30,7 @@ pub(crate) use file::{
 pub(crate) use log::LogStore;
 pub(crate) use scrub::{list_directory, measure_tables, verify_files};
 pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};
+pub(crate) use space::{BALLAST_FILE, REPLICAS_DIRECTORY, release_ballast, resize_ballast};
 pub(crate) use state::StateStore;
 pub(crate) use store::Store;
 pub use store::StoreError;

@@ -12,7 +12,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::digest::COMPARISON_KEY;
 use super::snapshot::{SnapshotData, StagedState, scan_rows};
-use super::{ReadView, Severity, Store, StoreError, Transaction, run_blocking};
+use super::{OperationKind, ReadView, Severity, Store, StoreError, Transaction, run_blocking};
 use crate::directory::record_group;
 use crate::machine::{StateMachine, apply_command};
 use crate::types::{Command, Entry, LogId, Outcome, SnapshotMeta, StoredMembership, TypeConfig};
@@ -53,6 +53,7 @@ impl StateStore {
     /// Once damage has prevented an entry from being applied, the state stays as it is, so that the
     /// replica can still store the log and vote. It answers no request, whatever the outcome says.
     fn apply_batch(&self, batch: Vec<EntryResponder<TypeConfig>>) -> Result<(), StoreError> {
+        let _operation = self.store.activity.begin_operation(OperationKind::Write);
         let mut transaction = Transaction::new(self.store.get_view());
         let mut responses = Vec::new();
         let is_stalled = || self.store.has_damage(Severity::Stalled);

@@ -27,7 +27,7 @@ use super::scrub::{prepare_recovery, verify_files};
 use super::sequence::{BatchSequence, LOG_RING_PREFIX, STATE_RING_PREFIX};
 use super::view::ACTIVE_FORMAT_KEY;
 use super::watermark::{Watermark, WatermarkFile};
-use super::{ReadView, Transaction};
+use super::{Activity, ReadView, Transaction};
 use crate::types::LogId;
 
 const FORMAT_VERSION: u32 = 1;
@@ -93,6 +93,7 @@ impl From<StoreError> for io::Error {
 /// The keyspaces of one replica. Methods that return a `Result` block.
 pub(crate) struct Store {
     pub directory: PathBuf,
+    pub activity: Activity,
     current_view: watch::Sender<ReadView>,
     pub(super) pinned_range: watch::Sender<PinnedRange>,
     pub(super) damage: watch::Sender<Option<Damage>>,
@@ -156,6 +157,7 @@ impl Store {
         watermark.log_id = read_log_state(&log)?.last_log_id;
         let closed = CancellationToken::new();
         let store = Self {
+            activity: Activity::default(),
             current_view: watch::Sender::new(view),
             pinned_range: watch::Sender::default(),
             damage: watch::Sender::default(),
@@ -201,8 +203,11 @@ impl Store {
     }
 
     /// Returns the bytes in the table files of the log and the state.
-    pub(crate) fn get_table_size(&self) -> u64 {
-        self.log.disk_space() + self.get_view().keyspace.disk_space()
+    pub(crate) async fn get_table_size(self: &Arc<Self>) -> u64 {
+        // A flush holds the lock of the table list while it writes.
+        let store = self.clone();
+        super::run_blocking(move || store.log.disk_space() + store.get_view().keyspace.disk_space())
+            .await
     }
 
     /// Returns a view of the last committed state.

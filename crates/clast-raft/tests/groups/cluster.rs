@@ -214,6 +214,7 @@ impl Cluster {
     async fn open_host(&self, index: usize) -> (RaftHost, Router) {
         let node = &self.nodes[index];
         let config = HostConfig {
+            directory_error: None,
             directory: self.get_directory(index),
             advertised_address: node.reservation.local_addr().unwrap(),
             seeds: self.seeds.clone(),
@@ -260,7 +261,7 @@ impl Cluster {
         self.nodes[index].process.as_ref().unwrap().0.get_client()
     }
 
-    /// Resolves when the Raft layer of a running node fails, which ends a node with one disk.
+    /// Resolves when the Raft layer of a running node fails.
     pub async fn wait_for_failure(&self) -> clast_raft::HostError {
         let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
         let failures = processes.map(|(host, ..)| Box::pin(host.wait_for_failure()));

@@ -8,7 +8,7 @@ use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{Identity, Role};
 
 /// The machine of the node `NAME` imitates damage once: it loses the write of the key `lost-by/NAME`,
-/// or fails at that of `failed-by/NAME`.
+/// or fails at that of `failed-by/NAME`. It hangs at the key `hung-at/NAME/PATH` while `/PATH` exists.
 pub struct KeyValueMachine {
     node_name: String,
     has_had_fault: AtomicBool,
@@ -19,6 +19,13 @@ impl KeyValueMachine {
         Self {
             node_name: node_name.to_owned(),
             has_had_fault: AtomicBool::new(false),
+        }
+    }
+
+    fn wait_for_disk(&self, key: &str) {
+        let path = key.strip_prefix(&format!("hung-at/{}/", self.node_name));
+        while path.is_some_and(|path| std::path::Path::new("/").join(path).exists()) {
+            std::thread::sleep(std::time::Duration::from_millis(50));
         }
     }
 
@@ -53,6 +60,7 @@ impl StateMachine for KeyValueMachine {
         transaction: &mut Transaction,
     ) -> Result<Vec<u8>, MachineError> {
         let (key, value) = decode_put(command)?;
+        self.wait_for_disk(&key);
         if self.take_fault(&key, "failed-by/") {
             return Err(StoreError::Corrupt(key).into());
         }
@@ -63,6 +71,7 @@ impl StateMachine for KeyValueMachine {
     }
 
     fn query(&self, _: &Identity, key: &[u8], view: &ReadView) -> Result<Vec<u8>, MachineError> {
+        self.wait_for_disk(&String::from_utf8_lossy(key));
         Ok(view.get(key)?.map_or_else(Vec::new, |value| value.to_vec()))
     }
 

@@ -3,6 +3,7 @@
 mod bootstrap;
 mod cluster;
 mod damage;
+mod hung_disk;
 mod machine;
 mod replacement;
 mod restart;

@@ -71,6 +71,7 @@ impl Cluster {
                 let bundle = authority.issue(Role::Node, &name, &site)?;
                 let directory = directories[index % directories.len()].path().join(&name);
                 let config = HostConfig {
+                    directory_error: None,
                     directory: directory.clone(),
                     advertised_address: address,
                     seeds: vec![seed],

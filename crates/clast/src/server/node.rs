@@ -21,7 +21,7 @@ pub struct NodeArguments {
     /// Address at which other processes reach this node [default: the listen address]
     #[arg(long, env = "CLAST_ADVERTISE", value_name = "HOST:PORT", value_parser = resolve_address)]
     advertise: Option<SocketAddr>,
-    /// Data directories, one per disk. The first also holds metadata
+    /// Data directories, one per disk
     #[arg(
         long,
         alias = "data-directory",
@@ -31,6 +31,9 @@ pub struct NodeArguments {
         required = true
     )]
     data_directories: Vec<PathBuf>,
+    /// Directory for metadata, ideally on an SSD. Existing metadata is moved there [default: the first data directory]
+    #[arg(long, env = "CLAST_METADATA_DIRECTORY", value_name = "DIR")]
+    metadata_directory: Option<PathBuf>,
     /// Whether this node may take part in creating a new cluster
     #[arg(long, env = "CLAST_MAY_BOOTSTRAP", default_value_t = true, action = ArgAction::Set)]
     may_bootstrap: bool,
@@ -47,6 +50,7 @@ impl NodeArguments {
             advertise: self.advertise,
             seeds: self.server.seeds.clone(),
             data_directories: self.data_directories,
+            metadata_directory: self.metadata_directory,
             may_bootstrap: self.may_bootstrap,
             transport: self.server.get_transport_config(),
             voter_replacement_delay: self.voter_replacement_delay.into(),

@@ -49,6 +49,7 @@ fn build_enlistment(group: GroupId, bootstrap_id: BootstrapId) -> Enlist {
         bootstrap_id,
         fences: Vec::new(),
         keeps_damaged_replica: false,
+        state_size: None,
     }
 }
 

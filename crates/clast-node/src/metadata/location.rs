@@ -1,0 +1,221 @@
+//! Decides which directory holds the Raft store. Every function blocks.
+//!
+//! While the store is outside the data directories, each of them has a record of where it is, so
+//! that it is found when `--metadata-directory` is changed or removed.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use clast_raft::SpaceUsage;
+use serde::{Deserialize, Serialize};
+
+use super::relocation::{clean_up_moves, move_store};
+use crate::store::disk;
+
+pub(super) const STORE_NAME: &str = "raft";
+pub(super) const RECORD_FILE_NAME: &str = "metadata-directory.toml";
+
+/// Why the Raft store has no directory.
+#[derive(Debug, thiserror::Error)]
+pub enum LocationError {
+    #[error("metadata directory {} is locked by another process; each node needs its own", .0.display())]
+    Locked(PathBuf),
+    #[error("cannot use metadata directory {}: {}", .0.display(), .1)]
+    Unusable(PathBuf, io::Error),
+    #[error("the metadata disk did not answer within {0:?}")]
+    Timeout(Duration),
+    #[error(
+        "{} is not mounted; mount it or set another --metadata-directory, and restart the node",
+        .0.display()
+    )]
+    Unmounted(PathBuf),
+    #[error("cannot move the metadata store from {} to {}: {error}", from.display(), to.display())]
+    Move {
+        from: PathBuf,
+        to: PathBuf,
+        error: io::Error,
+    },
+}
+
+impl LocationError {
+    /// Whether the disk is at fault, and not the configuration.
+    pub(super) fn is_disk_failure(&self) -> bool {
+        use io::ErrorKind::{AlreadyExists, InvalidInput, NotADirectory, PermissionDenied};
+        match self {
+            Self::Locked(_) | Self::Move { .. } => false,
+            Self::Unusable(_, error) => !matches!(
+                error.kind(),
+                AlreadyExists | InvalidInput | NotADirectory | PermissionDenied
+            ),
+            Self::Timeout(_) | Self::Unmounted(_) => true,
+        }
+    }
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Record {
+    directory: PathBuf,
+    mount_point: PathBuf,
+}
+
+pub(super) struct Location {
+    /// The directory that has, or gets, the subdirectory `STORE_NAME`.
+    pub parent: PathBuf,
+    /// The directory from which the store has to be moved first.
+    source: Option<PathBuf>,
+    data_directories: Vec<PathBuf>,
+    _locks: Vec<File>,
+}
+
+impl Location {
+    /// Chooses `configured`, or else one of `data_directories`, which the caller has locked.
+    pub fn choose(
+        configured: Option<&Path>,
+        data_directories: Vec<PathBuf>,
+    ) -> Result<Self, LocationError> {
+        let data_directories =
+            Vec::from_iter(data_directories.iter().map(|path| resolve_path(path)));
+        let configured = configured.map(resolve_path);
+        let records = Vec::from_iter(data_directories.iter().filter_map(|path| read_record(path)));
+        let recorded = records.iter().map(|record| &record.directory);
+        let mut candidates = Vec::new();
+        for path in configured.iter().chain(recorded).chain(&data_directories) {
+            if !candidates.contains(path) {
+                candidates.push(path.clone());
+            }
+        }
+        if let Some(path) = &configured {
+            create_metadata_directory(path, &records)?;
+        }
+        let locks = (candidates.iter())
+            .filter(|path| !data_directories.contains(path) && path.is_dir())
+            .map(|path| lock_directory(path))
+            .collect::<Result<_, _>>()?;
+        clean_up_moves(&candidates);
+
+        let mut stores = candidates.into_iter().filter(|path| has_store(path));
+        let current = stores.next();
+        for path in stores {
+            tracing::warn!(directory = %path.join(STORE_NAME).display(), "ignoring a second metadata store");
+        }
+        if let (None, Some(record)) = (&current, records.first()) {
+            tracing::error!(directory = %record.directory.display(),
+                "the metadata store is gone from its directory; this node rejoins with an empty one");
+        }
+        let parent = configured
+            .or_else(|| choose_data_directory(&data_directories, current.as_ref()))
+            .ok_or_else(|| {
+                LocationError::Unusable(STORE_NAME.into(), io::ErrorKind::NotFound.into())
+            })?;
+        Ok(Self {
+            source: current.filter(|current| *current != parent),
+            parent,
+            data_directories,
+            _locks: locks,
+        })
+    }
+
+    /// Moves the store to `parent` if it is elsewhere.
+    pub fn move_store(&self) -> Result<(), LocationError> {
+        self.source.iter().try_for_each(|source| {
+            move_store(source, &self.parent).map_err(|error| LocationError::Move {
+                from: source.clone(),
+                to: self.parent.clone(),
+                error,
+            })
+        })
+    }
+
+    /// Brings the record of each data directory up to date. The next start repeats a failed write.
+    pub fn write_records(&self) {
+        let record = (!self.data_directories.contains(&self.parent)).then(|| Record {
+            directory: self.parent.clone(),
+            mount_point: find_mount_point(&self.parent).to_owned(),
+        });
+        for directory in (self.data_directories.iter()).filter(|path| read_record(path) != record) {
+            let path = directory.join(RECORD_FILE_NAME);
+            let result = match &record {
+                Some(record) => (toml::to_string(record).map_err(io::Error::other))
+                    .and_then(|text| disk::create_file(&path, text.as_bytes())),
+                None => disk::remove_file(&path),
+            };
+            if let Err(error) = result {
+                tracing::warn!(path = %path.display(), %error, "cannot record the metadata directory");
+            }
+        }
+    }
+}
+
+pub(super) fn has_store(parent: &Path) -> bool {
+    parent.join(STORE_NAME).is_dir()
+}
+
+/// Returns the canonical form of `path`, which need not exist.
+fn resolve_path(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    let resolve_prefix = |prefix: &Path| {
+        let mut resolved = prefix.canonicalize().ok()?;
+        resolved.extend(path.strip_prefix(prefix).ok()?);
+        Some(resolved)
+    };
+    path.ancestors()
+        .find_map(resolve_prefix)
+        .unwrap_or_else(|| path.clone())
+}
+
+fn read_record(directory: &Path) -> Option<Record> {
+    let path = directory.join(RECORD_FILE_NAME);
+    toml::from_str(&fs::read_to_string(&path).ok()?)
+        .inspect_err(
+            |error| tracing::error!(path = %path.display(), %error, "ignoring a damaged file"),
+        )
+        .ok()
+}
+
+/// Creates `path`, unless that would put it below the mount point of a disk that is absent.
+fn create_metadata_directory(path: &Path, records: &[Record]) -> Result<(), LocationError> {
+    if let Some(record) = records.iter().find(|record| record.directory == path)
+        && !has_store(path)
+        && !find_mount_point(path).starts_with(&record.mount_point)
+    {
+        return Err(LocationError::Unmounted(record.mount_point.clone()));
+    }
+    disk::create_directory(path).map_err(|error| LocationError::Unusable(path.to_owned(), error))
+}
+
+/// Returns the mount point of `path`, or of its nearest ancestor that exists.
+fn find_mount_point(path: &Path) -> &Path {
+    let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+    let is_mount_point = |path: &&Path| {
+        get_device(path).is_some() && get_device(path) != path.parent().and_then(get_device)
+    };
+    path.ancestors().find(is_mount_point).unwrap_or(path)
+}
+
+fn lock_directory(path: &Path) -> Result<File, LocationError> {
+    let to_error = |error| LocationError::Unusable(path.to_owned(), error);
+    let handle = File::open(path).map_err(to_error)?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => Err(LocationError::Locked(path.to_owned())),
+        Err(TryLockError::Error(error)) => Err(to_error(error)),
+    }
+}
+
+/// The store stays in its `current` data directory, unless that disk is full and another has room.
+fn choose_data_directory(directories: &[PathBuf], current: Option<&PathBuf>) -> Option<PathBuf> {
+    let measure_directory = |path: &Path| SpaceUsage::measure_directory(path).ok();
+    let usage = current.and_then(|parent| measure_directory(&parent.join(STORE_NAME)));
+    let current = current.filter(|parent| directories.contains(parent));
+    let has_room = |path: &&PathBuf| {
+        measure_directory(path).is_some_and(|disk| disk.can_hold(&usage.unwrap_or_default()))
+    };
+    (current.filter(|_| !usage.is_some_and(|usage| usage.is_full())))
+        .or_else(|| directories.iter().find(has_room))
+        .or(current)
+        .or(directories.first())
+        .cloned()
+}

@@ -1,0 +1,149 @@
+//! The node's Raft host, which has its own threads, connections and directory, so that a hung
+//! metadata disk and a hung data disk cannot block each other.
+
+mod location;
+mod relocation;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::create_machines;
+use clast_raft::{HostConfig, RaftHost, Timing};
+use clast_rpc::{Client, Router};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::timeout;
+
+pub use self::location::LocationError;
+use self::location::{Location, STORE_NAME};
+use crate::{NodeConfig, NodeError, StorageNode, run_blocking};
+
+const MAX_THREAD_COUNT: usize = 4;
+/// A metadata disk that does not answer within this time at start-up is not used.
+const LOCATION_TIMEOUT: Duration = Duration::from_secs(30);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct MetadataService {
+    pub host: Arc<RaftHost>,
+    handle: Handle,
+    /// Holds the lock of the metadata directory.
+    _location: Option<Arc<Location>>,
+    _runtime: BackgroundRuntime,
+}
+
+/// A runtime whose destructor does not wait for its threads, which may hang.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl MetadataService {
+    /// Starts the host, and returns a router with its methods.
+    pub async fn start(
+        config: &NodeConfig,
+        node: &StorageNode,
+        address: SocketAddr,
+    ) -> Result<(Self, Router), NodeError> {
+        let bundle = config.bundle.clone();
+        let (location, directory_error) = match prepare_location(config, node).await {
+            Err(error) if error.is_disk_failure() => (None, Some(error.to_string())),
+            result => (Some(result?), None),
+        };
+        let parent = config.metadata_directory.as_ref();
+        let host_config = HostConfig {
+            directory: match &location {
+                Some(location) => location.parent.join(STORE_NAME),
+                None => (parent.unwrap_or(&config.data_directories[0])).join(STORE_NAME),
+            },
+            directory_error,
+            advertised_address: address,
+            seeds: config.seeds.clone(),
+            may_bootstrap: config.may_bootstrap,
+            data: node.describe_data(),
+            voter_count: bundle.parameters().profile.voter_count(),
+            timing: Timing {
+                voter_replacement_delay: config.voter_replacement_delay,
+                ..Timing::default()
+            },
+        };
+        let thread_count = Handle::current().metrics().num_workers();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count.min(MAX_THREAD_COUNT))
+            .thread_name("raft")
+            .enable_all()
+            .build()
+            .map_err(NodeError::Runtime)?;
+        let transport = config.transport;
+        let task = runtime.spawn(async move {
+            let (client, mut router) = (Client::new(&bundle, transport), Router::new());
+            let machines = create_machines(bundle.parameters().profile);
+            let host = RaftHost::start(host_config, &bundle, client, machines, &mut router).await;
+            host.map(|host| (host, router))
+        });
+        let (handle, runtime) = (runtime.handle().clone(), BackgroundRuntime(Some(runtime)));
+        let (host, router) = (task.await).map_err(|error| NodeError::Runtime(error.into()))??;
+        // The host has checked that the store is this node's.
+        if let Some(location) = location.clone() {
+            let _ = timeout(
+                LOCATION_TIMEOUT,
+                run_blocking(move || location.write_records()),
+            )
+            .await;
+        }
+        let service = Self {
+            host: Arc::new(host),
+            handle,
+            _location: location,
+            _runtime: runtime,
+        };
+        Ok((service, router))
+    }
+
+    /// Stops the host once its store has failed, since the slots may be readable. Never returns.
+    pub async fn stop_after_failure(&self) {
+        let error = self.host.wait_for_failure().await;
+        tracing::error!(%error, "the metadata store failed; this node does not vote until a restart");
+        self.shut_down().await;
+        std::future::pending().await
+    }
+
+    /// Closes the replicas, unless their disk hangs.
+    pub async fn shut_down(&self) {
+        let host = self.host.clone();
+        let task = self.handle.spawn(async move { host.shut_down().await });
+        if timeout(SHUTDOWN_TIMEOUT, task).await.is_err() {
+            tracing::warn!("the metadata store did not close within {SHUTDOWN_TIMEOUT:?}");
+        }
+    }
+
+    /// Keeps slot files out of the space that the replicas need. Never returns.
+    pub async fn reserve_space(&self, node: &StorageNode) {
+        let mut measurements = self.host.watch_space_usage();
+        measurements.mark_changed();
+        while measurements.changed().await.is_ok() {
+            let usage = *measurements.borrow();
+            (node.store).set_metadata_reserve(usage.device, usage.compute_reserve());
+        }
+    }
+}
+
+async fn prepare_location(
+    config: &NodeConfig,
+    node: &StorageNode,
+) -> Result<Arc<Location>, LocationError> {
+    let (configured, directories) = (
+        config.metadata_directory.clone(),
+        node.store.list_directories(),
+    );
+    let search = run_blocking(move || Location::choose(configured.as_deref(), directories));
+    let location = timeout(LOCATION_TIMEOUT, search).await;
+    let location = location.map_err(|_| LocationError::Timeout(LOCATION_TIMEOUT))??;
+    run_blocking(move || location.move_store().map(|()| Arc::new(location))).await
+}
