@@ -226,6 +226,8 @@ impl StorageNode {
             free_bytes: usage.free,
             used_bytes: usage.used,
             lost_slots: self.store.list_lost_slots(),
+            down_slots: Vec::new(),
+            directories: Vec::new(),
             repair_traffic: *self.repair_traffic.lock(),
         }
     }

@@ -3,6 +3,7 @@
 //! Every decision is a pure function of state, time and a seed, so a simulation runs the same
 //! planner as the cluster.
 
+mod disks;
 pub mod epochs;
 mod ids;
 pub mod placement;
@@ -17,6 +18,7 @@ mod topology;
 mod volume;
 mod volume_class;
 
+pub use disks::{Disk, DiskIdentity, DiskState, MAX_DISK_COUNT, MAX_DISK_TEXT_LENGTH, NodeDisks};
 pub use ids::{
     ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
     VolumeEpoch, VolumeId, WriteEpoch,

@@ -9,7 +9,7 @@ use clast_codec::Profile;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{GatewayId, NodeId, SiteId, Timestamp};
+use crate::{GatewayId, Generation, NodeDisks, NodeId, SiteId, Timestamp};
 
 /// The failure detector's last committed verdict on a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +70,9 @@ pub struct Node {
     pub capacity_bytes: u64,
     /// Free space at the last committed report.
     pub free_bytes: u64,
+    /// The data directories, and the files that are down with one of them. Empty in format 1.
+    #[serde(default, skip_serializing_if = "NodeDisks::is_empty")]
+    pub disks: NodeDisks,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
 }
@@ -88,6 +91,7 @@ impl Node {
             quarantined: false,
             capacity_bytes: 0,
             free_bytes: 0,
+            disks: NodeDisks::default(),
             revision: 0,
         }
     }
@@ -100,6 +104,25 @@ impl Node {
     /// Returns whether the node's slots count, and may serve reads and repairs.
     pub fn is_readable(&self) -> bool {
         self.is_up() && !self.quarantined && self.membership != Membership::Removed
+    }
+
+    /// Returns whether the node's file of `generation` is on a stalled or missing disk.
+    pub fn is_disk_down(&self, generation: Generation) -> bool {
+        self.disks.down_slots.contains_key(&generation)
+    }
+
+    /// Returns whether the node and the disk of its file of `generation` are up.
+    pub fn is_file_up(&self, generation: Generation) -> bool {
+        self.is_up() && !self.is_disk_down(generation)
+    }
+
+    /// Returns since when the file of `generation` is down, with the node or with its disk.
+    pub fn get_down_time(&self, generation: Generation) -> Option<Timestamp> {
+        let disk_time = self.disks.down_slots.get(&generation).copied();
+        match self.liveness {
+            Liveness::Up => disk_time,
+            Liveness::Down { since } => Some(disk_time.map_or(since, |time| time.min(since))),
+        }
     }
 
     /// Returns whether the node's slots are to be moved away.
@@ -119,6 +142,7 @@ pub struct Topology {
     nodes: BTreeMap<NodeId, Arc<Node>>,
     /// A scan of the volume table tests this for every slot.
     readable_nodes: FxHashSet<NodeId>,
+    nodes_with_down_slots: FxHashSet<NodeId>,
     site_names: BTreeMap<SiteId, String>,
 }
 
@@ -130,6 +154,11 @@ impl Topology {
         } else {
             self.readable_nodes.remove(&node.id);
         }
+        if node.disks.down_slots.is_empty() {
+            self.nodes_with_down_slots.remove(&node.id);
+        } else {
+            self.nodes_with_down_slots.insert(node.id);
+        }
         self.nodes.insert(node.id, Arc::new(node));
     }
 
@@ -137,6 +166,7 @@ impl Topology {
     pub fn retain_nodes(&mut self, ids: &BTreeSet<NodeId>) {
         self.nodes.retain(|id, _| ids.contains(id));
         self.readable_nodes.retain(|id| ids.contains(id));
+        self.nodes_with_down_slots.retain(|id| ids.contains(id));
     }
 
     /// Records the name of `site`.
@@ -162,6 +192,13 @@ impl Topology {
     /// Returns whether the node exists and [is readable](Node::is_readable).
     pub fn is_readable(&self, id: NodeId) -> bool {
         self.readable_nodes.contains(&id)
+    }
+
+    /// Returns whether the node is readable, and the disk of its file of `generation` is up.
+    pub fn is_file_readable(&self, id: NodeId, generation: Generation) -> bool {
+        self.is_readable(id)
+            && !(self.nodes_with_down_slots.contains(&id)
+                && self.nodes[&id].is_disk_down(generation))
     }
 
     /// Looks up the name of `site`.

@@ -50,9 +50,9 @@ impl Slot {
         self.state == SlotState::Active && self.damaged.is_empty()
     }
 
-    /// Returns whether the slot is active on a readable node.
+    /// Returns whether the slot is active on a readable node, and its disk is up.
     pub fn is_available(&self, topology: &Topology) -> bool {
-        self.state == SlotState::Active && topology.is_readable(self.node)
+        self.state == SlotState::Active && topology.is_file_readable(self.node, self.generation)
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod access;
 pub(crate) mod basic_auth;
+mod disks;
 mod format;
 mod fragments;
 mod integrity;
@@ -51,10 +52,12 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     }
 }
 
-/// Dispatches the routes that need an administrator key. A monitor key may use three of them.
+/// Dispatches the routes that need an administrator key. A monitor key may use four of them.
 async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let requirement = match (request.method(), &request.split_path()[..]) {
-        ("GET", ["metrics" | "status"]) | ("POST", ["ok-to-stop"]) => Requirement::Monitor,
+        ("GET", ["disks" | "metrics" | "status"]) | ("POST", ["ok-to-stop"]) => {
+            Requirement::Monitor
+        }
         _ => Requirement::Admin,
     };
     request.authorize(requirement).await?;
@@ -72,6 +75,8 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["nodes", "activate"]) => change_membership(request, Membership::Active).await,
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
+        ("GET", ["disks"]) => disks::list_disks(request).await,
+        ("POST", ["disks", "replace"]) => disks::replace_disk(request).await,
         ("POST", ["ok-to-stop"]) => status::check_stop(request).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,
         ("GET", ["format"]) => format::describe_format(request).await,

@@ -101,6 +101,22 @@ function renderSites(status) {
   setChildren("sites", ...sites);
 }
 
+function renderDisks({ faulty_disks }) {
+  const describeDisk = (disk) => {
+    const facts = [
+      disk.state,
+      disk.has_failed && disk.state !== "failed" && "has failed before",
+      `${formatCount(disk.error_count)} errors`,
+      disk.service_seconds !== null && `${formatDuration(disk.service_seconds)} per operation`,
+      disk.capacity_bytes && `${formatBytes(disk.free_bytes)} free of ${formatBytes(disk.capacity_bytes)}`,
+      disk.cause,
+    ];
+    return [`${disk.node}:${disk.directory}`, facts.filter(Boolean).join(" · ")];
+  };
+  getElement("disk-section").hidden = faulty_disks.length === 0;
+  setEntries("disks", faulty_disks.map(describeDisk));
+}
+
 function renderMargins({ durability, profile }) {
   // Element 0 counts all negative margins.
   const counts = Array(profile.tolerance + 2).fill(0);
@@ -231,6 +247,7 @@ async function refreshPage() {
     for (const render of [renderSummary, renderSites, renderMargins, renderRepair, renderIntegrity, renderServices]) {
       render(status);
     }
+    renderDisks(status);
     renderPlots(activity);
     document.querySelector("main").hidden = false;
     getElement("error").hidden = true;

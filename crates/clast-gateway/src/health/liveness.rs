@@ -88,15 +88,19 @@ pub(super) fn plan_update(
         Verdict::Suspect | Verdict::Stopping => {
             votes.insert(observer);
             let is_confirmed = votes.len() >= majority || matches!(verdict, Verdict::Stopping);
-            // A failure that a fast clock has dated would postpone repair by that clock's error.
             let is_postdated = matches!(node.liveness, Liveness::Down { since }
-                if since.0 > now.0 + MAX_CLOCK_SKEW_MS);
+                if is_postdated(since, now));
             update.liveness = (is_postdated || (node.is_up() && is_confirmed))
                 .then_some(Liveness::Down { since: now });
         }
     }
     update.suspected_by = (votes != node.suspected_by).then_some(votes);
     (update != NodeUpdate::new(node)).then_some(update)
+}
+
+/// A failure that a fast clock has dated would postpone repair by that clock's error.
+pub(super) fn is_postdated(since: Timestamp, now: Timestamp) -> bool {
+    since.0 > now.0 + MAX_CLOCK_SKEW_MS
 }
 
 /// Returns whether every revision between `previous` and `current` added one vote. A registration

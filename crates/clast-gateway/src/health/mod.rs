@@ -4,6 +4,7 @@
 //! the committed state.
 
 mod damage;
+mod disks;
 mod lease;
 mod liveness;
 mod probe;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 
+pub(crate) use self::disks::{commit_disks, iter_valid_directories};
 pub(crate) use self::lease::{is_lease_maintained, release_lease, wait_for_renewal};
 use crate::context::{Context, DamageReport};
 

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::damage::commit_lost_slots;
+use super::disks::commit_disks;
 use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
 use crate::context::{Context, get_peer};
 
@@ -92,11 +93,16 @@ fn find_assignment(context: &Context, id: NodeId) -> Option<(Node, Vec<GatewayId
 
 async fn probe_node(context: &Context, node: &Node) -> ProbeOutcome {
     let peer = get_peer(node);
-    match context
+    let result = context
         .rpc
         .call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT)
-        .await
+        .await;
+    if let Ok((report, _)) = &result
+        && let Err(error) = commit_disks(context, node, report).await
     {
+        tracing::debug!(node = node.name, %error, "cannot commit the state of disks");
+    }
+    match result {
         Ok((report, _)) if report.ready => {
             commit_lost_slots(context, node, report.lost_slots).await;
             ProbeOutcome::Ready(NodeUsage {

@@ -132,7 +132,7 @@ impl ChunkChecker<'_> {
             .filter(
                 |&(index, slot)| match volume.locate_record(index, range.start) {
                     (file, node) if file.generation != slot.generation => {
-                        self.view.topology().is_readable(node)
+                        self.view.topology().is_file_readable(node, file.generation)
                     }
                     _ => slot.is_available(self.view.topology()) && !slot.damaged.overlaps(&range),
                 },

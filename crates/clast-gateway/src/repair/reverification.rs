@@ -71,7 +71,11 @@ impl Reverifier {
         let needed = &find_ranges_beyond_tolerance(context.profile, topology, volume);
         let audit_file = |slot_file: SlotFileId, node: NodeId, row: Vec<u8>, ranges: RangeSet| async move {
             let subject = AuditSubject {
-                peer: get_peer(topology.get_node(node).filter(|node| node.is_up())?),
+                peer: get_peer(
+                    topology
+                        .get_node(node)
+                        .filter(|node| node.is_file_up(slot_file.generation))?,
+                ),
                 slot_file,
                 row: &row,
                 volume,

@@ -299,7 +299,10 @@ fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
     if Arc::ptr_eq(view.topology(), previous.topology()) {
         return Vec::new();
     }
-    let get_state = |node: &Node| (node.liveness, node.membership, node.quarantined);
+    let get_state = |node: &Node| {
+        let down_slots = node.disks.down_slots.clone();
+        (node.liveness, node.membership, node.quarantined, down_slots)
+    };
     view.topology()
         .nodes()
         .filter(|node| {

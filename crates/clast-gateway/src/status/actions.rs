@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use clast_planner::DiskState;
+
 use super::{NodeReport, Safety, StatusReport, format_names};
 
 const MIN_FREE_SPACE_PERCENT: u64 = 10;
@@ -22,6 +24,7 @@ pub(super) fn list_actions(
         );
     }
     actions.extend(advise_on_unreadable_data(report));
+    actions.extend(advise_on_disks(report));
     actions.extend(advise_on_nodes(report, repair_delay));
     actions.extend(advise_on_voters(report));
     actions.extend(advise_on_replicas(report));
@@ -67,6 +70,33 @@ fn advise_on_unreadable_data(report: &StatusReport) -> impl Iterator<Item = Stri
     ]
     .into_iter()
     .flatten()
+}
+
+fn advise_on_disks(report: &StatusReport) -> impl Iterator<Item = String> {
+    use DiskState::{Failed, Healthy, Missing, Slow, Stalled};
+    [Failed, Missing, Stalled, Slow, Healthy].into_iter().filter_map(|state| {
+        let disks = report.faulty_disks.iter().filter(|disk| disk.state == state);
+        let names = Vec::from_iter(disks.map(|disk| format!("{}:{}", disk.node, disk.directory)));
+        let names = format_names(&names)?;
+        Some(match state {
+            Failed => format!(
+                "Replace the failed disk of {names}. A new one is used as soon as it is mounted."
+            ),
+            Missing => format!(
+                "Mount the missing disk of {names}, or a replacement. To use the directory \
+                     as it is, run `clast cluster replace-disk NAME DIRECTORY`."
+            ),
+            Stalled => format!(
+                "Check the stalled disk of {names}, its cable and its controller. Its slots \
+                     are down until it answers or they are repaired."
+            ),
+            Slow => format!("Check the slow disk of {names}, and replace it if it stays slow."),
+            Healthy => format!(
+                "Replace the disk of {names}, which has failed before. If it is sound, run \
+                     `clast cluster replace-disk NAME DIRECTORY`."
+            ),
+        })
+    })
 }
 
 fn advise_on_voters(report: &StatusReport) -> Option<String> {

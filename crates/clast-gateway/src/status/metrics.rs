@@ -3,7 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use clast_node::protocol::{GetMetrics, NodeMetrics, NodeReport, NodeTimes, OperationCounters};
+use clast_node::protocol::{
+    DirectoryReport, GetMetrics, NodeMetrics, NodeReport, NodeTimes, OperationCounters,
+};
 use clast_planner::{Membership, Timestamp};
 use clast_rpc::Payload;
 use prometheus_client::collector::Collector;
@@ -11,9 +13,10 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::{RaftGroupReport, Safety, StatusReport, get_site_name};
+use super::{DiskReport, RaftGroupReport, Safety, StatusReport, get_site_name};
 use crate::Gateway;
 use crate::context::get_peer;
+use crate::health::iter_valid_directories;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,6 +40,7 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("nodes_up", Gauge, "Member nodes that are up", |status| status.nodes_up as f64),
     Definition("nodes_down", Gauge, "Member nodes that are down", |status| status.nodes_down as f64),
     Definition("nodes_quarantined", Gauge, "Member nodes in quarantine", |status| status.nodes_quarantined as f64),
+    Definition("faulty_disks", Gauge, "Disks that are not healthy, or have failed and are not replaced", |status| status.faulty_disks.len() as f64),
     Definition("spare_nodes", Gauge, "Nodes that accept data, minus the slots of one volume", |status| status.writable_node_count as f64 - status.profile.slot_count() as f64),
     Definition("repair_restored_bytes", Counter, "Slot bytes that repair committed", |status| status.repair.restored_bytes as f64),
     Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |status| status.repair.transferred_bytes as f64),
@@ -69,6 +73,25 @@ const NODE_METRICS: &[Definition<NodeReport>] = &[
     Definition("lost_slots", Gauge, "Slot files that are missing, stale or on a failed disk", |node| node.lost_slots.len() as f64),
     Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |node| node.repair_traffic.transferred_bytes as f64),
     Definition("repair_cross_site_bytes", Counter, "Bytes sent to other sites in recode chains", |node| node.repair_traffic.cross_site_bytes as f64),
+];
+
+#[rustfmt::skip]
+const FAULT_METRICS: &[Definition<DiskReport>] = &[
+    Definition("disk_fault", Gauge, "1 for each faulty disk, even while its node is down", |_| 1.0),
+];
+
+#[rustfmt::skip]
+const DISK_STATE_METRICS: &[Definition<DirectoryReport>] = &[
+    Definition("disk_state", Gauge, "1 for the current state of the disk", |_| 1.0),
+];
+
+#[rustfmt::skip]
+const DISK_METRICS: &[Definition<DirectoryReport>] = &[
+    Definition("disk_errors", Gauge, "I/O errors of the disk in all runs of its node", |entry| entry.disk.error_count as f64),
+    Definition("disk_service_seconds", Gauge, "Mean disk time of recent operations", |entry| entry.service_time.as_secs_f64()),
+    Definition("disk_queue_seconds", Gauge, "Mean queueing time of recent reads and appends", |entry| entry.queue_delay.as_secs_f64()),
+    Definition("disk_capacity_bytes", Gauge, "Size of the file system, or 0 if it is not in use", |entry| entry.capacity_bytes as f64),
+    Definition("disk_free_bytes", Gauge, "Free space of the file system", |entry| entry.free_bytes as f64),
 ];
 
 #[rustfmt::skip]
@@ -133,6 +156,16 @@ impl Collector for StatusReport {
             SAFETY_METRICS,
             labels.into_iter().zip(&states),
         )?;
+        let faults = self.faulty_disks.iter().map(|disk| {
+            let labels = vec![
+                ("node", disk.node.clone()),
+                ("site", disk.site.clone()),
+                ("directory", disk.directory.clone()),
+                ("state", disk.state.to_string()),
+            ];
+            (labels, disk)
+        });
+        encode_families(&mut encoder, FAULT_METRICS, faults)?;
         let groups = self
             .raft_groups
             .iter()
@@ -154,20 +187,34 @@ impl Collector for NodeResponses {
         let nodes = responses.filter_map(|(labels, response)| Some((labels, response.as_ref()?)));
         let reports = nodes.clone().map(|(labels, node)| (labels, &node.report));
         encode_families(&mut encoder, NODE_METRICS, reports)?;
+        let disks = Vec::from_iter(nodes.clone().flat_map(|(labels, node)| {
+            iter_valid_directories(&node.report).map(move |entry| {
+                (
+                    add_label(&labels, "directory", &entry.disk.directory),
+                    entry,
+                )
+            })
+        }));
+        let states = disks
+            .iter()
+            .map(|(labels, entry)| (add_label(labels, "state", entry.disk.state), *entry));
+        encode_families(&mut encoder, DISK_STATE_METRICS, states)?;
+        encode_families(&mut encoder, DISK_METRICS, disks)?;
         let times = nodes
             .clone()
             .filter_map(|(labels, node)| Some((labels, node.times.as_ref()?)));
         encode_families(&mut encoder, TIME_METRICS, times)?;
         let operations = nodes.flat_map(|(labels, node)| {
             node.operations.iter().map(move |(operation, counters)| {
-                (
-                    [&labels[..], &[("operation", operation.to_string())]].concat(),
-                    counters,
-                )
+                (add_label(&labels, "operation", operation), counters)
             })
         });
         encode_families(&mut encoder, OPERATION_METRICS, operations)
     }
+}
+
+fn add_label(labels: &Labels, name: &'static str, value: impl ToString) -> Labels {
+    [&labels[..], &[(name, value.to_string())]].concat()
 }
 
 fn encode_collector(prefix: &str, collector: impl Collector) -> String {

@@ -2,6 +2,7 @@
 
 mod actions;
 mod activity;
+mod disks;
 mod durability;
 mod groups;
 mod metrics;
@@ -22,6 +23,7 @@ use clast_planner::{Membership, Node, NodeId, SiteId, Topology, VolumeId};
 
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
+pub use self::disks::{DiskError, DiskReport, ReplaceDiskRequest};
 pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
@@ -49,14 +51,15 @@ impl Gateway {
     /// Reports the state of the cluster. This works without a quorum, when operators need it most.
     pub async fn get_status(&self) -> StatusReport {
         let context = &self.context;
-        let (refreshed, groups) = tokio::join!(
-            tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()),
-            check_groups(context),
-        );
+        let refresh = async {
+            let refreshed = tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()).await;
+            (refreshed, disks::list_faulty_disks(context).await)
+        };
+        let ((refreshed, faulty_disks), groups) = tokio::join!(refresh, check_groups(context));
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
         tokio::task::spawn_blocking(move || {
-            describe_cluster(&context, is_current, groups, &activity)
+            describe_cluster(&context, is_current, groups, faulty_disks, &activity)
         })
         .await
         .expect("building the report does not panic")
@@ -112,6 +115,7 @@ fn describe_cluster(
     context: &Context,
     is_current: bool,
     groups: Vec<GroupCheck>,
+    faulty_disks: Vec<DiskReport>,
     activity: &[ActivitySample],
 ) -> StatusReport {
     let view = context.cluster.get_view();
@@ -160,6 +164,7 @@ fn describe_cluster(
         nodes_up: nodes.iter().filter(|node| node.is_up).count(),
         nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
         nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
+        faulty_disks,
         volume_count: view.volume_count(),
         degraded_volume_count: unavailable_counts.len(),
         stuck_volume_count,

@@ -7,7 +7,7 @@ use std::ops::Range;
 use clast_codec::{Hash, Profile};
 use serde::{Deserialize, Serialize};
 
-use super::{DurabilityReport, Notice, RaftGroupReport, Verdict};
+use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, Verdict};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
@@ -35,6 +35,9 @@ pub struct StatusReport {
     pub nodes_down: usize,
     /// The number of member nodes in quarantine, whether up or down.
     pub nodes_quarantined: usize,
+    /// The disks that are not healthy, or that have failed and are not replaced.
+    #[serde(default)]
+    pub faulty_disks: Vec<DiskReport>,
     /// The number of volumes.
     pub volume_count: usize,
     /// The number of volumes with a slot that is not active on a live node.
@@ -216,7 +219,7 @@ pub struct SlotReport {
 pub enum SlotStatus {
     /// A live node holds the slot.
     Active,
-    /// The holder is down, removed or in quarantine.
+    /// The holder is down, removed or in quarantine, or its disk is stalled or missing.
     Down,
     /// The holder no longer has the slot file.
     Lost,

@@ -25,7 +25,7 @@ pub(super) fn describe_volume(
                 .unwrap_or_default(),
             group: profile.group_of(index.as_usize()),
             state: match slot.state {
-                SlotState::Active if topology.is_readable(slot.node) => SlotStatus::Active,
+                _ if slot.is_available(topology) => SlotStatus::Active,
                 _ if active_transfers.contains(&index) => SlotStatus::Repairing,
                 SlotState::Active => SlotStatus::Down,
                 SlotState::Lost => SlotStatus::Lost,

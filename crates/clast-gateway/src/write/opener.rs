@@ -13,7 +13,7 @@ use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
     PlacementError, accepts_data, has_one_site_per_group, place_volume,
 };
-use clast_planner::{Node, NodeId, Slot, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
@@ -282,7 +282,7 @@ impl Opener {
             volume.owner.is_none()
                 && volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
-                && volume.slots.iter().all(Slot::is_intact)
+                && volume.is_healthy(view.topology())
                 && has_usable_holders(view, volume, &is_usable)
         };
         self.iter_reusable_volumes(view)

@@ -2,11 +2,13 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use clast_planner::Timestamp;
+use clast_planner::{Disk, Node, NodeDisks, Timestamp};
 use clast_raft::GroupId;
+use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::manifests::GetManifest;
+use crate::cluster::disks::{ListOwnDisks, UpdateDisks};
 use crate::cluster::registration::DescribeCaller;
 use crate::cluster::settings::GetSettings;
 use crate::cluster::shutdown::AnnounceShutdown;
@@ -29,6 +31,27 @@ impl<T: Transport> MetadataClient<T> {
         // No node is registered at this address.
         self.needs_registration((Ipv4Addr::UNSPECIFIED, 0).into())
             .await
+    }
+
+    /// Replaces the disks of `node`, unless its entry has changed. Needs format 2.
+    pub async fn update_disks(&self, node: &Node, disks: NodeDisks) -> Result<()> {
+        let (node, revision) = (node.id, node.revision);
+        self.propose_to_cluster(UpdateDisks {
+            node,
+            revision,
+            disks,
+        })
+        .await
+    }
+
+    /// Returns the recorded disks of the calling node. Format 1 records none.
+    pub async fn list_own_disks(&self) -> Result<Vec<Disk>> {
+        // A node without data learns the active format from the leader that answers this.
+        self.query_cluster(DescribeCaller {}).await?;
+        if self.transport.get_active_format() < FormatVersion::V2 {
+            return Ok(Vec::new());
+        }
+        self.query_cluster(ListOwnDisks {}).await
     }
 
     /// Makes a linearizable read of one row of `group`.

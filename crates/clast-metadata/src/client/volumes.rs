@@ -107,7 +107,7 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Like [`Self::release_ranges`], for `ranges` that a write in progress may use if they become
     /// complete again. Also fails with a conflict if the epoch of `volume` has changed, or the entry of
-    /// a holder that is unreadable in `topology`.
+    /// a holder that is unreadable or has a down slot in `topology`.
     pub async fn release_undecodable_ranges(
         &self,
         topology: &Topology,
@@ -116,7 +116,7 @@ impl<T: Transport> MetadataClient<T> {
     ) -> Result<()> {
         let node_revisions = (volume.iter_nodes())
             .filter_map(|node| topology.get_node(node))
-            .filter(|node| !node.is_readable())
+            .filter(|node| !node.is_readable() || !node.disks.down_slots.is_empty())
             .map(|node| (node.id, node.revision))
             .collect();
         self.propose_to_cluster(ReleaseUndecodableRanges {

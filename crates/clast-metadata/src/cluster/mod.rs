@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod changes;
+pub(crate) mod disks;
 pub(crate) mod findings;
 pub(crate) mod gateways;
 pub(crate) mod nodes;
@@ -31,6 +32,7 @@ use access::{
 };
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
+use disks::{ListOwnDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use nodes::{GetNode, RegisterNode, UpdateNodes};
@@ -62,6 +64,7 @@ crate::request::define_machine! {
     ClusterCommand {
         RegisterNode,
         UpdateNodes,
+        UpdateDisks,
         AnnounceShutdown,
         RetireNode,
         ReplaceSettings,
@@ -113,6 +116,7 @@ crate::request::define_machine! {
         GetVolume,
         GetBucket,
         ListOwnSlots,
+        ListOwnDisks,
         ListChanges,
         GetSettings,
         NeedsRegistration,

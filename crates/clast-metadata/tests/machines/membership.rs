@@ -304,3 +304,31 @@ async fn a_recovery_restores_a_reachable_retired_node_unless_it_was_removed() {
     assert!(view.topology().is_readable(NodeId(4)));
     assert_eq!(view.topology().get_node(NodeId(8)), None);
 }
+
+#[tokio::test]
+async fn a_down_slot_seals_only_its_volume_and_disks_outlast_a_restart() {
+    let fixture = Fixture::start().await;
+    let affected = fixture.create_volume(512).await;
+    let unaffected = fixture.create_volume(512).await;
+    let node = load_node(&fixture, 2).await;
+    let disks = clast_planner::NodeDisks {
+        entries: vec![clast_planner::Disk::default()],
+        down_slots: [(affected.slots[1].generation, Timestamp(1))].into(),
+    };
+    fixture
+        .client
+        .update_disks(&node, disks.clone())
+        .await
+        .unwrap();
+    assert!(!fixture.advance_length(&affected, 1024).await);
+    assert!(fixture.advance_length(&unaffected, 1024).await);
+
+    let stale_update = fixture.client.update_disks(&node, Default::default());
+    assert_eq!(stale_update.await, Err(Rejection::Conflict.into()));
+    fixture.register_node(2).await;
+    assert_eq!(
+        fixture.connect_node(2).list_own_disks().await,
+        Ok(disks.entries)
+    );
+    fixture.assert_duplicates_change_nothing().await;
+}

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+pub use clast_planner::DiskState;
 use serde::{Deserialize, Serialize};
 
 /// The purpose of a disk operation, which decides its priority and its share of the disk's time.
@@ -43,30 +44,6 @@ pub struct IoReport {
     pub queue_delay: Duration,
     /// The duration of that operation.
     pub service_time: Duration,
-}
-
-/// The condition of one data directory's disk.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskState {
-    #[default]
-    Healthy,
-    /// It works, but takes several times longer per operation than a hard disk should.
-    Slow,
-    /// An operation does not end. The disk's slots are down, not lost.
-    Stalled,
-    /// A synced write failed. The disk's slots are lost.
-    Failed,
-    /// The directory no longer has the disk that it had.
-    Missing,
-}
-
-impl fmt::Display for DiskState {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
 }
 
 /// What a disk's queue has observed.

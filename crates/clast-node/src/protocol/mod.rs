@@ -20,6 +20,7 @@ macro_rules! define_method {
 
 mod chain;
 mod chain_client;
+mod directories;
 mod disk;
 mod formats;
 mod metrics;
@@ -30,6 +31,7 @@ mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
+pub use directories::*;
 pub use disk::*;
 pub use formats::*;
 pub use metrics::*;

@@ -62,7 +62,7 @@ define_method!(Probe => Result<NodeReport, SlotError>,
     id: 300, lane: Control, caller: Gateway, cancellable: false);
 
 /// The answer to a [`Probe`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
     /// The restart check has finished, a data directory works, and the node is not stopping.
     pub ready: bool,
@@ -78,6 +78,12 @@ pub struct NodeReport {
     /// Slot files that failed the restart check or had a disk error. Each is listed until
     /// [`DeleteSlot`], so its generation may no longer be current.
     pub lost_slots: Vec<SlotFileId>,
+    /// Slot files that are, or may be, on a stalled or missing disk.
+    #[serde(default)]
+    pub down_slots: Vec<SlotFileId>,
+    /// Empty until the node has read the cluster's records of its disks.
+    #[serde(default)]
+    pub directories: Vec<super::DirectoryReport>,
     /// Sent since this boot, in failed chains too.
     pub repair_traffic: RepairTraffic,
 }

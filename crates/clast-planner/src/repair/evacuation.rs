@@ -47,7 +47,8 @@ pub enum EvacuationError {
 }
 
 /// Returns whether `node` may have fragments of an undecodable range of `volume` that a drain would
-/// leave behind: it is down, it has a salvaged file, or its retained file is still being copied.
+/// leave behind: it or its disk is down, it has a salvaged file, or its retained file is still
+/// being copied.
 pub fn holds_needed_fragments(
     profile: Profile,
     topology: &Topology,
@@ -65,7 +66,9 @@ pub fn holds_needed_fragments(
     {
         return !find_undecodable_ranges(profile, topology, volume).is_empty();
     }
-    if node.is_up() {
+    let has_down_file = (volume.iter_files())
+        .any(|(file, holder)| holder == node.id && node.is_disk_down(file.generation));
+    if node.is_up() && !has_down_file {
         return retained_files.any(|file| {
             volume
                 .transfers

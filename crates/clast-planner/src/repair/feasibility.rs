@@ -11,7 +11,8 @@ use crate::{Membership, Node, RangeSet, Slot, SlotIndex, SlotState, Topology, Vo
 /// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
 /// quarantine must not make a volume unrepairable, and whatever it contributes is verified.
 pub fn is_usable(topology: &Topology, slot: &Slot) -> bool {
-    let is_reachable = |node: &Node| node.is_up() && node.membership != Membership::Removed;
+    let is_reachable =
+        |node: &Node| node.is_file_up(slot.generation) && node.membership != Membership::Removed;
     slot.is_available(topology)
         || (slot.state == SlotState::Active
             && topology.get_node(slot.node).is_some_and(is_reachable))
@@ -138,7 +139,7 @@ pub fn list_active_transfers(
             && slot.is_available(topology)
             && !volume.has_all_slots(topology)
             && find_unrepairable_ranges(profile, topology, volume, &transfer.row) == slot.damaged;
-        topology.is_readable(transfer.node)
+        topology.is_file_readable(transfer.node, transfer.generation)
             && !is_blocked_range_repair
             && check_repairable(profile, topology, volume, transfer.slot).is_ok()
     });

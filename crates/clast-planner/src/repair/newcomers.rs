@@ -65,7 +65,7 @@ fn iter_remaining_lengths(volume: &Volume) -> impl Iterator<Item = (NodeId, u64)
 /// which no node qualifies is omitted.
 ///
 /// The preference is: the target of a transfer under way, which keeps its audited prefix; the
-/// current holder if it is up and only its file is lost or damaged; a node of the group's site; a
+/// current holder if it is up and only its file is lost, down or damaged; a node of the group's site; a
 /// node of another site. `is_usable` filters the writable nodes, and `get_slot_count` gives a
 /// node's load.
 pub fn choose_newcomers(
@@ -77,6 +77,13 @@ pub fn choose_newcomers(
     get_slot_count: impl Fn(NodeId) -> usize,
     rng: &mut impl Rng,
 ) -> Vec<Newcomer> {
+    // Choosing the target of a transfer resumes that transfer, which needs the staged file.
+    let is_usable = |node: &Node| {
+        let mut transfers = volume.transfers.iter();
+        is_usable(node)
+            && !transfers
+                .any(|transfer| transfer.node == node.id && node.is_disk_down(transfer.generation))
+    };
     let is_eligible = |node: &NodeId| {
         topology
             .get_node(*node)
@@ -87,7 +94,7 @@ pub fn choose_newcomers(
     let mut slots = slots.to_vec();
     slots.sort_unstable();
     loop {
-        let mut holders = list_preferred_holders(volume, &slots, is_eligible);
+        let mut holders = list_preferred_holders(topology, volume, &slots, is_eligible);
         // Groups take the spare nodes of their own sites before any group borrows one.
         for may_borrow in [false, true] {
             for &slot in &slots {
@@ -127,6 +134,7 @@ pub fn choose_newcomers(
 
 /// Returns each slot's next holder, or `None` for those of `slots` that need a spare node.
 fn list_preferred_holders(
+    topology: &Topology,
     volume: &Volume,
     slots: &[SlotIndex],
     is_eligible: impl Fn(&NodeId) -> bool,
@@ -145,7 +153,8 @@ fn list_preferred_holders(
             .iter()
             .find(|transfer| can_resume && transfer.slot == index);
         let newcomer = transfer.map(|transfer| transfer.node);
-        let holder_of_bad_file = (!slot.is_intact()).then_some(slot.node);
+        let has_bad_file = !slot.is_intact() || !slot.is_available(topology);
+        let holder_of_bad_file = has_bad_file.then_some(slot.node);
         newcomer.or(holder_of_bad_file).filter(&is_eligible)
     });
     holders.collect()

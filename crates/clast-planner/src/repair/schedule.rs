@@ -1,7 +1,7 @@
 //! Decides which slots are due for repair, and which volume goes first.
 //!
-//! A node that is down may return with its data, so its slots wait for `repair_delay`. When much
-//! of a site fails together, the cause is usually power or network and repair would cross sites,
+//! A node or disk that is down may return with its data, so its slots wait for `repair_delay`. When
+//! much of a site fails together, the cause is usually power or network and repair would cross sites,
 //! so those slots wait for `site_outage_delay`. Lost and damaged slots have nothing to wait for.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -151,11 +151,8 @@ impl<'a> RepairSchedule<'a> {
                 && !matches!(node.membership, Membership::Removing | Membership::Removed)
                 && !node.quarantined
         });
-        let Some(&Node {
-            site,
-            liveness: Liveness::Down { since },
-            ..
-        }) = returnable_holder
+        let Some((site, since)) = returnable_holder
+            .and_then(|node| Some((node.site, node.get_down_time(slot.generation)?)))
         else {
             return Some(IMMEDIATELY);
         };
@@ -215,6 +212,14 @@ fn count_nodes_by_site(
     counts
 }
 
+/// Returns since when `node` is down, or else when its latest slot went down with a disk.
+fn get_failure_time(node: &Node) -> Option<Timestamp> {
+    match node.liveness {
+        Liveness::Down { since } => Some(since),
+        Liveness::Up => node.disks.down_slots.values().copied().max(),
+    }
+}
+
 /// Returns the nodes that failed within `window` of much of their site. Nodes that died one at a
 /// time over months and were never removed do not add up to an outage.
 fn find_outage_nodes(topology: &Topology, window: Duration) -> BTreeSet<NodeId> {
@@ -223,14 +228,14 @@ fn find_outage_nodes(topology: &Topology, window: Duration) -> BTreeSet<NodeId> 
         .nodes()
         .filter(|node| node.membership != Membership::Removed)
     {
-        if let Liveness::Down { since } = node.liveness {
+        if let Some(since) = get_failure_time(node) {
             failures_by_site
                 .entry(node.site)
                 .or_default()
                 .push((since, node.id));
         }
     }
-    let up_node_counts = count_nodes_by_site(topology, Node::is_up);
+    let up_node_counts = count_nodes_by_site(topology, |node| get_failure_time(node).is_none());
     let mut outage_nodes = BTreeSet::new();
     for (site, mut failures) in failures_by_site {
         failures.sort_unstable();

@@ -163,6 +163,8 @@ fn build_router() -> Router {
     });
     router.register(move |_, Probe, _| {
         let report = NodeReport {
+            directories: Vec::new(),
+            down_slots: Vec::new(),
             ready: true,
             is_stopping: false,
             boot_id: 0,

@@ -1,5 +1,6 @@
 //! `clast cluster`: creation, credentials, membership and recovery of a cluster.
 
+mod disks;
 mod format;
 mod init;
 mod issue;
@@ -25,6 +26,10 @@ pub enum ClusterCommand {
     Remove(membership::EvacuationArguments),
     /// Undo a drain, or cancel a removal that has not finished
     Activate(membership::NodeArguments),
+    /// Show the state, errors, latency and fullness of each disk
+    Disks(disks::ListArguments),
+    /// Make a node use a data directory as it is now, and clear the record of its disk's failure
+    ReplaceDisk(disks::ReplaceArguments),
     /// Change settings of the running cluster; without options, show them
     Set(settings::SetArguments),
     /// Show the active format version, and the processes for which an upgrade waits
@@ -47,6 +52,8 @@ impl ClusterCommand {
             Self::Drain(arguments) => arguments.run("nodes/drain").await,
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
             Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,
+            Self::Disks(arguments) => arguments.run().await,
+            Self::ReplaceDisk(arguments) => arguments.run().await,
             Self::Set(arguments) => arguments.run().await,
             Self::Format(arguments) => arguments.run().await,
             Self::Revoke(arguments) => arguments.run().await,

@@ -9,6 +9,7 @@ use clast_gateway::status::{RaftGroupReport, StatusReport};
 use crate::output::{Report, ReportArguments, escape_controls};
 
 const MAX_LISTED_VOLUME_COUNT: usize = 10;
+const MAX_LISTED_DISK_COUNT: usize = 10;
 
 pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
     arguments.show_report::<StatusReport>("status").await
@@ -17,6 +18,18 @@ pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
 impl Report for StatusReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         write_verdict(self, output)?;
+        if !self.faulty_disks.is_empty() {
+            let listed_disks = self.faulty_disks.iter().take(MAX_LISTED_DISK_COUNT);
+            Vec::from_iter(listed_disks.cloned()).write_text(output)?;
+            if self.faulty_disks.len() > MAX_LISTED_DISK_COUNT {
+                let count = self.faulty_disks.len();
+                writeln!(
+                    output,
+                    "{count} disks are faulty; `clast cluster disks` lists all."
+                )?;
+            }
+            writeln!(output)?;
+        }
         writeln!(
             output,
             "Nodes\t{} up, {} down, {} quarantined",

@@ -21,7 +21,7 @@ use crate::status::format_names;
 use crate::status::groups::GroupCheck;
 use crate::status::verdict::MIN_SAFE_MARGIN;
 
-/// The lost slot files of a node that serves, or the state of one that does not.
+/// The lost and down slot files of a node that serves, or the state of one that does not.
 pub(super) type ProbeResult = Result<HashSet<SlotFileId>, &'static str>;
 
 pub(super) struct Observations {
@@ -117,8 +117,8 @@ impl Observations {
         })
     }
 
-    /// Marks the slots as lost whose holders say so, and those that may move to a stopped node
-    /// between this check and the stop.
+    /// Marks the slots as lost that their holders cannot serve, and those that may move to a stopped
+    /// node between this check and the stop.
     fn apply_probes<'a>(
         &self,
         volume: &'a Volume,

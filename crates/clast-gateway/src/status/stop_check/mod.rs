@@ -171,7 +171,11 @@ async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
         .call(&get_peer(node), &Probe, Payload::empty(), PROBE_TIMEOUT)
         .await
     {
-        Ok((report, _)) if report.ready => Ok(report.lost_slots.into_iter().collect()),
+        Ok((report, _)) if report.ready => Ok(report
+            .lost_slots
+            .into_iter()
+            .chain(report.down_slots)
+            .collect()),
         Ok(_) => Err("starting, stopping or without a usable disk"),
         Err(_) => Err("not answering"),
     }

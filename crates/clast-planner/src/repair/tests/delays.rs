@@ -61,3 +61,19 @@ fn old_failures_do_not_add_up_to_a_site_outage() {
     cluster.fail_holders([0, 1]);
     assert_eq!(cluster.get_delay_ms(), 5000);
 }
+
+#[test]
+fn slots_on_stalled_disks_wait_like_those_of_failed_nodes() {
+    let mut cluster = Cluster::new(1);
+    for (index, expected_delay_ms) in [5000, 5000, 30_000].into_iter().enumerate() {
+        let slot = cluster.volume.slots[index].clone();
+        let mut node = cluster.topology.get_node(slot.node).unwrap().clone();
+        node.disks.down_slots = [(slot.generation, Timestamp(FAILURE_TIME_MS))].into();
+        cluster.topology.insert_node(node);
+        assert!(!slot.is_available(&cluster.topology) && !is_usable(&cluster.topology, &slot));
+        assert_eq!(cluster.get_delay_ms(), expected_delay_ms);
+
+        let other_slot = Slot::new(slot.node, Generation(slot.generation.0 + 1));
+        assert!(other_slot.is_available(&cluster.topology));
+    }
+}
