@@ -24,6 +24,7 @@ pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};
 pub use catalog::secondary::{Exclusion, ObjectRow, RowSelector, SecondaryRow};
+pub use catalog::stripe::{Stripe, StripeList};
 pub use catalog::types::*;
 pub use catalog::volume_files::FileName;
 use clast_codec::Profile;

@@ -13,6 +13,7 @@ pub mod rendezvous;
 pub mod repair;
 mod retained;
 pub mod simulation;
+pub mod stripe;
 mod timestamp;
 mod topology;
 mod volume;

@@ -1,8 +1,10 @@
 //! The copies of manifests in volumes.
 
 use bytes::Bytes;
+use clast_codec::Profile;
 use clast_gateway::object::ManifestAssembler;
-use clast_metadata::{ChunkRef, Manifest};
+use clast_metadata::{ChunkRef, Manifest, Stripe, StripeList};
+use clast_planner::stripe::StripeGeometry;
 use clast_rpc::encoding::encode;
 use serde::Serialize;
 
@@ -50,6 +52,7 @@ fn build_manifest() -> Vec<u8> {
         address: Default::default(),
         hash: Default::default(),
     };
+    let geometry = StripeGeometry::new(Profile::SMALL, 300_000, 1);
     encode(&Manifest {
         bucket: "archive".into(),
         key: "day.mseed".into(),
@@ -58,7 +61,7 @@ fn build_manifest() -> Vec<u8> {
         crc64: 0,
         etag: "etag".into(),
         part_sizes: vec![0, 0],
-        chunks: [chunk; 2].into(),
+        stripes: StripeList::from_iter([Stripe::new(geometry, [chunk; 2]), chunk.into()]),
         created_at: Default::default(),
         write_id: Default::default(),
         attributes: Default::default(),

@@ -24,7 +24,7 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     request.authorize_bucket(&bucket, Permission::Read).await?;
     let manifest = require_manifest(request.gateway, &bucket, &key).await?;
     let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
-    let chunks = &manifest.chunks;
+    let chunks = Vec::from_iter(manifest.stripes.iter_chunks());
     let chunk = chunks.get(chunk_index).ok_or_else(|| {
         let count = chunks.len();
         s3_error!(

@@ -43,7 +43,7 @@ pub(super) async fn get_object(
     // This waits for the first chunk, so an unreadable object gets a 503 and not a broken body.
     let stream = gateway
         .reader()
-        .read_range(manifest.chunks.clone(), range, get_access_key(&request))
+        .read_range(manifest.stripes.clone(), range, get_access_key(&request))
         .await
         .map_s3_error()?;
     let stream = stream.inspect_err(move |error| {

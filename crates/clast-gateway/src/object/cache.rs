@@ -27,7 +27,7 @@ impl Weighter<(String, String), Arc<Manifest>> for ManifestWeighter {
         let attachment_bytes: usize = (manifest.attachments.iter())
             .map(|attachment| size_of_val(&*attachment.chunks))
             .sum();
-        let list_bytes = size_of_val(&*manifest.chunks) + size_of_val(&*manifest.part_sizes);
+        let list_bytes = manifest.stripes.compute_heap_size() + size_of_val(&*manifest.part_sizes);
         ENTRY_OVERHEAD_BYTES + (2 * key.len() + text_bytes + attachment_bytes + list_bytes) as u64
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use clast_codec::hash_file;
+use clast_codec::{Hash, hash_file};
 use clast_metadata::{
-    ChunkRef, CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
-    ObjectAttributes, Reservation, SecondaryRow, UniqueId,
+    CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
+    ObjectAttributes, Reservation, SecondaryRow, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
 
@@ -42,8 +42,9 @@ pub struct Committed {
 pub(super) struct Draft<'name> {
     pub(super) bucket: &'name str,
     pub(super) key: &'name str,
-    pub(super) chunks: Vec<ChunkRef>,
-    /// Those of `chunks` that the current request wrote.
+    pub(super) stripes: StripeList,
+    pub(super) content_hash: Hash,
+    /// The chunks of `stripes` that the current request wrote.
     pub(super) pending_chunks: Vec<PendingChunk>,
     pub(super) part_sizes: Vec<u64>,
     pub(super) crc64: u64,
@@ -74,7 +75,8 @@ impl Objects {
         let draft = Draft {
             bucket,
             key,
-            chunks: content.chunks,
+            stripes: content.stripes,
+            content_hash: hash_file(content.section_hashes),
             pending_chunks: content.pending_chunks,
             part_sizes: vec![content.size],
             crc64: content.crc64,
@@ -212,7 +214,7 @@ impl Objects {
 impl Draft<'_> {
     async fn into_proposal(mut self) -> Result<Proposal, ObjectError> {
         let size = self.part_sizes.iter().sum();
-        if self.chunks.len() > MAX_CHUNK_COUNT {
+        if self.stripes.count_chunks() > MAX_CHUNK_COUNT {
             return Err(ObjectError::ObjectTooLarge { size });
         }
         self.pending_chunks.append(&mut self.index.pending_chunks);
@@ -220,11 +222,11 @@ impl Draft<'_> {
             bucket: self.bucket.to_owned(),
             key: self.key.to_owned(),
             size,
-            content_hash: hash_file(self.chunks.iter().map(|chunk| chunk.hash)),
+            content_hash: self.content_hash,
             crc64: self.crc64,
             etag: self.etag,
             part_sizes: self.part_sizes,
-            chunks: self.chunks.into(),
+            stripes: self.stripes,
             created_at: Timestamp::now(),
             write_id: UniqueId::generate(),
             attributes: self.attributes,

@@ -8,8 +8,10 @@ use bytes::Bytes;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_metadata::Manifest;
 use clast_planner::split_range;
+use futures::TryStreamExt;
 
 use super::{ObjectError, Objects};
+use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::compute::run_job;
 
 /// What identifies the bytes of a write.
@@ -55,25 +57,25 @@ impl Objects {
         part_sizes: &[u64],
     ) -> Result<Hash, ObjectError> {
         let profile = self.context.profile;
-        let mut chunks = manifest.chunks.iter();
+        let (stripes, range) = (manifest.stripes.clone(), 0..manifest.size);
+        let mut body = (self.reader.read_range(stripes, range, INTERNAL_ACCESS_KEY)).await?;
         let mut unconsumed = Bytes::new();
-        let mut chunk_hashes = Vec::new();
+        let mut section_hashes = Vec::new();
         for &part_size in part_sizes {
             for range in split_range(0..part_size, profile.chunk_size() as u64) {
                 let length = (range.end - range.start) as usize;
                 let _reservation = self.writer.reserve_memory(length).await?;
-                let mut chunk = Vec::with_capacity(length);
-                while chunk.len() < length {
+                let mut section = Vec::with_capacity(length);
+                while section.len() < length {
                     if unconsumed.is_empty() {
-                        let next = chunks.next().ok_or(ObjectError::Conflict)?;
-                        unconsumed = self.reader.read_chunk(next).await?;
+                        unconsumed = body.try_next().await?.ok_or(ObjectError::Conflict)?;
                     }
-                    let copied_length = unconsumed.len().min(length - chunk.len());
-                    chunk.extend_from_slice(&unconsumed.split_to(copied_length));
+                    let copied_length = unconsumed.len().min(length - section.len());
+                    section.extend_from_slice(&unconsumed.split_to(copied_length));
                 }
-                chunk_hashes.push(run_job(move || hash_chunk_bytes(profile, &chunk)).await);
+                section_hashes.push(run_job(move || hash_chunk_bytes(profile, &section)).await);
             }
         }
-        Ok(hash_file(chunk_hashes))
+        Ok(hash_file(section_hashes))
     }
 }

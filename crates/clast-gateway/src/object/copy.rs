@@ -33,7 +33,8 @@ impl Objects {
         let draft = Draft {
             bucket,
             key,
-            chunks: source.chunks.to_vec(),
+            stripes: source.stripes.clone(),
+            content_hash: source.content_hash,
             pending_chunks: Vec::new(),
             index: StoredIndex {
                 attachments: source.attachments.clone(),
@@ -57,7 +58,7 @@ impl Objects {
     ) -> Result<O, ReadError> {
         let body = self
             .reader
-            .read_range(source.chunks.clone(), 0..source.size, access_key)
+            .read_range(source.stripes.clone(), 0..source.size, access_key)
             .await?;
         let observe_buffer = |mut observer: O, bytes: Bytes| {
             run_job(move || {
@@ -82,7 +83,7 @@ impl Objects {
         let shared_chunks = self.find_sharable_chunks(source, range.clone()).await;
         let body = self
             .reader
-            .read_range(source.chunks.clone(), range.clone(), access_key)
+            .read_range(source.stripes.clone(), range.clone(), access_key)
             .await
             .map_err(ReceiveError::Body)?;
         let request = ContentRequest {
@@ -99,7 +100,11 @@ impl Objects {
         source: &Manifest,
         range: Range<u64>,
     ) -> Option<Vec<ChunkRef>> {
-        let chunks = find_aligned_chunks(&source.chunks, range, self.context.profile.chunk_size())?;
+        let stripes = &source.stripes;
+        let chunks = stripes
+            .is_plain()
+            .then(|| Vec::from_iter(stripes.iter_chunks()))?;
+        let chunks = find_aligned_chunks(&chunks, range, self.context.profile.chunk_size())?;
         let degraded = self.find_degraded_chunks(chunks.clone(), Evidence::None);
         degraded.await.ok()?.is_empty().then_some(chunks)
     }

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use clast_metadata::{Attachment, Checksum, ChunkRef, Manifest, ObjectAttributes, Part, UploadRef};
+use clast_metadata::{
+    Attachment, Checksum, ChunkRef, Manifest, ObjectAttributes, Part, StripeList, UploadRef,
+};
 
 use super::ObjectError;
 
@@ -60,7 +62,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         crc64,
         etag,
         part_sizes,
-        chunks,
+        stripes,
         created_at,
         write_id,
         attributes,
@@ -81,7 +83,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     input.add_bytes(content_hash.as_bytes());
     input.add_bytes(etag);
     input.add_numbers(part_sizes);
-    input.add_chunks(chunks);
+    input.add_stripes(stripes);
     input.add_map(headers);
     input.add_map(user_metadata);
     input.add_checksum(checksum);
@@ -102,7 +104,8 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
         crc64,
         etag,
         checksum,
-        chunks,
+        stripes,
+        section_hashes,
         shares_chunks,
         attachments,
         created_at,
@@ -114,9 +117,12 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
     input.add_numbers(&[u64::from(*number), *size, *crc64, created_at.0]);
     input.add_bytes([u8::from(*shares_chunks)]);
     input.add_bytes(etag);
-    input.add_chunks(chunks);
+    input.add_stripes(stripes);
     input.add_checksum(checksum);
     input.add_attachments(attachments);
+    for hash in section_hashes {
+        input.add_bytes(hash.as_bytes());
+    }
     input.0.finalize()
 }
 
@@ -154,6 +160,18 @@ impl MacInput {
         for chunk in chunks {
             self.0.update(&chunk.to_bytes());
         }
+    }
+
+    /// A plain list has the input of format 1. Any other starts with a count that no list of chunks has.
+    fn add_stripes(&mut self, stripes: &StripeList) {
+        if !stripes.is_plain() {
+            self.0.update(&u64::MAX.to_le_bytes());
+            self.add_length(stripes.iter().len());
+            for stripe in stripes.iter() {
+                self.0.update(&stripe.geometry().to_bytes());
+            }
+        }
+        self.add_chunks(&Vec::from_iter(stripes.iter_chunks()));
     }
 
     fn add_map(&mut self, map: &BTreeMap<String, String>) {
@@ -215,7 +233,7 @@ mod tests {
             crc64: 3,
             etag: "etag".into(),
             part_sizes: vec![2],
-            chunks: [build_chunk(1), build_chunk(2)].into(),
+            stripes: StripeList::from_plain_chunks([1, 2].map(build_chunk)),
             created_at: Timestamp(4),
             write_id: UniqueId::generate(),
             attributes: ObjectAttributes::default(),
@@ -236,7 +254,7 @@ mod tests {
             |manifest| manifest.attachment_revision = 1,
             |manifest| (manifest.bucket, manifest.key) = ("a".into(), "bc".into()),
             |manifest| manifest.size = 1,
-            |manifest| manifest.chunks = [build_chunk(2), build_chunk(1)].into(),
+            |manifest| manifest.stripes = StripeList::from_plain_chunks([2, 1].map(build_chunk)),
             |manifest| manifest.attributes.headers = [("a".into(), "b".into())].into(),
         ];
         for alter_manifest in alterations {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use clast_codec::hash_file;
 use clast_metadata::{
     Checksum, CompletedParts, FileName, ListRequest, Listing, Manifest, MetadataError,
     ObjectAttributes, Part, PartListing, Rejection, UniqueId, Upload, UploadRef, UploadState,
@@ -94,7 +95,12 @@ impl Objects {
             etag,
             checksum,
             shares_chunks: content.pending_chunks.is_empty(),
-            chunks: content.chunks.into(),
+            section_hashes: if content.stripes.is_plain() {
+                Vec::new()
+            } else {
+                content.section_hashes
+            },
+            stripes: content.stripes,
             attachments: content.index.attachments,
             created_at: Timestamp::now(),
             mac: [0; 32],
@@ -169,10 +175,11 @@ impl Objects {
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,
-            chunks: parts
+            stripes: parts
                 .iter()
-                .flat_map(|part| part.chunks.iter().copied())
+                .flat_map(|part| part.stripes.iter().cloned())
                 .collect(),
+            content_hash: hash_file(parts.iter().flat_map(Part::get_section_hashes)),
             pending_chunks: Vec::new(),
             part_sizes: parts.iter().map(|part| part.size).collect(),
             crc64: assembly.crc64,
@@ -286,7 +293,8 @@ pub(super) mod tests {
             crc64: 0,
             etag: format!("etag-{number}"),
             checksum: None,
-            chunks: Arc::default(),
+            stripes: Default::default(),
+            section_hashes: Vec::new(),
             shares_chunks: false,
             attachments: Vec::new(),
             created_at: Timestamp(0),

@@ -37,7 +37,7 @@ impl Objects {
         let state = self.publish_state(self.load_state(name).await?).await?;
         let Manifest {
             size,
-            ref chunks,
+            ref stripes,
             ref attachments,
             ..
         } = state.manifest;
@@ -47,7 +47,7 @@ impl Objects {
         }
         let index = index_range(
             &self.reader,
-            chunks.clone(),
+            stripes.clone(),
             0..size,
             IndexVersion::LATEST,
             access_key,

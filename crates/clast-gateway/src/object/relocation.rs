@@ -1,9 +1,9 @@
-//! Writes degraded chunks again, in a volume that has all its slots.
+//! Writes degraded stripes again, in a volume that has all its slots. A stripe moves whole, so that
+//! its records stay adjacent.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use clast_metadata::{ChunkRef, Manifest};
+use clast_metadata::{Manifest, Stripe, StripeList};
 use clast_node::record::ChunkKind;
 use clast_planner::ChunkAddress;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,9 +15,9 @@ use crate::release::PendingChunk;
 const MAX_CONCURRENT_COPIES: usize = 8;
 
 impl Objects {
-    /// Replaces the chunks of `manifest` that are `degraded`, and returns the new ones.
+    /// Replaces the stripes of `manifest` that have a `degraded` chunk, and returns the new chunks.
     ///
-    /// The content is read from `source`, which may have other chunk boundaries, or else from
+    /// The content is read from `source`, which may have other stripes, or else from
     /// `manifest` itself.
     pub(super) async fn relocate_chunks(
         &self,
@@ -34,66 +34,71 @@ impl Objects {
         );
         let mut copies = Vec::new();
         for attachment in &mut manifest.attachments {
-            let (content, chunks) = (Arc::clone(&attachment.chunks), &mut attachment.chunks);
-            let relocation = self.relocate_list(chunks, content, ChunkKind::Attachment, degraded);
-            copies.extend(relocation.await?);
+            let content = StripeList::from_plain_chunks(attachment.chunks.iter().copied());
+            let kind = ChunkKind::Attachment;
+            let relocation = self.relocate_list(&content, &content, kind, degraded, &mut copies);
+            attachment.chunks = relocation.await?.iter_chunks().collect();
         }
-        let content = Arc::clone(&source.unwrap_or(manifest).chunks);
-        let chunks = &mut manifest.chunks;
-        let relocation = self.relocate_list(chunks, content, ChunkKind::FileData, degraded);
-        copies.extend(relocation.await?);
+        let (stripes, content) = (&manifest.stripes, &source.unwrap_or(manifest).stripes);
+        let kind = ChunkKind::FileData;
+        let relocation = self.relocate_list(stripes, content, kind, degraded, &mut copies);
+        manifest.stripes = relocation.await?;
         Ok(copies)
     }
 
+    /// Returns `stripes` with the degraded ones replaced, and adds the new chunks to `copies`.
     async fn relocate_list(
         &self,
-        chunks: &mut Arc<[ChunkRef]>,
-        content: Arc<[ChunkRef]>,
+        stripes: &StripeList,
+        content: &StripeList,
         kind: ChunkKind,
         degraded: &BTreeSet<ChunkAddress>,
-    ) -> Result<Vec<PendingChunk>, ObjectError> {
-        let (mut writes, mut offset) = (Vec::new(), 0);
-        for (index, &chunk) in chunks.iter().enumerate() {
-            if degraded.contains(&chunk.address) {
-                writes.push((index, chunk, offset));
+        copies: &mut Vec<PendingChunk>,
+    ) -> Result<StripeList, ObjectError> {
+        let mut writes = Vec::new();
+        for (index, (offset, stripe)) in stripes.iter_range(0..stripes.size()).enumerate() {
+            if (stripe.chunks().iter()).any(|chunk| degraded.contains(&chunk.address)) {
+                writes.push((index, stripe.clone(), offset));
             }
-            offset += u64::from(chunk.address.length);
         }
-        let content = &content;
         let mut results = stream::iter(writes)
-            .map(|(index, chunk, offset)| async move {
-                let copy = self.rewrite_chunk(chunk, kind, Arc::clone(content), offset);
-                copy.await.map(|copy| (index, copy))
+            .map(|(index, stripe, offset)| async move {
+                let chunks = self.rewrite_stripe(&stripe, kind, content.clone(), offset);
+                chunks.await.map(|chunks| (index, chunks))
             })
             .buffer_unordered(MAX_CONCURRENT_COPIES);
-        let mut copies = Vec::new();
-        while let Some((index, copy)) = results.try_next().await? {
-            Arc::make_mut(chunks)[index] = copy.get_reference();
-            copies.push(copy);
+        let mut stripes = Vec::from_iter(stripes.iter().cloned());
+        while let Some((index, chunks)) = results.try_next().await? {
+            let references = chunks.iter().map(PendingChunk::get_reference);
+            stripes[index] = Stripe::new(stripes[index].geometry(), references);
+            copies.extend(chunks);
         }
-        Ok(copies)
+        Ok(StripeList::from_iter(stripes))
     }
 
-    /// Stores the bytes of `chunk`, which are at `offset` of `content`.
-    async fn rewrite_chunk(
+    /// Stores the bytes of `stripe`, which are at `offset` of `content`.
+    ///
+    /// The geometry is kept, and with it every chunk hash, by which copies find the replacements.
+    async fn rewrite_stripe(
         &self,
-        chunk: ChunkRef,
+        stripe: &Stripe,
         kind: ChunkKind,
-        content: Arc<[ChunkRef]>,
+        content: StripeList,
         offset: u64,
-    ) -> Result<PendingChunk, ObjectError> {
-        let length = chunk.address.length;
+    ) -> Result<Vec<PendingChunk>, ObjectError> {
+        let length = stripe.length();
         let reservation = self.writer.reserve_memory(length as usize).await?;
-        let range = offset..offset + u64::from(length);
+        let range = offset..offset + length;
         let read = self.reader.read_bytes(content, range, INTERNAL_ACCESS_KEY);
         let data = reservation.attach_bytes(read.await?);
-        let copy = self.writer.store_pending_chunk(kind, data).await?;
-        if copy.get_reference().hash != chunk.hash {
+        let copies = vec![self.writer.store_pending_chunk(kind, data).await?];
+        let hashes = copies.iter().map(|copy| copy.get_reference().hash);
+        if !hashes.eq(stripe.chunks().iter().map(|chunk| chunk.hash)) {
             // `content` is known to have these bytes, so this says nothing about the key.
             return Err(ObjectError::Unavailable(format!(
-                "the {length} bytes that were read at offset {offset} do not match their chunk hash"
+                "the {length} bytes that were read at offset {offset} do not match their chunk hashes"
             )));
         }
-        Ok(copy)
+        Ok(copies)
     }
 }

@@ -92,7 +92,8 @@ impl Objects {
             ..state.manifest
         };
         let degraded_index_chunks = Vec::from_iter(
-            (manifest.iter_chunks().skip(manifest.chunks.len()))
+            manifest
+                .iter_attachment_chunks()
                 .filter(|chunk| degraded.contains(&chunk.address)),
         );
         let mut owned_chunks = Vec::new();
@@ -101,16 +102,16 @@ impl Objects {
             manifest.attachments.clone_from(&source.attachments);
             manifest.attachment_revision = manifest.revision;
             // The chunks of `source` are released with its request.
-            let borrowed_chunks = source.iter_chunks().skip(source.chunks.len());
+            let borrowed_chunks = source.iter_attachment_chunks();
             degraded.extend(borrowed_chunks.map(|chunk| chunk.address));
         } else if (self
             .find_read_error(degraded_index_chunks, INTERNAL_ACCESS_KEY)
             .await?)
             .is_some()
         {
-            let (chunks, size) = (Arc::clone(&manifest.chunks), manifest.size);
+            let (stripes, size) = (manifest.stripes.clone(), manifest.size);
             let version = get_index_version(&self.context);
-            let index = index_range(&self.reader, chunks, 0..size, version, INTERNAL_ACCESS_KEY);
+            let index = index_range(&self.reader, stripes, 0..size, version, INTERNAL_ACCESS_KEY);
             let index = store_index(&self.writer, index.await?, size).await?;
             (manifest.attachments, owned_chunks) = (index.attachments, index.pending_chunks);
             manifest.attachment_revision = manifest.revision;

@@ -38,7 +38,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use clast_metadata::ChunkRef;
+use clast_metadata::{ChunkRef, StripeList};
 use futures::{Stream, TryStreamExt};
 
 pub use self::breaker::CircuitBreakers;
@@ -107,16 +107,17 @@ impl Reader {
         reader
     }
 
-    /// Streams `range` of the concatenation of `chunks`, on the memory share of `access_key`.
+    /// Streams `range` of `stripes`, on the memory share of `access_key`.
     ///
     /// The start of the range is read and verified before this returns, so most failures come before
     /// any response header.
     pub async fn read_range(
         &self,
-        chunks: Arc<[ChunkRef]>,
+        stripes: StripeList,
         range: Range<u64>,
         access_key: &str,
     ) -> Result<ReadStream, ReadError> {
+        let chunks = Arc::from_iter(stripes.iter_chunks());
         let access_key = Arc::<str>::from(access_key);
         let segments = SegmentCursor::new(self.fetcher.clone(), chunks.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
@@ -143,8 +144,12 @@ impl Reader {
     /// Returns the verified bytes of one chunk.
     pub async fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, ReadError> {
         let range = 0..u64::from(chunk.address.length);
-        self.read_bytes(Arc::new([*chunk]), range, INTERNAL_ACCESS_KEY)
-            .await
+        self.read_bytes(
+            StripeList::from_plain_chunks([*chunk]),
+            range,
+            INTERNAL_ACCESS_KEY,
+        )
+        .await
     }
 
     /// Succeeds if the holders supply all of `chunk` now, whatever the cache contains.
@@ -165,22 +170,23 @@ impl Reader {
     /// Like [`Self::read_range`], but collects the bytes in one buffer.
     pub(crate) async fn read_bytes(
         &self,
-        chunks: Arc<[ChunkRef]>,
+        stripes: StripeList,
         range: Range<u64>,
         access_key: &str,
     ) -> Result<Bytes, ReadError> {
-        let stream = self.read_range(chunks, range, access_key).await?;
+        let stream = self.read_range(stripes, range, access_key).await?;
         collect_bytes(stream).await
     }
 
     /// Like [`Self::read_bytes`], for a response that has begun. It waits instead of being refused.
     pub(crate) async fn read_continuation(
         &self,
-        chunks: Arc<[ChunkRef]>,
+        stripes: StripeList,
         range: Range<u64>,
         access_key: &Arc<str>,
     ) -> Result<Bytes, ReadError> {
-        let segments = SegmentCursor::new(self.fetcher.clone(), chunks, range)?;
+        let segments =
+            SegmentCursor::new(self.fetcher.clone(), stripes.iter_chunks().collect(), range)?;
         let stream = stream::resume_stream(segments, self.admission.clone(), access_key.clone());
         self.metrics().requests.inc();
         collect_bytes(self.metrics().count_stream(stream)).await

@@ -58,7 +58,7 @@ async fn check_page(
             retry_request(|| context.metadata.create_bucket(bucket)).await?;
         }
         if !checker
-            .retain_undecodable_chunks(&manifest.chunks)
+            .retain_undecodable_chunks(manifest.stripes.iter_chunks())
             .is_empty()
         {
             report.losses.unreadable_objects.insert(manifest.into());
@@ -66,7 +66,7 @@ async fn check_page(
         // The scan has listed the object already if it could not restore its rows of the index.
         let lacks_rows = report.losses.unindexed_objects.contains(&manifest.into());
         for attachment in &manifest.attachments {
-            for volume in checker.retain_undecodable_chunks(&attachment.chunks) {
+            for volume in checker.retain_undecodable_chunks(attachment.chunks.iter().copied()) {
                 report.losses.unindexed_objects.insert(manifest.into());
                 report
                     .unreconciled_volumes
@@ -98,9 +98,12 @@ struct ChunkChecker<'a> {
 
 impl ChunkChecker<'_> {
     /// Makes the undecodable `chunks` unreleasable, and returns their volumes.
-    fn retain_undecodable_chunks(&mut self, chunks: &[ChunkRef]) -> BTreeSet<VolumeId> {
+    fn retain_undecodable_chunks(
+        &mut self,
+        chunks: impl Iterator<Item = ChunkRef>,
+    ) -> BTreeSet<VolumeId> {
         let mut volumes = BTreeSet::new();
-        for &ChunkRef { address, .. } in chunks {
+        for ChunkRef { address, .. } in chunks {
             if !self.is_decodable(address) {
                 volumes.insert(address.volume);
                 if let Some(holes) = self.holes.get_mut(&address.volume) {

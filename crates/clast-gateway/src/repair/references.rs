@@ -96,7 +96,7 @@ impl ReferenceSearch<'_> {
                     .attachments
                     .iter()
                     .flat_map(|attachment| attachment.chunks.iter());
-                self.remove_ranges(part.chunks.iter().chain(attachments).copied());
+                self.remove_ranges(part.stripes.iter_chunks().chain(attachments.copied()));
             }
         }
         Ok(())

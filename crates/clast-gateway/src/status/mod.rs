@@ -91,8 +91,8 @@ impl Gateway {
     /// Reports the file that `manifest` describes.
     pub fn describe_object(&self, manifest: &Manifest) -> StatReport {
         let volumes: BTreeSet<_> = manifest
-            .chunks
-            .iter()
+            .stripes
+            .iter_chunks()
             .map(|chunk| chunk.address.volume.0)
             .collect();
         StatReport {

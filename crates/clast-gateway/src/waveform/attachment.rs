@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{Attachment, Manifest, SecondaryRow};
+use clast_metadata::{Attachment, Manifest, SecondaryRow, StripeList};
 use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality, SeriesIndex};
 use clast_rpc::encoding::encode;
 use quick_cache::Weighter;
@@ -62,9 +62,8 @@ pub(super) async fn read_attachment(
     {
         Some(bytes) => Ok(attachment.inline.slice_ref(bytes)),
         None => {
-            reader
-                .read_bytes(attachment.chunks.clone(), range, access_key)
-                .await
+            let stripes = StripeList::from_plain_chunks(attachment.chunks.iter().copied());
+            reader.read_bytes(stripes, range, access_key).await
         }
     }
 }

@@ -4,10 +4,9 @@
 //! of its parts, and reads back only the records that part boundaries split.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{Attachment, ChunkRef, MAX_INLINE_LENGTH, Part};
+use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
 use clast_rpc::FormatVersion;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -84,15 +83,15 @@ pub(crate) async fn assemble_index(
     while let Some((size, index)) = loads.try_next().await? {
         assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler)).await?;
     }
-    let chunks: Arc<[_]> = parts
+    let stripes: StripeList = parts
         .iter()
-        .flat_map(|part| part.chunks.iter().copied())
+        .flat_map(|part| part.stripes.iter().cloned())
         .collect();
     let seams = stream::iter(assembler.find_seams())
         .map(|range| {
             index_range(
                 reader,
-                chunks.clone(),
+                stripes.clone(),
                 range.clone(),
                 version,
                 INTERNAL_ACCESS_KEY,
@@ -112,8 +111,8 @@ async fn load_part_index(
 ) -> Result<(u64, FileIndex), ObjectError> {
     let mut index = load_index(reader, &part.attachments, part.size).await?;
     if index.version != version && !part.attachments.is_empty() {
-        let chunks = Arc::from(&part.chunks[..]);
-        index = index_range(reader, chunks, 0..part.size, version, INTERNAL_ACCESS_KEY).await?;
+        let stripes = part.stripes.clone();
+        index = index_range(reader, stripes, 0..part.size, version, INTERNAL_ACCESS_KEY).await?;
     }
     Ok((part.size, index))
 }
@@ -132,15 +131,15 @@ pub(crate) async fn load_index(
     Ok(run_job(move || FileIndex::decode(&bytes)).await?)
 }
 
-/// Reads `range` of `chunks`, and indexes it as if it were a file.
+/// Reads `range` of `stripes`, and indexes it as if it were a file.
 pub(crate) async fn index_range(
     reader: &Reader,
-    chunks: Arc<[ChunkRef]>,
+    stripes: StripeList,
     range: Range<u64>,
     version: IndexVersion,
     access_key: &str,
 ) -> Result<FileIndex, ObjectError> {
-    let body = reader.read_range(chunks, range, access_key).await?;
+    let body = reader.read_range(stripes, range, access_key).await?;
     let index_buffer = |mut indexer: Indexer, bytes: Bytes| {
         run_job(move || {
             indexer.push(&bytes);

@@ -200,8 +200,8 @@ impl Gateway {
             let ranges = blocks[first_block_index..]
                 .iter()
                 .map(|planned| planned.block.get_range());
-            files[file_index].add_chunks(
-                &manifest.chunks,
+            files[file_index].add_stripes(
+                &manifest.stripes,
                 ranges.map(|range| range.start..range.end + MAX_READ_GAP),
             );
             WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;

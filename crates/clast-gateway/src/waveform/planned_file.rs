@@ -1,57 +1,43 @@
-//! The part of a manifest that a query needs. A query over thousands of files reads a few chunks of
+//! The part of a manifest that a query needs. A query over thousands of files reads a few stripes of
 //! each, and lasts as long as its client takes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use clast_metadata::ChunkRef;
+use clast_metadata::{Stripe, StripeList};
 
 pub(super) struct PlannedFile {
     pub bucket: String,
     pub key: String,
     /// By the offset of their end in the file.
-    chunks: BTreeMap<u64, ChunkRef>,
+    stripes: BTreeMap<u64, Stripe>,
 }
 
 impl PlannedFile {
     pub fn new(bucket: String, key: String) -> Self {
-        let chunks = BTreeMap::new();
         Self {
             bucket,
             key,
-            chunks,
+            stripes: BTreeMap::new(),
         }
     }
 
-    /// Keeps those of the file's `chunks` that overlap any of `ranges`.
-    pub fn add_chunks(&mut self, chunks: &[ChunkRef], ranges: impl Iterator<Item = Range<u64>>) {
-        let ends = Vec::from_iter(chunks.iter().scan(0, |end, chunk| {
-            *end += u64::from(chunk.address.length);
-            Some(*end)
-        }));
-        for range in ranges {
-            let first_index = ends.partition_point(|&end| end <= range.start);
-            for (&end, &chunk) in ends.iter().zip(chunks).skip(first_index) {
-                self.chunks.insert(end, chunk);
-                if end >= range.end {
-                    break;
-                }
-            }
+    /// Keeps those of the file's `stripes` that overlap any of `ranges`.
+    pub fn add_stripes(&mut self, stripes: &StripeList, ranges: impl Iterator<Item = Range<u64>>) {
+        for (start, stripe) in ranges.flat_map(|range| stripes.iter_range(range)) {
+            self.stripes.insert(start + stripe.length(), stripe.clone());
         }
     }
 
-    /// Returns the chunks that hold `range`, and `range` relative to the first of them. All must
+    /// Returns the stripes that hold `range`, and `range` relative to the first of them. All must
     /// have been added.
-    pub fn locate_range(&self, range: Range<u64>) -> (Arc<[ChunkRef]>, Range<u64>) {
-        let chunks = self
-            .chunks
-            .range(range.start + 1..)
-            .map(|(end, &chunk)| (end - u64::from(chunk.address.length), chunk))
+    pub fn locate_range(&self, range: Range<u64>) -> (StripeList, Range<u64>) {
+        let stripes = (self.stripes.range(range.start + 1..))
+            .map(|(end, stripe)| (end - stripe.length(), stripe))
             .take_while(|&(start, _)| start < range.end);
-        let offset = chunks.clone().next().map_or(0, |(start, _)| start);
+        let offset = stripes.clone().next().map_or(0, |(start, _)| start);
         (
-            chunks.map(|(_, chunk)| chunk).collect(),
+            stripes.map(|(_, stripe)| stripe.clone()).collect(),
             range.start - offset..range.end - offset,
         )
     }
@@ -59,31 +45,39 @@ impl PlannedFile {
 
 #[cfg(test)]
 mod tests {
-    use clast_codec::Hash;
+    use clast_codec::{Hash, Profile};
+    use clast_metadata::ChunkRef;
     use clast_planner::ChunkAddress;
+    use clast_planner::stripe::StripeGeometry;
 
     use super::*;
 
     #[test]
-    fn only_the_chunks_of_the_ranges_are_kept_and_located() {
-        let chunks =
-            [(0, 4), (4, 4), (8, 1), (9, 4), (13, 4), (17, 2)].map(|(offset, length)| ChunkRef {
-                address: ChunkAddress {
-                    offset,
-                    length,
-                    ..ChunkAddress::from_bytes(&[0; ChunkAddress::ENCODED_LENGTH])
-                },
-                hash: Hash::default(),
-            });
+    fn only_the_stripes_of_the_ranges_are_kept_and_located() {
+        let profile = Profile::new(4, 3, 3, 3, 256).unwrap();
+        let chunk = ChunkRef {
+            address: ChunkAddress::default(),
+            hash: Hash::default(),
+        };
+        let stripes = [(400, 0), (400, 1), (100, 0), (400, 2), (400, 3), (200, 0)].map(
+            |(length, rotation)| {
+                let geometry = StripeGeometry::new(profile, length, rotation);
+                Stripe::new(geometry, vec![chunk; geometry.depth()])
+            },
+        );
+        let select_stripes = |indices: Range<usize>| stripes[indices].iter().cloned().collect();
         let mut file = PlannedFile::new(String::new(), String::new());
-        file.add_chunks(&chunks, [18..99, 4..13].into_iter());
-        assert_eq!(file.chunks.len(), 4);
+        file.add_stripes(&select_stripes(0..6), [1800..9900, 400..1300].into_iter());
+        assert_eq!(file.stripes.len(), 4);
         for (range, indices, expected) in [
-            (4..8, 1..2, 0..4),
-            (7..10, 1..4, 3..6),
-            (18..19, 5..6, 1..2),
+            (400..800, 1..2, 0..400),
+            (700..1000, 1..4, 300..600),
+            (1800..1900, 5..6, 100..200),
         ] {
-            assert_eq!(file.locate_range(range), (chunks[indices].into(), expected));
+            assert_eq!(
+                file.locate_range(range),
+                (select_stripes(indices), expected)
+            );
         }
     }
 }

@@ -101,12 +101,12 @@ impl BlockReader {
         is_first_batch: bool,
     ) -> Result<Vec<BlockRecords>, WaveformError> {
         let (file, start) = (&self.files[read.file_index], read.range.start);
-        let (chunks, range) = file.locate_range(read.range);
+        let (stripes, range) = file.locate_range(read.range);
         let (reader, access_key) = (self.gateway.reader(), &self.permit.access_key);
         let bytes = if is_first_batch {
-            reader.read_bytes(chunks, range, access_key).await?
+            reader.read_bytes(stripes, range, access_key).await?
         } else {
-            reader.read_continuation(chunks, range, access_key).await?
+            reader.read_continuation(stripes, range, access_key).await?
         };
         let blocks = read.blocks.into_iter().map(|(index, read)| {
             let block = read.planned.block;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use clast_metadata::ChunkRef;
+use clast_codec::Hash;
+use clast_metadata::{ChunkRef, StripeList};
 use clast_mseed::{IndexLimitError, Indexer};
 use clast_node::record::ChunkKind;
 use clast_planner::split_range;
@@ -57,9 +58,11 @@ pub(crate) struct ContentRequest<'key> {
 /// releases their space.
 #[derive(Debug)]
 pub struct Content {
-    /// The chunks, in order.
-    pub(crate) chunks: Vec<ChunkRef>,
-    /// The same chunks, or none if they belong to the source of a copy.
+    /// The stripes, in order.
+    pub(crate) stripes: StripeList,
+    /// The hash of each section.
+    pub(crate) section_hashes: Vec<Hash>,
+    /// The chunks of `stripes`, or none if they belong to the source of a copy.
     pub(crate) pending_chunks: Vec<PendingChunk>,
     /// The total length of the chunks.
     pub size: u64,
@@ -69,7 +72,7 @@ pub struct Content {
     pub md5: [u8; 16],
     /// The time index of the bytes.
     pub(crate) index: StoredIndex,
-    /// Every holder of `chunks` has acknowledged an append since this time.
+    /// Every holder of `stripes` has acknowledged an append since this time.
     pub(crate) started_at: Instant,
 }
 
@@ -174,9 +177,11 @@ impl Writer {
             async { Ok(self.md5_scheduler.hash_chunks(md5_receiver).await) },
             build_index,
         )?;
+        let references = shared_chunks
+            .unwrap_or_else(|| chunks.iter().map(PendingChunk::get_reference).collect());
         let content = Content {
-            chunks: shared_chunks
-                .unwrap_or_else(|| chunks.iter().map(PendingChunk::get_reference).collect()),
+            section_hashes: references.iter().map(|chunk| chunk.hash).collect(),
+            stripes: StripeList::from_plain_chunks(references),
             pending_chunks: chunks,
             size,
             crc64,

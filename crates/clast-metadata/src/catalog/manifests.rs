@@ -1,8 +1,9 @@
 //! Write-once manifests and their secondary rows.
 
 use clast_codec::Profile;
+use clast_planner::stripe::StripeLayout;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::publication::{check_not_pending, request_copy};
@@ -15,25 +16,28 @@ use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::{
-    ChunkRef, MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary, Rejection, SecondaryRow,
+    MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary, Rejection, SecondaryRow, StripeList,
 };
 
-/// Checks that `chunks` are within the limits and hold `size` bytes.
-pub(super) fn check_content(chunks: &[ChunkRef], size: u64, profile: Profile) -> Outcome<()> {
-    let chunk_count = chunks.len();
+/// Checks that `stripes` are within the limits, fit `profile` and hold `size` bytes.
+pub(super) fn check_content(stripes: &StripeList, size: u64, profile: Profile) -> Outcome<()> {
+    let chunk_count = stripes.count_chunks();
     ensure_argument!(
         chunk_count <= MAX_CHUNK_COUNT,
         "{chunk_count} chunks exceed the limit of {MAX_CHUNK_COUNT}"
     );
-    let mut total_length = 0;
-    for chunk in chunks {
-        let length = u64::from(chunk.address.length);
-        ensure_argument!(
-            length <= profile.chunk_size() as u64,
-            "a chunk of {length} bytes exceeds the chunk size"
-        );
-        total_length += length;
+    for stripe in stripes.iter() {
+        let expected_length = StripeLayout::try_new(profile, stripe.geometry())
+            .map_err(|error| Rejection::InvalidArgument(error.to_string()))?
+            .chunk_length();
+        for length in stripe.chunks().iter().map(|chunk| chunk.address.length) {
+            ensure_argument!(
+                length as usize == expected_length,
+                "a chunk has {length} bytes, but its stripe needs {expected_length}"
+            );
+        }
     }
+    let total_length = stripes.size();
     ensure_argument!(
         total_length == size,
         "the chunks hold {total_length} bytes, expected {size}"
@@ -50,7 +54,7 @@ pub(super) fn store_manifest(
 ) -> Outcome<()> {
     ensure_argument!(!manifest.key.is_empty(), "the object key is empty");
     check_not_staged(manifest)?;
-    check_content(&manifest.chunks, manifest.size, profile)?;
+    check_content(&manifest.stripes, manifest.size, profile)?;
     let name = (&manifest.bucket, &manifest.key);
     let previous = MANIFESTS.get(transaction, name)?;
     let previous_revision = (previous.as_ref()).map_or(0, |previous| previous.attachment_revision);
@@ -91,6 +95,10 @@ pub(super) fn insert_if_absent(
 
 impl Command for ManifestInsert {
     type Response = Manifest;
+
+    fn get_required_format(&self) -> FormatVersion {
+        self.manifest.stripes.get_required_format()
+    }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Manifest> {
         let winner = insert_if_absent(transaction, &self, profile)?;

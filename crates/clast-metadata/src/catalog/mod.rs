@@ -14,6 +14,7 @@ pub(crate) mod release;
 mod schema;
 pub(crate) mod secondary;
 pub(crate) mod staging;
+pub(crate) mod stripe;
 pub(crate) mod superseded;
 pub(crate) mod types;
 pub(crate) mod uploads;

@@ -122,7 +122,7 @@ impl Command for RestoreManifest {
 
     fn get_required_format(&self) -> FormatVersion {
         match (&self.copy, self.exclusion, self.insert.manifest.revision) {
-            (None, None, 0) => FormatVersion::V1,
+            (None, None, 0) => self.insert.get_required_format(),
             _ => FormatVersion::V2,
         }
     }
@@ -251,7 +251,7 @@ impl Query for ScanManifests {
         let (mut page, mut chunk_count) = (Vec::new(), 0);
         for manifest in manifests.take(MAX_PAGE_LENGTH) {
             let manifest = manifest?;
-            chunk_count += manifest.chunks.len();
+            chunk_count += manifest.stripes.count_chunks();
             page.push(manifest);
             if chunk_count >= MAX_CHUNK_COUNT {
                 break;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::schema::{MANIFESTS, PENDING_CHANGES, SUPERSEDED_CHUNKS, UNREFERENCED_CHUNKS};
 use crate::error::Outcome;
 use crate::request::{Command, Query};
-use crate::{Attachment, ChunkRef, FileName, MAX_PAGE_LENGTH, Manifest, Part};
+use crate::{Attachment, ChunkRef, FileName, MAX_PAGE_LENGTH, Manifest, Part, StripeList};
 
 /// A value that refers to chunks.
 pub(super) trait ChunkSet {
@@ -32,6 +32,12 @@ impl ChunkSet for ChunkRef {
     }
 }
 
+impl ChunkSet for StripeList {
+    fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
+        self.iter_chunks().map(|chunk| chunk.address)
+    }
+}
+
 impl ChunkSet for Attachment {
     fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
         self.chunks.iter_addresses()
@@ -40,7 +46,7 @@ impl ChunkSet for Attachment {
 
 impl ChunkSet for Part {
     fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
-        self.chunks
+        self.stripes
             .iter_addresses()
             .chain(self.attachments.iter_addresses())
     }
@@ -61,7 +67,10 @@ impl<T: ChunkSet> ChunkSet for [T] {
 impl Part {
     /// Iterates over the chunks that were written for this part.
     pub(super) fn iter_owned_addresses(&self) -> impl Iterator<Item = ChunkAddress> {
-        let data = self.chunks.iter_addresses().filter(|_| !self.shares_chunks);
+        let data = self
+            .stripes
+            .iter_addresses()
+            .filter(|_| !self.shares_chunks);
         data.chain(self.attachments.iter_addresses())
     }
 }

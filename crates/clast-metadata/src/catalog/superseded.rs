@@ -200,7 +200,7 @@ impl Query for FindChunkReferences {
             let manifest = MANIFESTS.get_referenced(view, &name)?;
             add_references(&manifest);
             page.last_name = Some(name);
-            chunk_count += manifest.chunks.len();
+            chunk_count += manifest.stripes.count_chunks();
             if chunk_count >= MAX_CHUNK_COUNT {
                 break;
             }

@@ -9,7 +9,7 @@ use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
-use crate::{ChunkRef, FileName, SecondaryRow, UniqueId};
+use crate::{ChunkRef, FileName, SecondaryRow, StripeList, UniqueId};
 
 /// The most data chunks in one manifest, which keeps it within one log entry.
 pub const MAX_CHUNK_COUNT: usize = 65_536;
@@ -70,9 +70,9 @@ pub struct Manifest {
     pub bucket: String,
     /// The object's key.
     pub key: String,
-    /// The sum of the chunk lengths.
+    /// The sum of the stripe lengths.
     pub size: u64,
-    /// The root of the hash tree.
+    /// The root of the hash tree over the sections of all parts. It does not depend on `stripes`.
     pub content_hash: Hash,
     /// CRC-64/NVME of the content, which does not depend on part boundaries.
     pub crc64: u64,
@@ -80,9 +80,9 @@ pub struct Manifest {
     pub etag: String,
     /// The size of each uploaded part.
     pub part_sizes: Vec<u64>,
-    /// The content, in order.
-    #[serde(with = "packed")]
-    pub chunks: Arc<[ChunkRef]>,
+    /// The content.
+    #[serde(rename = "chunks")]
+    pub stripes: StripeList,
     /// When the object was stored.
     pub created_at: Timestamp,
     /// Identifies the write. Empty objects and copies have no chunk of their own that would.
@@ -113,9 +113,14 @@ impl Manifest {
 
     /// Iterates over the chunks of the content and then of the attachments.
     pub fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
-        let attachments = self.attachments.iter();
-        let attachment_chunks = attachments.flat_map(|attachment| attachment.chunks.iter());
-        self.chunks.iter().chain(attachment_chunks).copied()
+        self.stripes
+            .iter_chunks()
+            .chain(self.iter_attachment_chunks())
+    }
+
+    /// Iterates over the chunks of the attachments.
+    pub fn iter_attachment_chunks(&self) -> impl Iterator<Item = ChunkRef> {
+        (self.attachments.iter()).flat_map(|attachment| attachment.chunks.iter().copied())
     }
 }
 
@@ -208,7 +213,7 @@ pub struct Part {
     pub number: u32,
     /// Distinguishes uploads of one part number. A part's chunks must never get a second ID.
     pub id: UniqueId,
-    /// The sum of the chunk lengths.
+    /// The sum of the stripe lengths.
     pub size: u64,
     /// CRC-64/NVME of the part.
     pub crc64: u64,
@@ -216,10 +221,13 @@ pub struct Part {
     pub etag: String,
     /// The checksum that the client chose.
     pub checksum: Option<Checksum>,
-    /// The content, in order.
-    #[serde(with = "packed")]
-    pub chunks: Arc<[ChunkRef]>,
-    /// Whether `chunks` belong to the manifest of a copy's source, and so are never released.
+    /// The content.
+    #[serde(rename = "chunks")]
+    pub stripes: StripeList,
+    /// The hash of each section. Empty if `stripes` are plain, whose chunks are the sections.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub section_hashes: Vec<Hash>,
+    /// Whether `stripes` belong to the manifest of a copy's source, and so are never released.
     /// Otherwise no other part or manifest may refer to them.
     pub shares_chunks: bool,
     /// Derived data.
@@ -229,6 +237,17 @@ pub struct Part {
     /// A gateway's MAC over the other fields and the upload's name.
     #[serde(with = "serde_bytes")]
     pub mac: [u8; 32],
+}
+
+impl Part {
+    /// Returns the part's leaves of [`Manifest::content_hash`].
+    pub fn get_section_hashes(&self) -> Vec<Hash> {
+        if self.section_hashes.is_empty() {
+            self.stripes.iter_chunks().map(|chunk| chunk.hash).collect()
+        } else {
+            self.section_hashes.clone()
+        }
+    }
 }
 
 /// Parts of an open upload, by ascending number.

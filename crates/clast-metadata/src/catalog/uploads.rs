@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use clast_codec::Profile;
 use clast_planner::ChunkAddress;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::manifests::{check_content, insert_if_absent};
@@ -107,9 +107,13 @@ pub(crate) struct PutPart {
 impl Command for PutPart {
     type Response = Result<(), Rejection>;
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.part.stripes.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
         let Self { upload, part } = &self;
-        check_content(&part.chunks, part.size, profile)?;
+        check_content(&part.stripes, part.size, profile)?;
         if !OPEN_UPLOADS.contains(transaction, upload)? {
             release_chunks(transaction, upload, part.iter_owned_addresses())?;
             return Ok(Err(Rejection::NoSuchUpload));
@@ -147,9 +151,9 @@ fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) ->
     let replaced = PARTS.get(transaction, (upload, part.number))?;
     let replaced_count = replaced
         .as_ref()
-        .map_or(0, |replaced| replaced.chunks.len());
+        .map_or(0, |replaced| replaced.stripes.count_chunks());
     let previous_count = UPLOAD_CHUNK_COUNTS.get(transaction, upload)?.unwrap_or(0);
-    let chunk_count = previous_count.saturating_sub(replaced_count) + part.chunks.len();
+    let chunk_count = previous_count.saturating_sub(replaced_count) + part.stripes.count_chunks();
     if chunk_count > MAX_UPLOAD_CHUNK_COUNT {
         return Ok(false);
     }
@@ -177,6 +181,10 @@ pub(crate) struct CompleteUpload {
 
 impl Command for CompleteUpload {
     type Response = Result<Manifest, Rejection>;
+
+    fn get_required_format(&self) -> FormatVersion {
+        self.insert.manifest.stripes.get_required_format()
+    }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
         let Self { upload, insert, .. } = &self;

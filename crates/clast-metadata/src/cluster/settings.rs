@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_planner::stripe::MAX_NOMINAL_DEPTH;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -18,6 +19,9 @@ use crate::request::{Command, Query};
 const RATE_RANGE: RangeInclusive<u64> = 64 << 10..=1 << 40;
 const DURATION_RANGE: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_hours(3650 * 24);
+
+const STRIPE_DEPTH_RANGE: RangeInclusive<usize> = 1..=MAX_NOMINAL_DEPTH;
+const DEFAULT_MAX_STRIPE_DEPTH: usize = 8;
 
 /// The run-time settings of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,9 @@ pub struct ClusterSettings {
     pub scrub_interval: Option<Duration>,
     /// How long a node that holds nothing is down before it leaves the node table.
     pub retirement_delay: Duration,
+    /// `None` selects the default. See [`Self::get_max_stripe_depth`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_stripe_depth: Option<usize>,
     /// Compare-and-swap token; increases with every change.
     pub revision: u64,
 }
@@ -45,8 +52,16 @@ impl Default for ClusterSettings {
             rebalance: true,
             scrub_interval: None,
             retirement_delay: Duration::from_hours(7 * 24),
+            max_stripe_depth: None,
             revision: 0,
         }
+    }
+}
+
+impl ClusterSettings {
+    /// Returns the depth of new stripes in format 2. The last of a body may be twice as deep.
+    pub fn get_max_stripe_depth(&self) -> usize {
+        self.max_stripe_depth.unwrap_or(DEFAULT_MAX_STRIPE_DEPTH)
     }
 }
 
@@ -74,6 +89,10 @@ pub(crate) struct ReplaceSettings {
 impl Command for ReplaceSettings {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        (self.settings.max_stripe_depth).map_or(FormatVersion::V1, |_| FormatVersion::V2)
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let settings = self.settings;
         for (name, rate) in [
@@ -95,6 +114,11 @@ impl Command for ReplaceSettings {
                 duration.unwrap_or_default()
             );
         }
+        let depth = settings.get_max_stripe_depth();
+        ensure_argument!(
+            STRIPE_DEPTH_RANGE.contains(&depth),
+            "max_stripe_depth is {depth}, outside {STRIPE_DEPTH_RANGE:?}"
+        );
         let current = load_settings(transaction)?;
         if current == settings {
             return Ok(());

@@ -207,7 +207,7 @@ pub fn build_insert(bucket: &str, key: &str, chunks: Arc<[ChunkRef]>) -> Manifes
         crc64: 3,
         etag: "etag".to_owned(),
         part_sizes: vec![size],
-        chunks: Arc::clone(&chunks),
+        stripes: StripeList::from_plain_chunks(chunks.iter().copied()),
         created_at: Timestamp(4),
         attributes: ObjectAttributes::default(),
         attachments: Vec::new(),

@@ -27,7 +27,7 @@ fn build_write<const N: usize>(key: &str, offsets: [u64; N]) -> ManifestInsert {
 
 /// Builds a revision of `state` that replaces its first chunk by the one at `offset`.
 fn build_revision(state: &KeyState, offset: u64) -> ManifestInsert {
-    let kept_offset = state.manifest.chunks[1].address.offset;
+    let kept_offset = state.manifest.iter_chunks().nth(1).unwrap().address.offset;
     let mut insert = build_write(&state.manifest.key, [offset, kept_offset]);
     insert.manifest.write_id = state.manifest.write_id;
     insert.manifest.revision = state.manifest.revision + 1;
@@ -187,7 +187,7 @@ async fn superseded_chunk_is_released_only_after_its_last_reference() {
     assert_eq!(
         client.reserve_key(build_copy("late copy"), None).await,
         Ok(Reservation::SupersededChunks(vec![
-            source.manifest.chunks[0].address
+            source.manifest.iter_chunks().next().unwrap().address
         ]))
     );
 

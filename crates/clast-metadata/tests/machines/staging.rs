@@ -135,7 +135,7 @@ async fn no_command_stores_a_manifest_with_a_staged_chunk() {
     let upload = create_upload(client, BUCKET, "key").await;
     let part = build_staged_part(1, [0]);
     client.put_part(&upload, part.clone()).await.unwrap();
-    let insert = build_insert(BUCKET, "key", Arc::clone(&part.chunks));
+    let insert = build_insert(BUCKET, "key", part.stripes.iter_chunks().collect());
     for rejection in [
         expect_rejection(client.insert_manifest(insert.clone()).await),
         expect_rejection(client.reserve_key(insert, None).await),

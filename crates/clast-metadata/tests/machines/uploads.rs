@@ -22,7 +22,8 @@ pub fn build_part_from_chunks(number: u32, chunks: Arc<[ChunkRef]>) -> Part {
         crc64: 0,
         etag: "etag".to_owned(),
         checksum: None,
-        chunks,
+        stripes: StripeList::from_plain_chunks(chunks.iter().copied()),
+        section_hashes: Vec::new(),
         attachments: Vec::new(),
         created_at: Timestamp(1),
         shares_chunks: false,
@@ -33,7 +34,7 @@ pub fn build_part_from_chunks(number: u32, chunks: Arc<[ChunkRef]>) -> Part {
 fn build_completion(upload: &UploadRef, parts: &[Part]) -> (Vec<(u32, UniqueId)>, ManifestInsert) {
     let chunks = parts
         .iter()
-        .flat_map(|part| part.chunks.iter().copied())
+        .flat_map(|part| part.stripes.iter_chunks())
         .collect();
     let insert = ManifestInsert {
         owned_chunks: build_chunks([]),
@@ -72,7 +73,10 @@ async fn completion_keeps_its_parts_releases_the_others_and_can_be_repeated() {
     assert!(!client.list_parts(&upload, 0, 3).await.unwrap().is_truncated);
 
     let manifest = complete_upload(client, &upload, &parts[..2]).await.unwrap();
-    assert_eq!(manifest.chunks, build_chunks([10, 11, 20]));
+    assert_eq!(
+        Vec::from_iter(manifest.iter_chunks()),
+        *build_chunks([10, 11, 20])
+    );
     assert_eq!(
         expect_rejection(client.abort_upload(&upload).await),
         Rejection::NoSuchUpload
@@ -84,7 +88,7 @@ async fn completion_keeps_its_parts_releases_the_others_and_can_be_repeated() {
     );
     let state = client.get_upload(&upload).await.unwrap();
     assert!(
-        matches!(state, UploadState::Completed { size: 3, winner, .. } if winner.chunks == manifest.chunks)
+        matches!(state, UploadState::Completed { size: 3, winner, .. } if winner.stripes == manifest.stripes)
     );
     assert_eq!(fixture.list_released_offsets().await, [30]);
 }
@@ -226,9 +230,9 @@ async fn execute_step(
             let (part_ids, mut insert) = build_completion(upload, listed_parts);
             if relocates {
                 insert.owned_chunks = build_chunks(write_chunk());
-                insert.manifest.chunks = [&insert.owned_chunks[..], &insert.manifest.chunks[1..]]
-                    .concat()
-                    .into();
+                let kept_chunks = insert.manifest.stripes.iter_chunks().skip(1);
+                let chunks = insert.owned_chunks.iter().copied().chain(kept_chunks);
+                insert.manifest.stripes = StripeList::from_plain_chunks(chunks);
             }
             client
                 .complete_upload(upload, part_ids, insert)
@@ -275,19 +279,19 @@ fn a_chunk_is_released_exactly_when_it_becomes_unreachable() {
         for (index, step) in steps {
             execute_step(fixture, &mut uploads[index], step, &mut chunk_count).await;
             let manifest = client.get_manifest(BUCKET, &key).await.unwrap();
-            let mut chunk_lists = Vec::from_iter(manifest.map(|manifest| manifest.chunks));
+            let mut chunk_lists = Vec::from_iter(manifest.map(|manifest| manifest.stripes));
             for (upload, _) in &uploads {
                 let parts = client
                     .list_parts(upload, 0, 10)
                     .await
                     .into_iter()
                     .flat_map(|page| page.parts);
-                chunk_lists.extend(parts.map(|part| part.chunks));
+                chunk_lists.extend(parts.map(|part| part.stripes));
             }
             let reachable = BTreeSet::from_iter(
                 chunk_lists
-                    .concat()
                     .iter()
+                    .flat_map(StripeList::iter_chunks)
                     .map(|chunk| chunk.address.offset),
             );
             // The queue only grows here, so this also shows that no released chunk returns.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clast_codec::Hash;
 use clast_metadata::{
     Attachment, ChunkRef, ListRequest, MAX_PAGE_LENGTH, Manifest, ManifestInsert, MetadataClient,
-    ObjectAttributes, RowSelector, SecondaryRow,
+    ObjectAttributes, RowSelector, SecondaryRow, StripeList,
 };
 use clast_planner::{ChunkAddress, Timestamp, VolumeId, WriteEpoch};
 use rand::rngs::SmallRng;
@@ -89,7 +89,7 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
             crc64: rng.random(),
             etag: hex::encode(rng.random::<[u8; 16]>()),
             part_sizes: vec![size],
-            chunks: chunks[1..].into(),
+            stripes: StripeList::from_plain_chunks(chunks[1..].iter().copied()),
             created_at: Timestamp(start_time as u64 / 1_000_000 + u64::from(rng.random::<u16>())),
             write_id: hex::encode(rng.random::<[u8; 16]>())
                 .parse()

@@ -204,7 +204,7 @@ async fn requests_of_a_gateway_that_was_paused_across_a_recovery_are_refused() {
     let ranges = clast_planner::RangeSet::from(vec![(0, volume.committed_length)]);
     let results = tokio::join!(
         metadata.release_ranges(&volume, ranges.clone()),
-        metadata.queue_unreferenced_chunks(0, vec![manifest.chunks[0].address]),
+        metadata.queue_unreferenced_chunks(0, vec![manifest.iter_chunks().next().unwrap().address]),
     );
     assert!(results.0.is_err() && results.1.is_err(), "{results:?}");
     assert_eq!(metadata.get_volume(id).await.unwrap(), volume);
