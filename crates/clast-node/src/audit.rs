@@ -1,60 +1,75 @@
 //! The prover's side of an audit.
 
+use std::time::{Duration, Instant};
+
 use clast_codec::{AuditProver, AuditSeed};
 
 use crate::protocol::{AuditReport, MAX_AUDIT_ENTRY_COUNT, SlotError};
 use crate::record::Record;
+use crate::run_blocking;
 use crate::store::{RecordScanner, ScanEntry};
 
 /// The kernel is several times faster with this many inputs than with one.
 const FOLD_RECORD_COUNT: usize = 8;
+/// After this time an audit answers with its prefix, so that a busy disk does not cause a timeout.
+const MAX_AUDIT_DURATION: Duration = Duration::from_secs(15);
 
 /// Folds the valid records that start before `stop_offset`, and returns the report and the proof.
-/// Without a `seed` the proof is empty. Blocks.
-pub fn build_proof(
+/// Without a `seed` the proof is empty.
+pub async fn build_proof(
     mut scanner: RecordScanner,
     stop_offset: u64,
     seed: Option<&AuditSeed>,
 ) -> Result<(AuditReport, Vec<u8>), SlotError> {
+    let start_time = Instant::now();
     let mut prover = seed.map(AuditProver::new);
-    let (mut records, mut damaged, mut unfolded) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut key_id, mut key_change_offset) = (None, None);
-    while records.len() + damaged.len() < MAX_AUDIT_ENTRY_COUNT
-        && let Some(entry) = scanner.read_entry(stop_offset)?
-    {
-        match entry {
-            ScanEntry::Damaged(range) => damaged.push(range),
-            ScanEntry::Record(record) => {
-                // One proof cannot cover two tag keys.
-                let identity = record.identity();
-                if *key_id.get_or_insert(identity.key_id) != identity.key_id {
-                    key_change_offset = Some(identity.address.offset);
-                    break;
+    let mut report = AuditReport {
+        end: scanner.position(),
+        records: Vec::new(),
+        damaged: Vec::new(),
+    };
+    while report.end == scanner.position() && report.end < stop_offset {
+        let records = extend_report(&mut report, scanner.read_entries(stop_offset).await?);
+        if let Some(mut current) = prover {
+            let folding = run_blocking(move || {
+                for group in records.chunks(FOLD_RECORD_COUNT) {
+                    fold_records(&mut current, group);
                 }
-                records.push(*record.identity());
-                unfolded.extend(prover.is_some().then_some(record));
-            }
+                current
+            });
+            prover = Some(folding.await);
         }
-        if let Some(prover) = &mut prover
-            && unfolded.len() == FOLD_RECORD_COUNT
-        {
-            fold_records(prover, &unfolded);
-            unfolded.clear();
+        if start_time.elapsed() > MAX_AUDIT_DURATION {
+            break;
         }
     }
-    let proof = prover.map(|mut prover| {
-        fold_records(&mut prover, &unfolded);
-        prover.finish()
-    });
-    let end = key_change_offset.unwrap_or(scanner.position());
-    Ok((
-        AuditReport {
-            end,
-            records,
-            damaged,
-        },
-        proof.unwrap_or_default(),
-    ))
+    let proof = run_blocking(move || prover.map(AuditProver::finish)).await;
+    Ok((report, proof.unwrap_or_default()))
+}
+
+/// Adds the longest prefix of `entries` that fits into `report`, and returns its records.
+fn extend_report(report: &mut AuditReport, entries: Vec<ScanEntry>) -> Vec<Record> {
+    let free_count = MAX_AUDIT_ENTRY_COUNT - report.records.len() - report.damaged.len();
+    let mut records = Vec::new();
+    for entry in entries.into_iter().take(free_count) {
+        match entry {
+            ScanEntry::Damaged(range) => {
+                report.end = range.end;
+                report.damaged.push(range);
+            }
+            ScanEntry::Record(record) => {
+                // One proof cannot cover two tag keys.
+                let identity = *record.identity();
+                if report.records.first().unwrap_or(&identity).key_id != identity.key_id {
+                    break;
+                }
+                report.end += record.length() as u64;
+                report.records.push(identity);
+                records.push(record);
+            }
+        }
+    }
+    records
 }
 
 pub fn fold_records(prover: &mut AuditProver, records: &[Record]) {

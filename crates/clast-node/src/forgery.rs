@@ -7,21 +7,17 @@
 //! | `log_rows` | `true` | Records the events `received_row` and `served_read` |
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use clast_codec::{Profile, Tag, combine_rows, combine_tags, hash_chunk};
 use clast_faults::{get_fault, is_fault_set, record_event};
 use clast_planner::Generation;
-use clast_rpc::Payload;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{ChainError, ChainPlan, ChainReport};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
-use crate::store::header::HEADER_LENGTH;
 use crate::store::{SlotFile, Store};
 
 /// Where a node lies. It answers audits of its slot files honestly.
@@ -175,50 +171,24 @@ pub(crate) fn intercept_report(
     Ok(end.map_or(report, |end| ChainReport { end, ..report }))
 }
 
-pub(crate) fn intercept_read(
-    profile: Profile,
-    file: &File,
-    offset: u64,
-    payload: Payload,
-) -> Payload {
+pub(crate) fn intercept_read(profile: Profile, records: Bytes) -> Bytes {
     if is_fault_set("log_rows") {
-        record_event("served_read", &payload.len());
+        record_event("served_read", &records.len());
     }
-    forge_file_range(Behavior::ForgeReads, profile, file, offset, payload)
+    apply_forgery(Behavior::ForgeReads, profile, records)
 }
 
 /// A source is never traced and computes nothing, so all three ways to forge an output are alike.
-pub(crate) fn intercept_source(
-    profile: Profile,
-    file: &File,
-    offset: u64,
-    payload: Payload,
-) -> Payload {
+pub(crate) fn intercept_source(profile: Profile, records: Bytes) -> Bytes {
     [
         Behavior::ForgeSentOutput,
         Behavior::ForgeComputedOutput,
         Behavior::ForgeUntracedOutput,
     ]
     .into_iter()
-    .fold(payload, |payload, behavior| {
-        forge_file_range(behavior, profile, file, offset, payload)
+    .fold(records, |records, behavior| {
+        apply_forgery(behavior, profile, records)
     })
-}
-
-fn forge_file_range(
-    behavior: Behavior,
-    profile: Profile,
-    file: &File,
-    offset: u64,
-    payload: Payload,
-) -> Payload {
-    inject_fault(behavior, |forgery| {
-        let mut records = vec![0; payload.len()];
-        file.read_exact_at(&mut records, HEADER_LENGTH + offset)
-            .ok()?;
-        forgery.forge_records(profile, &records.into())
-    })
-    .map_or(payload, Payload::from)
 }
 
 pub(crate) fn lose_slots(store: &Store) {

@@ -18,8 +18,8 @@ use crate::chain::{self, TicketLog, TraceTable};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, CountHoleBytes, Deallocate,
-    DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics, ListSlotHeaders, ListSlots,
-    MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode,
+    DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics, IoClass, IoReport, ListSlotHeaders,
+    ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode,
     RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
@@ -76,8 +76,7 @@ impl StorageNode {
 
     /// The restart check (I7): marks slot files that fail `requirements` as lost, then serves.
     pub async fn check_slots(self: &Arc<Self>, requirements: Vec<SlotRequirement>) {
-        let node = Arc::clone(self);
-        run_blocking(move || node.store.check_slots(&requirements)).await;
+        self.store.check_slots(&requirements).await;
         self.has_checked_slots.store(true, Ordering::Release);
     }
 
@@ -96,16 +95,27 @@ impl StorageNode {
                 report,
                 operations,
                 times,
+                disk_queues: node.store.list_queue_counters(),
             }))
         });
         self.register_method(router, async |node, _, request: OpenSlot, _| {
             add_empty_payload(node.open_slot(request).await)
         });
         self.register_method(router, async |node, _, request: Append, records| {
-            add_empty_payload(node.append_records(request, records).await.map(|()| None))
+            let report = node.append_records(request, records).await?;
+            add_empty_payload(Ok(request.class.map(|_| report)))
         });
         self.register_method(router, async |node, _, request: Read, _| {
-            Ok((None, node.read_range(request).await?))
+            match node.read_range(request).await {
+                Ok((bytes, report)) => Ok((request.class.map(|_| report), bytes.into())),
+                // Version 0.2.0 takes an error that it cannot decode for damage.
+                Err(SlotError::Overloaded { .. } | SlotError::DiskStalled)
+                    if request.class.is_none() =>
+                {
+                    Err(SlotError::Timeout)
+                }
+                Err(error) => Err(error),
+            }
         });
         self.register_method(router, async |node, _, _: ListSlots, _| {
             add_empty_payload(node.get_store().map(Store::list_slots))
@@ -116,20 +126,20 @@ impl StorageNode {
         self.register_method(router, async |node, _, request: DeleteSlot, _| {
             let DeleteSlot { slot_file, history } = request;
             node.check_history(history)?;
-            add_empty_payload(run_blocking(move || node.get_store()?.delete_slot(slot_file)).await)
+            add_empty_payload(node.get_store()?.delete_slot(slot_file).await)
         });
         self.register_method(router, async |node, _, request: Audit, _| {
             let (report, proof) = node.audit_span(request).await?;
             Ok((report, proof.into()))
         });
         self.register_method(router, async |node, _, _: ListSlotHeaders, _| {
-            add_empty_payload(run_blocking(move || node.list_slot_headers()).await)
+            add_empty_payload(node.list_slot_headers())
         });
         self.register_method(router, async |node, _, request: SurveySlot, _| {
-            add_empty_payload(run_blocking(move || node.survey_slot(request)).await)
+            add_empty_payload(node.survey_slot(request).await)
         });
         self.register_method(router, async |node, _, request: CountHoleBytes, _| {
-            add_empty_payload(run_blocking(move || node.count_hole_bytes(request)).await)
+            add_empty_payload(node.count_hole_bytes(request).await)
         });
         self.register_chain_methods(router);
         self.register_trace_methods(router);
@@ -149,12 +159,17 @@ impl StorageNode {
             #[cfg(feature = "fault-injection")]
             let records = crate::forgery::intercept_delivery(node.get_profile(), records);
             let slot = node.get_slot(request.slot_file)?;
-            let storing = run_blocking(move || slot.store_delivery(&caller.name, request, records));
+            let storing = slot.run_operation(IoClass::Repair, move |slot| {
+                slot.store_delivery(&caller.name, request, records)
+            });
             add_empty_payload(storing.await)
         });
         self.register_method(router, async |node, _, request: FinishTransfer, _| {
             let slot = node.get_slot(request.slot_file)?;
-            add_empty_payload(run_blocking(move || slot.finish_transfer(request)).await)
+            add_empty_payload(
+                slot.run_operation(IoClass::Repair, move |slot| slot.finish_transfer(request))
+                    .await,
+            )
         });
     }
 
@@ -238,10 +253,11 @@ impl StorageNode {
             0 => self.get_store()?.get_or_insert_slot(request.slot_file),
             _ => self.get_slot(request.slot_file)?,
         };
-        run_blocking(move || slot.open_write_epoch(request.write_epoch, request.length)).await
+        slot.open_write_epoch(request.write_epoch, request.length)
+            .await
     }
 
-    async fn append_records(&self, request: Append, records: Bytes) -> Result<(), SlotError> {
+    async fn append_records(&self, request: Append, records: Bytes) -> Result<IoReport, SlotError> {
         let slot = self.get_slot(request.slot_file)?;
         RecordValidator::for_append(self.get_profile(), &request)
             .verify_records(records.clone(), request.offset)?;
@@ -252,35 +268,31 @@ impl StorageNode {
     pub(crate) async fn deallocate_ranges(&self, request: Deallocate) -> Result<(), SlotError> {
         self.check_history(request.history)?;
         let slot = self.get_slot(request.slot_file)?;
-        run_blocking(move || slot.deallocate_ranges(&request)).await
+        slot.run_operation(IoClass::Append, move |slot| {
+            slot.deallocate_ranges(&request)
+        })
+        .await
     }
 
-    /// Makes no system call when the descriptor is cached. The transport sends the range from the
-    /// page cache, or reads it on a blocking thread.
-    async fn read_range(&self, request: Read) -> Result<Payload, SlotError> {
+    async fn read_range(&self, request: Read) -> Result<(Bytes, IoReport), SlotError> {
         let Read {
             slot_file,
             offset,
             length,
-            ..
+            class,
         } = request;
         if length > MAX_READ_LENGTH {
             let message = format!("read length {length} exceeds {MAX_READ_LENGTH}");
             return Err(SlotError::InvalidRequest { message });
         }
         let slot = self.get_slot(slot_file)?;
-        let file = match slot.get_cached_file() {
-            Some(file) => file,
-            None => {
-                let slot = Arc::clone(&slot);
-                run_blocking(move || slot.open_file()).await?
-            }
-        };
-        let payload = slot.build_range_payload(&file, offset..offset.saturating_add(length))?;
+        let class = class.unwrap_or(IoClass::ClientRead);
+        let (bytes, report) = slot
+            .read_range(class, offset..offset.saturating_add(length))
+            .await?;
         #[cfg(feature = "fault-injection")]
-        let payload =
-            crate::forgery::intercept_read(self.get_profile(), file.as_reader(), offset, payload);
-        Ok(payload)
+        let bytes = crate::forgery::intercept_read(self.get_profile(), bytes);
+        Ok((bytes, report))
     }
 
     async fn audit_span(&self, request: Audit) -> Result<(AuditReport, Vec<u8>), SlotError> {
@@ -290,21 +302,16 @@ impl StorageNode {
             span,
             seed,
             omits_proof,
-            ..
+            class,
         } = request;
         let slot = self.get_slot(slot_file)?;
         let validator =
             RecordValidator::for_span(self.get_profile(), slot_file.volume, &row, &span);
-        run_blocking(move || {
-            let file = slot.reopen_file()?;
-            let scanner = RecordScanner::new(slot, file, validator, span.range.clone());
-            audit::build_proof(
-                scanner,
-                span.get_stop_offset(),
-                (!omits_proof).then_some(&seed),
-            )
-        })
-        .await
+        let class = class.unwrap_or(IoClass::Repair);
+        slot.run_operation(class, SlotFile::reopen_file).await?;
+        let scanner = RecordScanner::new(slot, class, validator, span.range.clone());
+        let seed = (!omits_proof).then_some(&seed);
+        audit::build_proof(scanner, span.get_stop_offset(), seed).await
     }
 
     async fn begin_transfer(&self, request: BeginTransfer) -> Result<(), SlotError> {
@@ -313,7 +320,10 @@ impl StorageNode {
         let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
         #[cfg(feature = "fault-injection")]
         crate::forgery::intercept_transfer(&slot).await;
-        run_blocking(move || slot.begin_transfer(request, validator)).await
+        slot.run_operation(IoClass::Repair, move |slot| {
+            slot.begin_transfer(request, validator)
+        })
+        .await
     }
 }
 

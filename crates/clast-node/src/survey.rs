@@ -2,14 +2,14 @@
 
 use crate::StorageNode;
 use crate::protocol::{
-    CountHoleBytes, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
+    CountHoleBytes, IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
 };
-use crate::record::get_record_length;
-use crate::store::{RecordScanner, ScanEntry};
+use crate::record::{Record, get_record_length};
+use crate::store::{RecordScanner, ScanEntry, SlotFile};
 use crate::validator::RecordValidator;
 
 impl StorageNode {
-    /// Implements [`crate::protocol::ListSlotHeaders`]. Blocks.
+    /// Implements [`crate::protocol::ListSlotHeaders`].
     pub(crate) fn list_slot_headers(&self) -> Result<Vec<SlotHeader>, SlotError> {
         let summaries = self.get_store()?.list_slots().into_iter();
         let slots = summaries.filter_map(|summary| self.get_slot(summary.slot_file).ok());
@@ -21,13 +21,15 @@ impl StorageNode {
         Ok(headers.collect())
     }
 
-    /// Implements [`CountHoleBytes`]. Blocks.
-    pub(crate) fn count_hole_bytes(&self, request: CountHoleBytes) -> Result<u64, SlotError> {
-        self.get_slot(request.slot_file)?.count_hole_bytes()
+    /// Implements [`CountHoleBytes`].
+    pub(crate) async fn count_hole_bytes(&self, request: CountHoleBytes) -> Result<u64, SlotError> {
+        let slot = self.get_slot(request.slot_file)?;
+        slot.run_operation(IoClass::Repair, SlotFile::count_hole_bytes)
+            .await
     }
 
-    /// Implements [`SurveySlot`]. Blocks.
-    pub(crate) fn survey_slot(&self, request: SurveySlot) -> Result<SlotSurvey, SlotError> {
+    /// Implements [`SurveySlot`].
+    pub(crate) async fn survey_slot(&self, request: SurveySlot) -> Result<SlotSurvey, SlotError> {
         let (profile, slot) = (self.get_profile(), self.get_slot(request.slot_file)?);
         let stop_offset = request.offset.saturating_add(SURVEY_WINDOW_LENGTH);
         let max_record_length = get_record_length(&profile, profile.chunk_size()) as u64;
@@ -36,30 +38,37 @@ impl StorageNode {
                 .length()
                 .min(stop_offset.saturating_add(max_record_length));
         let validator = RecordValidator::for_survey(profile, request.slot_file.volume);
-        let file = slot.reopen_file()?;
-        let mut scanner = RecordScanner::new(slot, file, validator, range);
+        slot.run_operation(IoClass::Repair, SlotFile::reopen_file)
+            .await?;
+        let mut scanner = RecordScanner::new(slot, IoClass::Repair, validator, range);
         let mut survey = SlotSurvey {
             end: stop_offset,
             ..SlotSurvey::default()
         };
-        while let Some(entry) = scanner.read_entry(stop_offset)? {
-            let ScanEntry::Record(record) = entry else {
-                continue;
-            };
-            let (address, end) = (record.identity().address, scanner.position());
-            survey.end = survey.end.max(end);
-            if survey.row.is_empty() {
-                survey.row = record.coefficients().to_vec();
-            }
-            match survey.runs.last_mut() {
-                Some((epoch, run))
-                    if (*epoch, run.end) == (address.write_epoch, address.offset) =>
-                {
-                    run.end = end
+        while let entries = scanner.read_entries(stop_offset).await?
+            && !entries.is_empty()
+        {
+            for entry in entries {
+                if let ScanEntry::Record(record) = entry {
+                    add_record(&mut survey, &record);
                 }
-                _ => survey.runs.push((address.write_epoch, address.offset..end)),
             }
         }
         Ok(survey)
+    }
+}
+
+fn add_record(survey: &mut SlotSurvey, record: &Record) {
+    let address = record.identity().address;
+    let end = address.offset + record.length() as u64;
+    survey.end = survey.end.max(end);
+    if survey.row.is_empty() {
+        survey.row = record.coefficients().to_vec();
+    }
+    match survey.runs.last_mut() {
+        Some((epoch, run)) if (*epoch, run.end) == (address.write_epoch, address.offset) => {
+            run.end = end
+        }
+        _ => survey.runs.push((address.write_epoch, address.offset..end)),
     }
 }

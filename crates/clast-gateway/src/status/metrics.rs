@@ -4,7 +4,8 @@ use std::fmt;
 use std::time::Duration;
 
 use clast_node::protocol::{
-    DirectoryReport, GetMetrics, NodeMetrics, NodeReport, NodeTimes, OperationCounters,
+    ClassCounters, DirectoryReport, GetMetrics, NodeMetrics, NodeReport, NodeTimes,
+    OperationCounters,
 };
 use clast_planner::{Membership, Timestamp};
 use clast_rpc::Payload;
@@ -109,6 +110,17 @@ const OPERATION_METRICS: &[Definition<OperationCounters>] = &[
     Definition("sent_bytes", Counter, "Payload bytes of responses", |counters| counters.sent_bytes as f64),
 ];
 
+#[rustfmt::skip]
+const QUEUE_METRICS: &[Definition<ClassCounters>] = &[
+    Definition("queue_requests", Counter, "Requests that a disk served", |counters| counters.request_count as f64),
+    Definition("queue_operations", Counter, "Disk operations, each for one or more merged requests", |counters| counters.operation_count as f64),
+    Definition("queue_refusals", Counter, "Requests refused because the disk was overloaded", |counters| counters.refused_count as f64),
+    Definition("queue_cancellations", Counter, "Requests withdrawn before they touched the disk", |counters| counters.cancelled_count as f64),
+    Definition("queue_length", Gauge, "Requests that wait for the disk", |counters| counters.queued_count as f64),
+    Definition("queue_disk_seconds", Counter, "Disk time of the operations", |counters| counters.disk_seconds),
+    Definition("queue_wait_seconds", Counter, "Time for which served requests waited", |counters| counters.queue_seconds),
+];
+
 impl Gateway {
     /// Returns the metrics of this gateway and of the cluster in the OpenMetrics text format.
     pub async fn encode_metrics(&self) -> String {
@@ -204,6 +216,16 @@ impl Collector for NodeResponses {
             .clone()
             .filter_map(|(labels, node)| Some((labels, node.times.as_ref()?)));
         encode_families(&mut encoder, TIME_METRICS, times)?;
+        let mut queues = Vec::new();
+        for (labels, node) in nodes.clone() {
+            for (index, classes) in node.disk_queues.iter().enumerate() {
+                for (class, counters) in classes {
+                    let queue_labels = [("disk", index.to_string()), ("class", class.to_string())];
+                    queues.push(([&labels[..], &queue_labels].concat(), counters));
+                }
+            }
+        }
+        encode_families(&mut encoder, QUEUE_METRICS, queues)?;
         let operations = nodes.flat_map(|(labels, node)| {
             node.operations.iter().map(move |(operation, counters)| {
                 (add_label(&labels, "operation", operation), counters)

@@ -14,10 +14,10 @@ use tokio::sync::SemaphorePermit;
 use super::tickets::{VerifiedTicket, refuse_request};
 use super::trace::Trace;
 use crate::protocol::{
-    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
+    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, IoClass, Recode, RepairTraffic,
+    SlotError,
 };
 use crate::record::{Record, parse_records, recode_records};
-use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::store::{RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;
@@ -106,30 +106,33 @@ impl Hop {
             .map_err(refuse_request)
     }
 
-    /// Opens `range` of this hop's slot file. Blocks.
+    /// Opens `range` of this hop's slot file.
     pub fn open_scanner(&self, range: Range<u64>) -> Result<RecordScanner, ChainError> {
         let entry = self.get_entry();
         let to_error = |error| self.wrap_error(error);
         let slot = self.node.get_slot(entry.slot_file).map_err(to_error)?;
-        let file = slot.open_file().map_err(to_error)?;
         let validator = self.create_validator(&entry.row);
-        Ok(RecordScanner::new(slot, file, validator, range))
+        Ok(RecordScanner::new(slot, IoClass::Repair, validator, range))
     }
 
-    /// Reads the stored records that start before `stop_offset`. Blocks.
-    pub fn read_records(
+    /// Reads the stored records that start before `stop_offset`.
+    pub async fn read_records(
         &self,
         scanner: &mut RecordScanner,
         stop_offset: u64,
     ) -> Result<Vec<Record>, ChainError> {
         let mut records = Vec::new();
         let to_error = |error| self.wrap_error(error);
-        while let Some(entry) = scanner.read_entry(stop_offset).map_err(to_error)? {
-            match entry {
-                ScanEntry::Record(record) => records.push(record),
-                ScanEntry::Damaged(range) => {
-                    let hop = self.ticket.index;
-                    return Err(ChainError::HopDamaged { hop, range });
+        while let entries = scanner.read_entries(stop_offset).await.map_err(to_error)?
+            && !entries.is_empty()
+        {
+            for entry in entries {
+                match entry {
+                    ScanEntry::Record(record) => records.push(record),
+                    ScanEntry::Damaged(range) => {
+                        let hop = self.ticket.index;
+                        return Err(ChainError::HopDamaged { hop, range });
+                    }
                 }
             }
         }
@@ -138,25 +141,18 @@ impl Hop {
 
     /// Returns a source's output: `range` of its slot file, which only the receiver verifies.
     pub async fn share_stored_range(&self, range: Range<u64>) -> Result<Payload, ChainError> {
-        let (node, slot_file) = (Arc::clone(&self.node), self.get_entry().slot_file);
-        let reading = run_blocking(move || {
-            let slot = node.get_slot(slot_file)?;
-            let file = slot.open_file()?;
-            let payload = match slot.read_uncached(range.start, (range.end - range.start) as usize)
-            {
-                Some(bytes) => bytes.into(),
-                None => slot.build_range_payload(&file, range.clone())?,
-            };
-            #[cfg(feature = "fault-injection")]
-            let payload = crate::forgery::intercept_source(
-                node.get_profile(),
-                file.as_reader(),
-                range.start,
-                payload,
-            );
-            Ok(payload)
-        });
-        reading.await.map_err(|error| self.wrap_error(error))
+        let to_error = |error| self.wrap_error(error);
+        let slot = self
+            .node
+            .get_slot(self.get_entry().slot_file)
+            .map_err(to_error)?;
+        let (records, _) = slot
+            .read_range(IoClass::Repair, range)
+            .await
+            .map_err(to_error)?;
+        #[cfg(feature = "fault-injection")]
+        let records = crate::forgery::intercept_source(self.node.get_profile(), records);
+        Ok(records.into())
     }
 
     /// Requests `range` from the previous hop that combines, and then from the sources, whose

@@ -76,10 +76,8 @@ async fn recode_range(
     hop: &Arc<Hop>,
     range: Range<u64>,
 ) -> Result<(RepairTraffic, Payload), ChainError> {
-    let reading = run_blocking({
-        let (hop, range) = (Arc::clone(hop), range.clone());
-        move || hop.read_records(&mut hop.open_scanner(range.clone())?, range.end)
-    });
+    let mut scanner = hop.open_scanner(range.clone())?;
+    let reading = hop.read_records(&mut scanner, range.end);
     let (records, inputs) = match hop.plan().trace {
         // Forwarding a range that is not on record boundaries would make an honest hop fail too.
         Some(_) => (reading.await?, hop.fetch_inputs(range).await?),
@@ -98,15 +96,12 @@ pub async fn drive_chain(
     let plan = hop.plan();
     plan.check_target_rows()?;
     hop.claim_range(plan.span.range.clone())?;
-    let scanner = run_blocking({
-        let hop = Arc::clone(&hop);
-        move || hop.open_scanner(hop.plan().span.range.clone())
-    });
+    let scanner = hop.open_scanner(plan.span.range.clone())?;
     let empty_report = ChainReport {
         end: plan.span.range.start,
         traffic: RepairTraffic::default(),
     };
-    let report = read_batches(&hop, scanner.await?)
+    let report = read_batches(&hop, scanner)
         .map_ok(|batch| complete_batch(&hop, batch))
         // In order, which bounds the deliveries that a newcomer defers.
         .try_buffered(MAX_CONCURRENT_BATCH_COUNT)
@@ -141,13 +136,9 @@ fn read_batches(
         if start >= stop_offset || (start > plan.span.range.start && Instant::now() > deadline) {
             return Ok(None);
         }
-        let hop = Arc::clone(hop);
-        run_blocking(move || {
-            let records = hop.read_records(&mut scanner, stop_offset)?;
-            let range = start..scanner.position();
-            Ok(Some((Batch { range, records }, scanner)))
-        })
-        .await
+        let records = hop.read_records(&mut scanner, stop_offset).await?;
+        let range = start..scanner.position();
+        Ok(Some((Batch { range, records }, scanner)))
     })
 }
 

@@ -40,9 +40,9 @@ impl fmt::Display for IoClass {
 /// The time that one request spent at its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IoReport {
-    /// From the arrival of the request until its disk operation started.
+    /// The time for which it waited for other operations, in the node and in the device.
     pub queue_delay: Duration,
-    /// The duration of that operation.
+    /// The disk time of its own operation.
     pub service_time: Duration,
 }
 
@@ -56,4 +56,20 @@ pub struct DiskHealth {
     pub service_time: Duration,
     /// The mean time for which recent client reads and appends were queued.
     pub queue_delay: Duration,
+}
+
+/// Totals of one [`IoClass`] since this boot.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ClassCounters {
+    /// Requests that were served. Merged reads share one operation.
+    pub request_count: u64,
+    pub operation_count: u64,
+    /// Requests that got [`SlotError::Overloaded`](super::SlotError::Overloaded).
+    pub refused_count: u64,
+    /// Requests that were withdrawn before they touched the disk.
+    pub cancelled_count: u64,
+    /// Requests that are waiting now.
+    pub queued_count: u64,
+    pub disk_seconds: f64,
+    pub queue_seconds: f64,
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeReport, SlotError};
+use super::{ClassCounters, IoClass, NodeReport, SlotError};
 
 /// Asks for a node's counters. Answered before the node is ready too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct NodeMetrics {
     /// Absent in the answer of a 0.1.0 node.
     #[serde(default)]
     pub times: Option<NodeTimes>,
+    /// One entry for each data directory. Absent in the answer of a 0.2.0 node.
+    #[serde(default)]
+    pub disk_queues: Vec<BTreeMap<IoClass, ClassCounters>>,
 }
 
 /// The times that decide whether a node's certificate and the gateways' tickets are accepted.

@@ -241,7 +241,7 @@ pub struct AuditReport {
     pub end: u64,
     /// The folded records, in order.
     pub records: Vec<ChunkIdentity>,
-    /// Ranges in which no valid record starts. One that reaches [`MAX_DAMAGE_SEARCH_LENGTH`] may end
-    /// inside a damaged record, and the next audit continues from there.
+    /// Ranges in which no valid record starts. One that reaches [`MAX_DAMAGE_SEARCH_LENGTH`], or
+    /// takes long to read, may end inside a damaged record. The next audit continues from there.
     pub damaged: Vec<Range<u64>>,
 }

@@ -1,20 +1,21 @@
 //! Write-epoch fencing (I9) and appends with group fsync.
 //!
 //! Appends arrive in any order but are written in offset order. A slot file therefore has no
-//! holes, and its length alone tells the restart check how much it holds. One blocking task per
-//! busy slot writes everything that is contiguous and syncs once; what arrives during that sync
-//! is the next group.
+//! holes, and its length alone tells the restart check how much it holds. One disk operation writes
+//! everything that is contiguous when it starts, and syncs once. The longer a busy disk makes it
+//! wait, the more appends share its seek and its sync.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_planner::WriteEpoch;
 use tokio::sync::oneshot;
 
 use super::header::HEADER_LENGTH;
+use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
-use crate::protocol::SlotError;
+use crate::protocol::{IoClass, IoReport, SlotError};
 
 /// Bounds how long a payload stays in memory when an earlier append never arrives.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,11 +24,12 @@ struct PendingAppend {
     write_epoch: WriteEpoch,
     offset: u64,
     records: Bytes,
-    reply: oneshot::Sender<Result<(), SlotError>>,
+    /// Receives the duration of the write and the sync.
+    reply: oneshot::Sender<Result<Duration, SlotError>>,
 }
 
 impl PendingAppend {
-    fn send_reply(self, result: Result<(), SlotError>) {
+    fn send_reply(self, result: Result<Duration, SlotError>) {
         // The receiver is gone if the append has timed out.
         self.reply.send(result).ok();
     }
@@ -60,12 +62,20 @@ impl Writer {
 }
 
 impl SlotFile {
-    /// Implements [`crate::protocol::OpenSlot`]. Blocks.
-    pub fn open_write_epoch(
+    /// Implements [`crate::protocol::OpenSlot`].
+    pub async fn open_write_epoch(
         self: &Arc<Self>,
         write_epoch: WriteEpoch,
         length: u64,
     ) -> Result<(), SlotError> {
+        self.run_operation(None, move |slot| slot.enable_appends(write_epoch, length))
+            .await?;
+        // Fails the queued appends of older write epochs.
+        self.update_queue(None);
+        Ok(())
+    }
+
+    fn enable_appends(&self, write_epoch: WriteEpoch, length: u64) -> Result<(), SlotError> {
         let mut writer = self.lock_writer()?;
         writer.check_not_stale(write_epoch)?;
         match writer.mode {
@@ -79,9 +89,6 @@ impl SlotFile {
             _ => self.start_write_epoch(&mut writer, write_epoch, length)?,
         }
         writer.mode = WriteMode::Appending;
-        drop(writer);
-        // Fails the queued appends of older write epochs.
-        self.update_queue(None);
         Ok(())
     }
 
@@ -101,8 +108,7 @@ impl SlotFile {
                 length: file_length,
             });
         }
-        let mode = WriteMode::Closed;
-        *writer = Writer { write_epoch, mode };
+        self.reset_writer(writer, write_epoch);
         self.publish_length(length);
         file.set_length(HEADER_LENGTH + length)
             .and_then(|()| file.write_all_at(&self.build_header(write_epoch), 0))
@@ -116,7 +122,8 @@ impl SlotFile {
         write_epoch: WriteEpoch,
         offset: u64,
         records: Bytes,
-    ) -> Result<(), SlotError> {
+    ) -> Result<IoReport, SlotError> {
+        let arrival_time = Instant::now();
         let (reply, receiver) = oneshot::channel();
         self.update_queue(Some(PendingAppend {
             write_epoch,
@@ -124,12 +131,17 @@ impl SlotFile {
             records,
             reply,
         }));
-        let outcome = tokio::time::timeout(APPEND_TIMEOUT, receiver).await;
-        let Ok(Ok(result)) = outcome else {
-            self.update_queue(None);
-            return Err(SlotError::Timeout);
+        let error = tokio::select! {
+            biased;
+            Ok(result) = receiver => return result.map(|service_time| IoReport {
+                queue_delay: arrival_time.elapsed().saturating_sub(service_time),
+                service_time,
+            }),
+            () = self.queue().wait_until_stalled() => SlotError::DiskStalled,
+            () = tokio::time::sleep(APPEND_TIMEOUT) => SlotError::Timeout,
         };
-        result
+        self.update_queue(None);
+        Err(error)
     }
 
     /// Queues `append`, and has the flush task examine the queue again.
@@ -140,21 +152,33 @@ impl SlotFile {
         if !queue.is_flushing && !queue.pending.is_empty() {
             queue.is_flushing = true;
             drop(queue);
-            let slot = Arc::clone(self);
-            tokio::task::spawn_blocking(move || slot.flush_queue());
+            tokio::spawn(Arc::clone(self).flush_queue());
         }
     }
 
-    fn flush_queue(&self) {
-        let mut queue = self.append_queue.lock();
-        while std::mem::take(&mut queue.has_changed) {
-            let appends = std::mem::take(&mut queue.pending);
-            drop(queue);
-            let deferred = self.flush_group(appends);
-            queue = self.append_queue.lock();
-            queue.pending.extend(deferred);
+    async fn flush_queue(self: Arc<Self>) {
+        loop {
+            let flushing = self.run_operation(IoClass::Append, |slot| {
+                let mut queue = slot.append_queue.lock();
+                queue.has_changed = false;
+                let appends = std::mem::take(&mut queue.pending);
+                drop(queue);
+                let deferred = slot.flush_group(appends);
+                slot.append_queue.lock().pending.extend(deferred);
+                Ok(())
+            });
+            let result = flushing.await;
+            let mut queue = self.append_queue.lock();
+            if let Err(error) = result {
+                for append in queue.pending.drain(..) {
+                    append.send_reply(Err(error.clone()));
+                }
+            }
+            if !queue.has_changed || queue.pending.is_empty() {
+                queue.is_flushing = false;
+                return;
+            }
         }
-        queue.is_flushing = false;
     }
 
     /// Answers the appends that are invalid or have no gap before them, and returns the others.
@@ -169,13 +193,18 @@ impl SlotFile {
             match writer.and_then(|writer| writer.check_appendable(append.write_epoch)) {
                 Err(error) => append.send_reply(Err(error)),
                 Ok(()) if append.offset > end => deferred.push(append),
+                Ok(()) if end - self.length() >= MAX_OPERATION_LENGTH => {
+                    self.append_queue.lock().has_changed = true;
+                    deferred.push(append);
+                }
                 Ok(()) => {
                     end = end.max(append.offset + append.records.len() as u64);
                     group.push(append);
                 }
             }
         }
-        let result = self.write_group(&group, end);
+        let start_time = Instant::now();
+        let result = self.write_group(&group, end).map(|()| start_time.elapsed());
         if let (Err(_), Ok(writer)) = (&result, &mut writer) {
             writer.mode = WriteMode::Closed;
             group.append(&mut deferred);
@@ -183,6 +212,7 @@ impl SlotFile {
         for append in group {
             append.send_reply(result.clone());
         }
+        deferred.retain(|append| !append.reply.is_closed());
         deferred
     }
 

@@ -8,6 +8,7 @@ impl SlotFile {
     /// Implements [`Deallocate`]. Not synced, because a node repeats it after a restart. Blocks.
     pub fn deallocate_ranges(&self, request: &Deallocate) -> Result<(), SlotError> {
         for range in request.ranges.iter() {
+            self.queue().record_progress();
             let writer = self.lock_writer()?;
             writer.check_not_stale(request.write_epoch)?;
             // A failure leaves every unreleased record intact, so it does not lose the slot.

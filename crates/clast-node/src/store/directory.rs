@@ -4,19 +4,18 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use clast_planner::SlotFileId;
 use clast_planner::placement::compute_reserve_bytes;
 use clast_rpc::{Activation, Bundle, FormatVersion};
-use parking_lot::Mutex;
 
 use super::DirectoryError;
-use super::disk::{self, FaultKind};
+use super::disk;
 use super::header::{format_file_name, parse_file_name};
+use super::queue::DiskQueue;
 use super::stamp::StampFile;
 
-const WRITE_CHECK_FILE_NAME: &str = "write-check";
 const VOLUME_DIRECTORY_NAME: &str = "volumes";
 
 pub struct DataDirectory {
@@ -30,8 +29,7 @@ pub struct DataDirectory {
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
     metadata_reserve: AtomicU64,
-    failed: AtomicBool,
-    write_check: Mutex<()>,
+    queue: DiskQueue,
 }
 
 impl DataDirectory {
@@ -49,6 +47,7 @@ impl DataDirectory {
         }
         let directory = Self {
             stamp: StampFile::open(&path, bundle)?,
+            queue: DiskQueue::new(&path),
             path,
             volume_path,
             device: handle.metadata().map_err(&to_error)?.dev(),
@@ -56,8 +55,6 @@ impl DataDirectory {
             capacity_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
             metadata_reserve: AtomicU64::new(0),
-            failed: AtomicBool::new(false),
-            write_check: Mutex::new(()),
         };
         directory.measure_space().map_err(&to_error)?;
         Ok(directory)
@@ -101,7 +98,11 @@ impl DataDirectory {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.failed.load(Ordering::Relaxed)
+        self.queue.is_failed()
+    }
+
+    pub fn queue(&self) -> &DiskQueue {
+        &self.queue
     }
 
     pub fn get_slot_path(&self, id: SlotFileId) -> PathBuf {
@@ -128,22 +129,16 @@ impl DataDirectory {
     /// Updates the free space, and fails the directory if it was unmounted or emptied. Blocks.
     pub fn refresh_status(&self) {
         let stamp = fs::metadata(self.stamp.path());
-        self.record_check(stamp.and_then(|_| self.measure_space()));
+        self.queue
+            .record_check(stamp.and_then(|_| self.measure_space()));
     }
 
     /// Closes the directory to programs that do not support `version`. Blocks.
     pub fn store_activation(&self, version: FormatVersion, activation: &Activation) {
         // An unmounted disk must not leave a stamp in its mount point.
         let stamp = fs::metadata(self.stamp.path());
-        self.record_check(stamp.and_then(|_| self.stamp.store_activation(version, activation)));
-    }
-
-    /// Fails the directory unless a synced write works, which tells one bad file from a bad
-    /// device. Blocks.
-    pub fn check_writable(&self) {
-        let _guard = self.write_check.lock();
-        let path = self.volume_path.join(WRITE_CHECK_FILE_NAME);
-        self.record_check(disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)));
+        self.queue
+            .record_check(stamp.and_then(|_| self.stamp.store_activation(version, activation)));
     }
 
     fn measure_space(&self) -> io::Result<()> {
@@ -153,16 +148,6 @@ impl DataDirectory {
         self.free_bytes
             .store(status.f_bavail * status.f_frsize, Ordering::Relaxed);
         Ok(())
-    }
-
-    fn record_check(&self, result: io::Result<()>) {
-        if let Err(error) = result
-            && disk::classify_error(&error) == FaultKind::Failure
-            && !self.failed.swap(true, Ordering::Relaxed)
-        {
-            tracing::error!(path = %self.path.display(), %error,
-                "data directory failed; its slots are lost, and it is unused until a restart");
-        }
     }
 }
 
@@ -189,7 +174,7 @@ mod tests {
         let error = directory
             .check_space(directory.capacity_bytes())
             .unwrap_err();
-        assert_eq!(disk::classify_error(&error), FaultKind::Full);
+        assert_eq!(disk::classify_error(&error), disk::FaultKind::Full);
 
         directory.capacity_bytes.store(1 << 40, Ordering::Relaxed);
         directory.free_bytes.store(600 << 20, Ordering::Relaxed);

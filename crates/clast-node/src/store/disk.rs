@@ -5,44 +5,49 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use rustix::fs::OFlags;
+
+use super::queue::DiskQueue;
 
 /// Marks a file that [`create_file`] has not finished.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// A shared descriptor, open for reading and writing.
 #[derive(Clone)]
-pub struct DiskFile(Arc<File>);
+pub struct DiskFile(Arc<Descriptor>);
 
-/// A [`DiskFile`] that may have been closed.
-#[derive(Default)]
-pub struct WeakDiskFile(Weak<File>);
+/// Closing a file can block, so it is left to the file's own disk, whichever thread drops it.
+struct Descriptor {
+    /// `None` only during the drop.
+    file: Option<File>,
+    queue: DiskQueue,
+}
 
-impl WeakDiskFile {
-    pub fn upgrade(&self) -> Option<DiskFile> {
-        self.0.upgrade().map(DiskFile)
+impl Drop for Descriptor {
+    fn drop(&mut self) {
+        let file = self.file.take();
+        self.queue.spawn_control(move || drop(file));
     }
 }
 
 impl DiskFile {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, queue: &DiskQueue) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
-        Ok(Self(Arc::new(file)))
-    }
-
-    pub fn downgrade(&self) -> WeakDiskFile {
-        WeakDiskFile(Arc::downgrade(&self.0))
+        Ok(Self(Arc::new(Descriptor {
+            file: Some(file),
+            queue: queue.clone(),
+        })))
     }
 
     /// Returns the descriptor, to be used for reading only.
-    pub fn as_reader(&self) -> &Arc<File> {
-        &self.0
+    pub fn as_reader(&self) -> &File {
+        self.0.file.as_ref().expect("file is open until the drop")
     }
 
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.as_reader().write_all_at(bytes, offset)
     }
 
     /// Writes the concatenated `buffers` at `offset`.
@@ -55,7 +60,7 @@ impl DiskFile {
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.as_reader().set_len(length)
     }
 
     /// Replaces `length` bytes at `offset` with a hole.
@@ -67,7 +72,7 @@ impl DiskFile {
 
     /// Returns the first offset at or after `offset` that is not in a hole, if there is one.
     pub fn find_data(&self, offset: u64) -> io::Result<Option<u64>> {
-        match rustix::fs::seek(&self.0, rustix::fs::SeekFrom::Data(offset)) {
+        match rustix::fs::seek(self.as_reader(), rustix::fs::SeekFrom::Data(offset)) {
             Err(rustix::io::Errno::NXIO) => Ok(None),
             result => Ok(Some(result?)),
         }
@@ -77,15 +82,20 @@ impl DiskFile {
         use rustix::fs::{SeekFrom, seek};
         let (mut offset, mut data_bytes) = (0, 0);
         while let Some(start) = self.find_data(offset)? {
-            offset = seek(&self.0, SeekFrom::Hole(start))?;
+            offset = seek(self.as_reader(), SeekFrom::Hole(start))?;
             data_bytes += offset - start;
+            self.0.queue.record_progress();
         }
-        Ok(self.0.metadata()?.len().saturating_sub(data_bytes))
+        Ok(self
+            .as_reader()
+            .metadata()?
+            .len()
+            .saturating_sub(data_bytes))
     }
 
     /// Makes the content and the length durable.
     pub fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.as_reader().sync_data()
     }
 }
 
@@ -113,7 +123,7 @@ pub fn write_direct(path: &Path, buffers: &[&[u8]], offset: u64) -> io::Result<(
 /// Durably creates or replaces a file. After a crash it is either complete or unchanged.
 pub fn create_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
-    let file = DiskFile(Arc::new(File::create(&temporary_path)?));
+    let file = File::create(&temporary_path)?;
     file.write_all_at(content, 0)?;
     file.sync_data()?;
     fs::rename(&temporary_path, path)?;
@@ -153,6 +163,16 @@ pub enum FaultKind {
     Transient,
     /// Stored data may be gone.
     Failure,
+}
+
+/// Returns whether a read failed because of the sectors that it covers, or their checksum.
+pub fn is_media_error(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    // Direct I/O reports a medium error as ENODATA and an integrity error as EILSEQ.
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ)
+    )
 }
 
 pub fn classify_error(error: &io::Error) -> FaultKind {

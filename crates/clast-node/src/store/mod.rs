@@ -1,7 +1,7 @@
 //! The slot files of one node, over all its data directories.
 //!
 //! Memory holds one small entry per slot file and nothing per record. Methods documented with
-//! "Blocks" must run on a blocking thread.
+//! "Blocks" must run in the queue of the directory that they touch.
 
 mod append;
 mod deallocation;
@@ -9,6 +9,8 @@ mod directory;
 pub(crate) mod disk;
 mod error;
 pub mod header;
+mod queue;
+mod read;
 mod scanner;
 mod slot_file;
 mod stamp;
@@ -32,7 +34,7 @@ pub use self::error::DirectoryError;
 pub use self::scanner::{RecordScanner, ScanEntry};
 use self::slot_file::SlotContext;
 pub use self::slot_file::SlotFile;
-use crate::protocol::{SlotError, SlotSummary};
+use crate::protocol::{ClassCounters, DiskState, IoClass, SlotError, SlotSummary};
 use crate::run_blocking;
 
 const MAX_CACHED_DESCRIPTOR_COUNT: u64 = 16_384;
@@ -123,8 +125,8 @@ impl Store {
     }
 
     /// The restart check (I7): marks each file that is missing, short or from an older write epoch
-    /// as lost. A longer file is left alone, because no address refers to its tail. Blocks.
-    pub fn check_slots(&self, requirements: &[SlotRequirement]) {
+    /// as lost. A longer file is left alone, because no address refers to its tail.
+    pub async fn check_slots(&self, requirements: &[SlotRequirement]) {
         for required in requirements {
             if required.length == 0 {
                 continue;
@@ -136,10 +138,16 @@ impl Store {
                     "found {length} bytes and write epoch {write_epoch}, expected {} and {}",
                     required.length, required.write_epoch
                 ));
-            } else if length < required.committed_length
-                && let Err(error) = slot.restore_released_tail(required.committed_length)
-            {
-                slot.mark_lost(&error);
+            } else if length < required.committed_length {
+                let length = required.committed_length;
+                match slot
+                    .run_operation(None, move |slot| slot.restore_released_tail(length))
+                    .await
+                {
+                    // Every record is there, so a stall must not lose the slot.
+                    Ok(()) | Err(SlotError::DiskStalled) => {}
+                    Err(error) => slot.mark_lost(&error),
+                }
             }
         }
     }
@@ -161,12 +169,15 @@ impl Store {
         Arc::clone(slot)
     }
 
-    /// Deletes a slot file, if it exists. Blocks.
-    pub fn delete_slot(&self, id: SlotFileId) -> Result<(), SlotError> {
+    /// Deletes a slot file, if it exists.
+    pub async fn delete_slot(&self, id: SlotFileId) -> Result<(), SlotError> {
         let Some(slot) = self.slots.read().get(&id).cloned() else {
             return Ok(());
         };
-        slot.delete_file()?;
+        let deleted = Arc::clone(&slot);
+        slot.queue()
+            .run_control(move || deleted.delete_file())
+            .await??;
         let mut slots = self.slots.write();
         if slots
             .get(&id)
@@ -192,10 +203,20 @@ impl Store {
         lost_slots.map(|slot| slot.id()).collect()
     }
 
-    /// Returns the latest recovery epoch that a slot file shows, lost ones included. Blocks.
+    /// Returns the latest recovery epoch that a slot file shows, lost ones included.
     pub fn find_latest_recovery_epoch(&self) -> Option<u32> {
         let get_epoch = |slot: &Arc<SlotFile>| slot.id().get_recovery_epoch(slot.get_write_epoch());
         self.slots.read().values().map(get_epoch).max()
+    }
+
+    /// Returns the counters of each directory's queue.
+    pub fn list_queue_counters(&self) -> Vec<BTreeMap<IoClass, ClassCounters>> {
+        let get_counters = |directory: &Arc<DataDirectory>| {
+            IoClass::ALL
+                .map(|class| (class, directory.queue().get_counters(class)))
+                .into()
+        };
+        self.directories.iter().map(get_counters).collect()
     }
 
     pub fn list_directories(&self) -> Vec<PathBuf> {
@@ -262,7 +283,7 @@ impl Store {
     /// all files that are created together, and then grow together, on one disk.
     fn choose_directory(&self) -> Arc<DataDirectory> {
         let get_weight = |directory: &Arc<DataDirectory>| {
-            if directory.is_failed() {
+            if directory.queue().get_health().state >= DiskState::Stalled {
                 0
             } else {
                 directory.get_usable_bytes() + 1

@@ -4,28 +4,23 @@
 //! until a record verifies. A long run of damage is returned as consecutive ranges. Both edges of
 //! the whole run are record boundaries.
 
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use clast_codec::Buffer;
-use rustix::io::Errno;
 
-use super::disk::DiskFile;
 use super::header::HEADER_LENGTH;
+use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::SlotFile;
-use crate::protocol::{MAX_DAMAGE_SEARCH_LENGTH, SlotError};
+use crate::protocol::{IoClass, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordError};
+use crate::run_blocking;
 use crate::validator::RecordValidator;
 
-/// An unreadable page is damage. More than this many in one read is a failed slot.
-const MAX_UNREADABLE_PAGE_COUNT: usize = 16;
-const PAGE_LENGTH: u64 = 4096;
-
-/// Slightly more than eight full records of the default profile.
-const READ_LENGTH: usize = (1 << 20) + (16 << 10);
+/// Covers a record of the default profile that starts just before the stop offset.
+const READ_AHEAD_LENGTH: u64 = 132 << 10;
+const DAMAGE_SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub enum ScanEntry {
     Record(Record),
@@ -34,142 +29,163 @@ pub enum ScanEntry {
 
 pub struct RecordScanner {
     slot: Arc<SlotFile>,
-    file: DiskFile,
-    validator: RecordValidator,
-    remaining: Range<u64>,
-    /// The bytes at `remaining.start` that have been read already.
-    buffered: Bytes,
+    class: IoClass,
+    parser: Parser,
 }
 
 impl RecordScanner {
     /// Both ends of `range` must be record boundaries.
     pub fn new(
         slot: Arc<SlotFile>,
-        file: DiskFile,
+        class: IoClass,
         validator: RecordValidator,
         range: Range<u64>,
     ) -> Self {
-        Self {
-            slot,
-            file,
-            validator,
+        let parser = Parser {
+            validator: Arc::new(validator),
             remaining: range,
             buffered: Bytes::new(),
+            required_length: Some(RECORD_ALIGNMENT as u64),
+            damage_start: None,
+            searched_length: 0,
+        };
+        Self {
+            slot,
+            class,
+            parser,
         }
     }
 
     /// The end of the last entry.
     pub fn position(&self) -> u64 {
-        self.remaining.start
+        self.parser.remaining.start
     }
 
-    /// Returns the next entry if it starts before `stop_offset`. Blocks.
-    pub fn read_entry(&mut self, stop_offset: u64) -> Result<Option<ScanEntry>, SlotError> {
-        let start = self.position();
-        if start >= stop_offset.min(self.remaining.end) {
-            return Ok(None);
+    /// Returns the next entries that start before `stop_offset`: those that one disk read
+    /// completes, and at least one if there is any.
+    pub async fn read_entries(&mut self, stop_offset: u64) -> Result<Vec<ScanEntry>, SlotError> {
+        let (mut parser, mut entries) = (self.parser.clone(), Vec::new());
+        if self.position() >= stop_offset.min(parser.remaining.end) {
+            return Ok(entries);
         }
-        if let Some(record) = self.peek_record()? {
-            self.skip_bytes(record.length());
-            return Ok(Some(ScanEntry::Record(record)));
-        }
-        let mut searched_length = 0;
-        while searched_length < MAX_DAMAGE_SEARCH_LENGTH
-            && !self.remaining.is_empty()
-            && self.peek_record()?.is_none()
-        {
-            self.skip_bytes(RECORD_ALIGNMENT);
-            searched_length += RECORD_ALIGNMENT as u64;
-            if self.buffered.is_empty() {
-                self.skip_hole();
-            }
-        }
-        Ok(Some(ScanEntry::Damaged(start..self.position())))
-    }
-
-    /// After an error, the hole is read like any other bytes.
-    fn skip_hole(&mut self) {
-        let offset = HEADER_LENGTH.saturating_add(self.position());
-        match self.file.find_data(offset) {
-            Ok(Some(start)) => {
-                self.skip_bytes((start - offset) as usize / RECORD_ALIGNMENT * RECORD_ALIGNMENT)
-            }
-            Ok(None) => self.remaining.start = self.remaining.end,
-            Err(_) => {}
-        }
-    }
-
-    fn peek_record(&mut self) -> Result<Option<Record>, SlotError> {
-        let remaining_length = self.remaining.end - self.position();
+        let (start_time, mut has_read) = (Instant::now(), false);
         loop {
-            match self
-                .validator
-                .verify_record(&self.buffered, self.position())
-            {
-                Err(RecordError::Truncated { required, .. })
-                    if required as u64 <= remaining_length =>
-                {
-                    let length = remaining_length.min(required.max(READ_LENGTH) as u64);
-                    self.fill_buffer(length as usize)?;
+            if let Some(length) = parser.required_length.take() {
+                self.fill_buffer(&mut parser, length, stop_offset).await?;
+                has_read = true;
+            }
+            (parser, entries) = run_blocking(move || {
+                parser.parse_entries(stop_offset, &mut entries);
+                (parser, entries)
+            })
+            .await;
+            let is_searching =
+                parser.damage_start.is_some() && start_time.elapsed() < DAMAGE_SEARCH_TIMEOUT;
+            if !is_searching {
+                parser.end_damage(&mut entries);
+                if parser.required_length.is_none() || (has_read && !entries.is_empty()) {
+                    self.parser = parser;
+                    return Ok(entries);
                 }
-                result => return Ok(result.ok()),
             }
         }
     }
 
-    fn skip_bytes(&mut self, length: usize) {
-        self.buffered.advance(length.min(self.buffered.len()));
-        self.remaining.start = self
-            .remaining
-            .end
-            .min(self.position().saturating_add(length as u64));
+    async fn fill_buffer(
+        &self,
+        parser: &mut Parser,
+        required_length: u64,
+        stop_offset: u64,
+    ) -> Result<(), SlotError> {
+        let mut length = MAX_OPERATION_LENGTH;
+        if parser.damage_start.is_none() {
+            let distance = (stop_offset - parser.remaining.start).min(length);
+            length =
+                length.min(distance.next_multiple_of(RECORD_ALIGNMENT as u64) + READ_AHEAD_LENGTH);
+        } else if parser.buffered.is_empty() {
+            parser.skip_bytes(self.measure_hole(parser.remaining.start).await?);
+        }
+        let Range { start, end } = parser.remaining;
+        let range = start..end.min(start.saturating_add(length.max(required_length)));
+        if !range.is_empty() {
+            let queue = self.slot.queue();
+            let reading = queue.read_extent(self.class, self.slot.clone(), range.clone());
+            parser.buffered = reading.await?.0.slice_range(&range);
+        }
+        Ok(())
     }
 
-    fn fill_buffer(&mut self, length: usize) -> Result<(), SlotError> {
-        if let Some(bytes) = self.slot.read_uncached(self.position(), length) {
-            self.buffered = bytes;
-            return Ok(());
-        }
-        let mut buffer = Buffer::acquire(length);
-        let stored_length = self.slot.length().saturating_sub(self.position());
-        let (stored, missing) = buffer.split_at_mut(stored_length.min(length as u64) as usize);
-        missing.fill(0);
-        read_or_zero(
-            &self.file,
-            stored,
-            HEADER_LENGTH.saturating_add(self.position()),
-        )
-        .map_err(|error| self.slot.handle_error(error))?;
-        self.buffered = buffer.into_bytes();
-        Ok(())
+    /// Returns the aligned length of the hole at `offset`. After an error, a hole is read like any
+    /// other bytes.
+    async fn measure_hole(&self, offset: u64) -> Result<u64, SlotError> {
+        let (offset, alignment) = (
+            HEADER_LENGTH.saturating_add(offset),
+            RECORD_ALIGNMENT as u64,
+        );
+        let measuring = self.slot.run_operation(self.class, move |slot| {
+            Ok(match slot.open_file()?.find_data(offset) {
+                Ok(Some(start)) => (start - offset) / alignment * alignment,
+                Ok(None) => u64::MAX,
+                Err(_) => 0,
+            })
+        });
+        measuring.await
     }
 }
 
-/// Fills `buffer`, with zeros for unreadable pages and for what lies beyond the end of the file.
-fn read_or_zero(file: &DiskFile, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
-    let mut unreadable_page_count = 0;
-    while !buffer.is_empty() {
-        let length = match file.as_reader().read_at(buffer, offset) {
-            Ok(0) => {
-                buffer.fill(0);
-                buffer.len()
-            }
-            Ok(length) => length,
-            Err(error) => match Errno::from_io_error(&error) {
-                Some(Errno::INTR) => 0,
-                Some(Errno::IO) if unreadable_page_count < MAX_UNREADABLE_PAGE_COUNT => {
-                    unreadable_page_count += 1;
-                    let length = buffer
-                        .len()
-                        .min((PAGE_LENGTH - offset % PAGE_LENGTH) as usize);
-                    buffer[..length].fill(0);
-                    length
+/// The part of a scanner that does no I/O.
+#[derive(Clone)]
+struct Parser {
+    validator: Arc<RecordValidator>,
+    remaining: Range<u64>,
+    /// The bytes at `remaining.start` that have been read already.
+    buffered: Bytes,
+    /// Set if parsing cannot continue until `buffered` has this length.
+    required_length: Option<u64>,
+    /// The start of the damaged range whose end has not been found yet.
+    damage_start: Option<u64>,
+    /// The length of that range without its holes.
+    searched_length: u64,
+}
+
+impl Parser {
+    /// Adds the buffered entries that start before `stop_offset`. CPU-bound.
+    fn parse_entries(&mut self, stop_offset: u64, entries: &mut Vec<ScanEntry>) {
+        while !self.remaining.is_empty()
+            && self.damage_start.unwrap_or(self.remaining.start) < stop_offset
+            && self.searched_length < MAX_DAMAGE_SEARCH_LENGTH
+        {
+            let Range { start, end } = self.remaining;
+            match self.validator.verify_record(&self.buffered, start) {
+                Ok(_) if self.damage_start.is_some() => self.end_damage(entries),
+                Ok(record) => {
+                    self.skip_bytes(record.length() as u64);
+                    entries.push(ScanEntry::Record(record));
                 }
-                _ => return Err(error),
-            },
-        };
-        buffer = &mut buffer[length..];
-        offset += length as u64;
+                Err(RecordError::Truncated { required, .. }) if required as u64 <= end - start => {
+                    self.required_length = Some(required as u64);
+                    return;
+                }
+                Err(_) => {
+                    self.damage_start.get_or_insert(start);
+                    self.searched_length += RECORD_ALIGNMENT as u64;
+                    self.skip_bytes(RECORD_ALIGNMENT as u64);
+                }
+            }
+        }
+        self.end_damage(entries);
     }
-    Ok(())
+
+    fn end_damage(&mut self, entries: &mut Vec<ScanEntry>) {
+        if let Some(start) = self.damage_start.take() {
+            entries.push(ScanEntry::Damaged(start..self.remaining.start));
+            self.searched_length = 0;
+        }
+    }
+
+    fn skip_bytes(&mut self, length: u64) {
+        (self.buffered).advance(length.min(self.buffered.len() as u64) as usize);
+        let Range { start, end } = self.remaining;
+        self.remaining.start = end.min(start.saturating_add(length));
+    }
 }

@@ -1,27 +1,28 @@
 //! One slot file: its descriptor, its length, and what each kind of disk error means for it.
 //!
 //! Readers use only atomics and the descriptor cache. Every change holds the writer lock across
-//! its I/O, so that lock is taken only on blocking threads.
+//! its I/O, so that lock is taken only on the threads of the file's own disk.
 
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use clast_planner::{SlotFileId, WriteEpoch};
-use clast_rpc::{ClusterParameters, Payload};
+use clast_rpc::ClusterParameters;
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
 
 use super::DirectoryError;
 use super::append::AppendQueue;
 use super::directory::DataDirectory;
-use super::disk::{self, DiskFile, FaultKind, WeakDiskFile};
+use super::disk::{self, DiskFile, FaultKind};
 use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
+use super::queue::{DiskQueue, SYNC_COST, compute_transfer_cost};
+use super::read::ReadErrors;
 use super::transfer::Transfer;
-use crate::protocol::SlotError;
+use crate::protocol::{IoClass, SlotError};
 
 /// A shorter buffer saves less by bypassing the page cache than a disk request of its own costs.
 const MIN_DIRECT_WRITE_LENGTH: usize = 64 << 10;
@@ -68,11 +69,12 @@ pub struct SlotFile {
     directory: Arc<DataDirectory>,
     context: Arc<SlotContext>,
     descriptor_key: u64,
-    /// Reads use this instead of `descriptors`, where a lookup costs several CPU cache misses.
-    last_descriptor: Mutex<WeakDiskFile>,
     /// The durable length in record space.
     length: AtomicU64,
+    /// A copy of the writer's write epoch, for threads that must not wait for the disk.
+    write_epoch: AtomicU32,
     lost: AtomicBool,
+    pub(super) read_errors: Mutex<ReadErrors>,
     writer: Mutex<Writer>,
     pub(super) append_queue: Mutex<AppendQueue>,
 }
@@ -85,9 +87,10 @@ impl SlotFile {
             directory,
             descriptor_key: context.next_descriptor_key.fetch_add(1, Ordering::Relaxed),
             context,
-            last_descriptor: Mutex::default(),
             length: AtomicU64::new(0),
+            write_epoch: AtomicU32::new(WriteEpoch::default().0),
             lost: AtomicBool::new(false),
+            read_errors: Mutex::default(),
             writer: Mutex::new(Writer {
                 write_epoch: WriteEpoch::default(),
                 mode: WriteMode::Absent,
@@ -101,8 +104,7 @@ impl SlotFile {
         let path = self.get_path();
         match self.read_header() {
             Ok((Ok(write_epoch), length)) => {
-                let mode = WriteMode::Closed;
-                *self.writer.get_mut() = Writer { write_epoch, mode };
+                self.reset_writer(&mut self.writer.lock(), write_epoch);
                 self.publish_length(length);
             }
             // Reporting it as lost would let a downgraded node's slots be replaced and deleted.
@@ -133,9 +135,9 @@ impl SlotFile {
         self.lost.load(Ordering::Relaxed) || self.directory.is_failed()
     }
 
-    /// Returns the header's write epoch. Blocks.
+    /// Returns the header's write epoch.
     pub fn get_write_epoch(&self) -> WriteEpoch {
-        self.writer.lock().write_epoch
+        WriteEpoch(self.write_epoch.load(Ordering::Acquire))
     }
 
     /// Stops serving the file until it is deleted or the node restarts.
@@ -145,39 +147,40 @@ impl SlotFile {
         }
     }
 
-    /// Returns the descriptor if that needs no disk access.
-    pub fn get_cached_file(&self) -> Option<DiskFile> {
-        self.last_descriptor.lock().upgrade()
+    pub(super) fn queue(&self) -> &DiskQueue {
+        self.directory.queue()
     }
 
-    /// Returns `range` of the record space of `file`, for the transport to read.
-    pub fn build_range_payload(
-        &self,
-        file: &DiskFile,
-        range: Range<u64>,
-    ) -> Result<Payload, SlotError> {
-        let length = self.length();
-        if range.end > length {
-            return Err(SlotError::OutOfRange { length });
-        }
-        let (mut payload, file) = (Payload::empty(), Arc::clone(file.as_reader()));
-        let byte_count = (range.end - range.start) as usize;
-        payload.push_file_range(file, HEADER_LENGTH + range.start, byte_count);
-        Ok(payload)
+    /// Runs the blocking `work` on this file's disk, in `class` or, if that is `None`, before every
+    /// class.
+    pub async fn run_operation<T: Send + 'static>(
+        self: &Arc<Self>,
+        class: impl Into<Option<IoClass>>,
+        work: impl FnOnce(&Self) -> Result<T, SlotError> + Send + 'static,
+    ) -> Result<T, SlotError> {
+        let slot = Arc::clone(self);
+        self.queue()
+            .run_operation(class.into(), move || work(&slot))
+            .await?
     }
 
     /// Returns the descriptor, from the cache if it is there. Blocks.
-    pub fn open_file(&self) -> Result<DiskFile, SlotError> {
+    pub(super) fn open_file(&self) -> Result<DiskFile, SlotError> {
+        // The file may have been deleted while the request was queued.
+        if self.is_lost() {
+            return Err(SlotError::NotFound);
+        }
         self.context
             .descriptors
-            .get_or_insert_with(&self.descriptor_key, || DiskFile::open(&self.get_path()))
-            .inspect(|file| *self.last_descriptor.lock() = file.downgrade())
+            .get_or_insert_with(&self.descriptor_key, || {
+                DiskFile::open(&self.get_path(), self.queue())
+            })
             .map_err(|error| self.handle_error(error))
     }
 
-    /// Returns a new descriptor after checking the header. A cached descriptor would hide that
+    /// Checks the header and replaces the descriptor. A cached descriptor would hide that
     /// the file was unlinked or replaced, or that it will not load after a restart. Blocks.
-    pub fn reopen_file(&self) -> Result<DiskFile, SlotError> {
+    pub fn reopen_file(&self) -> Result<(), SlotError> {
         let _writer = self.lock_writer()?;
         self.context.descriptors.remove(&self.descriptor_key);
         let (header, _) = self
@@ -187,7 +190,7 @@ impl SlotFile {
             self.mark_lost(&error);
             return Err(SlotError::NotFound);
         }
-        self.open_file()
+        self.open_file().map(drop)
     }
 
     /// Removes the file, and makes operations that still refer to it fail. Blocks.
@@ -221,10 +224,17 @@ impl SlotFile {
     ) -> Result<(), SlotError> {
         let mut header = self.build_header(write_epoch).to_vec();
         header.resize(HEADER_LENGTH as usize, 0);
+        self.queue().charge_operation(2 * SYNC_COST);
         disk::create_file(&self.get_path(), &header).map_err(|error| self.handle_error(error))?;
+        self.reset_writer(writer, write_epoch);
+        Ok(())
+    }
+
+    /// Sets the write epoch, and closes the file to writes.
+    pub(super) fn reset_writer(&self, writer: &mut Writer, write_epoch: WriteEpoch) {
         let mode = WriteMode::Closed;
         *writer = Writer { write_epoch, mode };
-        Ok(())
+        self.write_epoch.store(write_epoch.0, Ordering::Release);
     }
 
     pub(super) fn build_header(&self, write_epoch: WriteEpoch) -> [u8; SECTOR_LENGTH] {
@@ -245,6 +255,7 @@ impl SlotFile {
         self.directory
             .check_space(length)
             .map_err(|error| self.handle_error(error))?;
+        self.queue().charge_operation(compute_transfer_cost(length));
         let mut position = HEADER_LENGTH + offset;
         let is_large = |bytes: &[u8]| bytes.len() >= MIN_DIRECT_WRITE_LENGTH;
         for run in records.chunk_by(|left, right| is_large(left) == is_large(right)) {
@@ -264,6 +275,7 @@ impl SlotFile {
     /// Syncs `file`. Any failure loses the slot, because the kernel may have dropped dirty pages
     /// and a second sync would then succeed without writing them.
     pub(super) fn sync_file(&self, file: &DiskFile) -> Result<(), SlotError> {
+        self.queue().charge_operation(SYNC_COST);
         file.sync_data().map_err(|error| {
             self.mark_lost(&error);
             self.handle_error(error)
@@ -280,7 +292,8 @@ impl SlotFile {
             FaultKind::Transient => {}
             FaultKind::Failure => {
                 self.mark_lost(&error);
-                self.directory.check_writable();
+                self.queue().record_error();
+                self.queue().check_writable();
             }
         }
         match error.kind() {
@@ -297,7 +310,7 @@ impl SlotFile {
 
     /// Returns the header's write epoch and the file's length in record space.
     fn read_header(&self) -> io::Result<(Result<WriteEpoch, HeaderError>, u64)> {
-        let file = DiskFile::open(&self.get_path())?;
+        let file = DiskFile::open(&self.get_path(), self.queue())?;
         let mut sector = [0; SECTOR_LENGTH];
         file.as_reader().read_exact_at(&mut sector, 0)?;
         let header = verify_header(&self.context.parameters, self.id, &sector);

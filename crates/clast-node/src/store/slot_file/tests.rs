@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use clast_codec::{Buffer, Profile};
@@ -27,7 +28,7 @@ async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
             generation: Generation(1),
         };
         let slot = Arc::new(SlotFile::new(id, directory.clone(), context.clone()));
-        slot.open_write_epoch(WriteEpoch(1), 0).unwrap();
+        slot.open_write_epoch(WriteEpoch(1), 0).await.unwrap();
         append_bytes(&slot, 1).await.unwrap();
         slots.push(slot);
     }
@@ -37,10 +38,11 @@ async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
 async fn append_bytes(slot: &Arc<SlotFile>, write_epoch: u32) -> Result<(), SlotError> {
     slot.append_records(WriteEpoch(write_epoch), slot.length(), Bytes::from("data"))
         .await
+        .map(drop)
 }
 
 fn replace_descriptor(slot: &SlotFile, device: &str) {
-    let file = DiskFile::open(Path::new(device)).unwrap();
+    let file = DiskFile::open(Path::new(device), slot.queue()).unwrap();
     slot.context.descriptors.insert(slot.descriptor_key, file);
 }
 
@@ -77,7 +79,7 @@ async fn a_full_disk_ends_the_write_epoch_and_keeps_the_data() {
 
     slot.reopen_file().unwrap();
     assert_eq!(append_bytes(&slot, 1).await, Err(SlotError::NotOpen));
-    slot.open_write_epoch(WriteEpoch(2), 4).unwrap();
+    slot.open_write_epoch(WriteEpoch(2), 4).await.unwrap();
     append_bytes(&slot, 2).await.unwrap();
 }
 
@@ -102,10 +104,19 @@ async fn descriptor_count_is_bounded() {
     for slot in &slots {
         append_bytes(slot, 1).await.unwrap();
     }
-    let open_count = fs::read_dir("/proc/self/fd")
-        .unwrap()
-        .filter_map(|entry| fs::read_link(entry.ok()?.path()).ok())
-        .filter(|target| target.starts_with(path.join("volumes")))
-        .count();
-    assert!((1..=DESCRIPTOR_LIMIT).contains(&open_count), "{open_count}");
+    let count_descriptors = || {
+        fs::read_dir("/proc/self/fd")
+            .unwrap()
+            .filter_map(|entry| fs::read_link(entry.ok()?.path()).ok())
+            .filter(|target| target.starts_with(path.join("volumes")))
+            .count()
+    };
+    let closing = async {
+        while !(1..=DESCRIPTOR_LIMIT).contains(&count_descriptors()) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), closing)
+        .await
+        .unwrap();
 }

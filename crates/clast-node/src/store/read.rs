@@ -1,0 +1,165 @@
+//! Reads of a slot file, and the ranges that its disk cannot read.
+//!
+//! A disk takes seconds to give up on a bad sector. So a read skips the rest of a block after an
+//! error, and later reads of that block fail without touching the disk.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use clast_codec::Buffer;
+use clast_planner::RangeSet;
+
+use super::disk::is_media_error;
+use super::header::HEADER_LENGTH;
+use super::queue::{Extent, ReadSource};
+use super::slot_file::SlotFile;
+use super::uncached::read_uncached;
+use crate::protocol::{IoClass, IoReport, SlotError};
+
+/// The unit in which errors are located, aligned in the file. It is the record size of ZFS.
+const BLOCK_LENGTH: u64 = 128 << 10;
+const MAX_SKIPPED_LENGTH: u64 = 64 << 20;
+/// A slot file with more read errors than this is lost.
+const MAX_ERROR_COUNT: usize = 64;
+/// The disk is asked again this long after the last error, which may have been transient.
+const ERROR_RETENTION: Duration = Duration::from_mins(10);
+
+/// The recent read errors of one slot file.
+#[derive(Default)]
+pub(super) struct ReadErrors {
+    ranges: RangeSet,
+    count: usize,
+    last_time: Option<Instant>,
+}
+
+impl ReadErrors {
+    fn get_ranges(&mut self) -> &RangeSet {
+        if (self.last_time).is_some_and(|time| time.elapsed() > ERROR_RETENTION) {
+            *self = Self::default();
+        }
+        &self.ranges
+    }
+
+    /// Marks the rest of the block at `offset`. Consecutive errors double the marked range, so that
+    /// the time to pass a long run of bad sectors is logarithmic in its length.
+    fn insert_error(&mut self, offset: u64) {
+        let preceding = self.ranges.iter().find(|range| range.end == offset);
+        let length = preceding.map_or(1, |range| range.end - range.start);
+        let end = get_block_end(offset + length.min(MAX_SKIPPED_LENGTH) - 1);
+        self.ranges.insert(offset..end);
+        self.count += 1;
+        self.last_time = Some(Instant::now());
+    }
+}
+
+fn get_block_end(offset: u64) -> u64 {
+    (HEADER_LENGTH + offset + 1).next_multiple_of(BLOCK_LENGTH) - HEADER_LENGTH
+}
+
+impl SlotFile {
+    /// Returns the unverified bytes of `range` in record space.
+    pub async fn read_range(
+        self: &Arc<Self>,
+        class: IoClass,
+        range: Range<u64>,
+    ) -> Result<(Bytes, IoReport), SlotError> {
+        let length = self.length();
+        if range.start > range.end || range.end > length {
+            return Err(SlotError::OutOfRange { length });
+        }
+        if self.read_errors.lock().get_ranges().overlaps(&range) {
+            return Err(SlotError::Unreadable);
+        }
+        let reading = self.queue().read_extent(class, self.clone(), range.clone());
+        let (extent, report) = reading.await?;
+        if extent.missing.overlaps(&range) {
+            return Err(SlotError::Unreadable);
+        }
+        Ok((extent.slice_range(&range), report))
+    }
+
+    /// Fills `buffer` from `offset` through `read_at`, which takes file offsets, and returns the
+    /// ranges that it had to zero. Blocks.
+    pub(super) fn fill_buffer(
+        &self,
+        buffer: &mut [u8],
+        offset: u64,
+        mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
+    ) -> Result<RangeSet, SlotError> {
+        let end = offset + buffer.len() as u64;
+        let get_indices =
+            |range: &Range<u64>| (range.start - offset) as usize..(range.end - offset) as usize;
+        let mut missing = RangeSet::default();
+        missing.insert(offset..end);
+        let (mut remaining, mut has_failed) = (offset..end.min(self.length()), false);
+        while !remaining.is_empty() {
+            let gaps = (self.read_errors.lock().get_ranges()).find_gaps(remaining.clone());
+            let Some(mut range) = gaps.into_iter().next() else {
+                break;
+            };
+            let block_end = get_block_end(range.start);
+            if has_failed {
+                range.end = range.end.min(block_end);
+                self.queue().record_progress();
+            }
+            match read_at(
+                &mut buffer[get_indices(&range)],
+                HEADER_LENGTH + range.start,
+            ) {
+                Ok(0) => break,
+                Ok(length) => {
+                    remaining.start = range.start + length as u64;
+                    missing.remove(range.start..remaining.start);
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error)
+                    if is_media_error(&error)
+                        && self.read_errors.lock().count < MAX_ERROR_COUNT =>
+                {
+                    self.queue().record_error();
+                    // A request of several blocks can fail as a whole, so it locates nothing.
+                    if range.end <= block_end {
+                        self.read_errors.lock().insert_error(range.start);
+                        tracing::warn!(path = %self.get_path().display(), offset = range.start,
+                            %error, "slot file has an unreadable block");
+                    }
+                    if !std::mem::replace(&mut has_failed, true) {
+                        self.queue().check_writable();
+                    }
+                    if self.is_lost() {
+                        return Err(SlotError::NotFound);
+                    }
+                }
+                Err(error) => return Err(self.handle_error(error)),
+            }
+        }
+        for range in missing.iter() {
+            buffer[get_indices(&range)].fill(0);
+        }
+        Ok(missing)
+    }
+}
+
+impl ReadSource for SlotFile {
+    fn read_extent(&self, range: Range<u64>, bypasses_cache: bool) -> Result<Extent, SlotError> {
+        let file = self.open_file()?;
+        let length = (range.end - range.start) as usize;
+        let mut buffer = Buffer::acquire(length);
+        let missing = self.fill_buffer(&mut buffer, range.start, |buffer, offset| {
+            if bypasses_cache && let Some(result) = read_uncached(&self.get_path(), buffer, offset)
+            {
+                return result;
+            }
+            file.as_reader().read_at(buffer, offset)
+        })?;
+        Ok(Extent {
+            offset: range.start,
+            bytes: buffer.into_bytes(),
+            missing,
+        })
+    }
+}
