@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use clast_codec::Hash;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_node::record::ChunkKind;
-use clast_planner::Volume;
+use clast_planner::{ChunkAddress, Volume};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -28,12 +28,7 @@ impl Rebuild<'_> {
     pub(super) async fn release_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
         let mut unreadable = UnreadableCopies::new();
         for ChunkRef { address, hash } in self.disputed_copies.lock().drain(..) {
-            let record = get_record_range(self.context.profile, address);
-            let range = VolumeRange {
-                volume: address.volume,
-                start: record.start,
-                end: record.end,
-            };
+            let range = self.get_volume_range(address);
             if self.report.lock().losses.unreadable_ranges.contains(&range) {
                 unreadable.entry(hash).or_default().push(range);
             }
@@ -44,6 +39,15 @@ impl Rebuild<'_> {
                 self.find_duplicates(view, volume, &unreadable)
             })
             .await;
+    }
+
+    fn get_volume_range(&self, address: ChunkAddress) -> VolumeRange {
+        let record = get_record_range(self.context.profile, address);
+        VolumeRange {
+            volume: address.volume,
+            start: record.start,
+            end: record.end,
+        }
     }
 
     async fn find_duplicates(
@@ -84,7 +88,11 @@ impl Rebuild<'_> {
 
     /// Releases the `unreadable` duplicates of `copy`, if `copy` itself can be read.
     async fn release_duplicates(&self, copy: ChunkRef, unreadable: &Mutex<UnreadableCopies>) {
-        let is_duplicate = unreadable.lock().contains_key(&copy.hash);
+        // A copy that has become readable since the scan is not its own duplicate. No key was
+        // restored from it, so it must remain a reported range.
+        let own_range = self.get_volume_range(copy.address);
+        let is_duplicate =
+            (unreadable.lock().get(&copy.hash)).is_some_and(|ranges| !ranges.contains(&own_range));
         if !is_duplicate || self.reader.read_chunk(&copy).await.is_err() {
             return;
         }
