@@ -207,8 +207,11 @@ impl MacInput {
 
 #[cfg(test)]
 mod tests {
-    use clast_codec::Hash;
-    use clast_metadata::UniqueId;
+    use std::collections::HashSet;
+
+    use clast_codec::{Hash, Profile};
+    use clast_metadata::{Stripe, UniqueId};
+    use clast_planner::stripe::StripeGeometry;
     use clast_planner::{ChunkAddress, Timestamp};
 
     use super::super::multipart::tests::build_part;
@@ -261,6 +264,29 @@ mod tests {
             let mut altered = manifest.clone();
             alter_manifest(&mut altered);
             assert!(verify_manifest(&MAC_KEY, &altered.bucket, &altered.key, &altered).is_err());
+        }
+    }
+
+    #[test]
+    fn geometry_and_section_hashes_are_authenticated() {
+        let upload = UploadRef {
+            bucket: "bucket".into(),
+            key: "key".into(),
+            id: UniqueId::generate(),
+        };
+        let (chunks, mut part) = ([1, 2].map(build_chunk), build_part(1, 10));
+        part.stripes = StripeList::from_plain_chunks(chunks);
+        let mut macs = HashSet::from([compute_part_mac(&MAC_KEY, &upload, &part)]);
+        for (length, rotation, hash_count) in [
+            (300_000, 0, 0),
+            (300_001, 0, 0),
+            (300_000, 1, 0),
+            (300_000, 1, 2),
+        ] {
+            let geometry = StripeGeometry::new(Profile::SMALL, length, rotation);
+            part.stripes = StripeList::from_iter([Stripe::new(geometry, chunks)]);
+            part.section_hashes = vec![Hash::default(); hash_count];
+            assert!(macs.insert(compute_part_mac(&MAC_KEY, &upload, &part)));
         }
     }
 

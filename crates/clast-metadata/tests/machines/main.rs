@@ -13,6 +13,7 @@ mod repair;
 mod retained_files;
 mod secondary;
 mod staging;
+mod stripes;
 mod transport;
 mod uploads;
 mod volumes;
