@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use clast_metadata::{ChunkRef, MetadataError};
-use clast_node::fragment::{Fragment, FragmentFileError};
+use clast_codec::hash_file;
+use clast_metadata::{MetadataError, Stripe, StripeList};
+use clast_node::fragment::{Fragment, FragmentFileError, StripeDescriptor, StripePosition};
 use clast_node::protocol::{IoClass, Read, SlotError};
 use clast_node::record::get_record_length;
 use clast_planner::SlotIndex;
@@ -17,6 +18,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Why a slot supplied no valid fragment.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
+    /// The object has too few chunks.
+    #[error("chunk is {index}, but the object has {count} chunks")]
+    NoSuchChunk {
+        /// The requested index.
+        index: usize,
+        /// The number of chunks.
+        count: usize,
+    },
     /// The volume table could not be read.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
@@ -35,12 +44,15 @@ pub enum ExportError {
 }
 
 impl Gateway {
-    /// Returns the fragment of `chunk` in `slot`, verified by its tag.
+    /// Returns the fragment in `slot` of the chunk at `chunk_index` of `stripes`, verified by its tag.
     pub async fn export_fragment(
         &self,
-        chunk: &ChunkRef,
+        stripes: &StripeList,
+        chunk_index: usize,
         slot: SlotIndex,
     ) -> Result<Fragment, ExportError> {
+        let (stripe, position) = locate_chunk(stripes, chunk_index)?;
+        let chunk = stripe.chunks()[usize::from(position.chunk_index)];
         let (context, address) = (&self.context, chunk.address);
         let view = context.cluster.refresh().await?;
         let volume = view
@@ -65,6 +77,34 @@ impl Gateway {
         let is_authentic = (identity.address, identity.chunk_hash) == (address, chunk.hash)
             && record.coefficients() == row
             && context.has_valid_tag(record, row);
-        is_authentic.then_some(fragment).ok_or(ExportError::Forged)
+        if !is_authentic {
+            return Err(ExportError::Forged);
+        }
+        if stripe.geometry().is_plain() {
+            return Ok(fragment);
+        }
+        Ok(fragment.with_position(position)?)
     }
+}
+
+fn locate_chunk(
+    stripes: &StripeList,
+    index: usize,
+) -> Result<(&Stripe, StripePosition), ExportError> {
+    let mut count = 0;
+    for (file_offset, stripe) in stripes.iter_range(0..stripes.size()) {
+        if index < count + stripe.chunks().len() {
+            let position = StripePosition {
+                stripe: StripeDescriptor {
+                    file_offset,
+                    geometry: stripe.geometry(),
+                    hash: hash_file(stripe.chunks().iter().map(|chunk| chunk.hash)),
+                },
+                chunk_index: (index - count) as u8,
+            };
+            return Ok((stripe, position));
+        }
+        count += stripe.chunks().len();
+    }
+    Err(ExportError::NoSuchChunk { index, count })
 }

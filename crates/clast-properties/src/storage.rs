@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use clast_codec::{Profile, Tag, hash_chunk, hash_symbol, split_chunk};
-use clast_node::fragment::{Fragment, FragmentBasis};
+use clast_node::fragment::{
+    Fragment, FragmentBasis, StripeDecoder, StripeDescriptor, StripePosition,
+};
 use clast_node::record::{
     ChunkIdentity, ChunkKind, Record, RecordBuilder, parse_records, recode_records,
 };
 use clast_node::slot_header::{
     SECTOR_LENGTH, encode_header, format_file_name, parse_file_name, verify_header,
 };
+use clast_planner::stripe::StripeGeometry;
 use clast_planner::{ChunkAddress, SlotFileId, WriteEpoch};
 use clast_rpc::{ClusterId, ClusterParameters};
 use rand::SeedableRng;
@@ -59,12 +62,26 @@ pub const FRAGMENT_FILE: Target = Target {
             Profile::DEFAULT,
             Profile::new(1, 1, 2, 1, 256).unwrap(),
         ];
-        Vec::from(profiles.map(|profile| {
+        let mut examples = Vec::from(profiles.map(|profile| {
             let record = build_record(profile, 100).into();
             Fragment::parse_record(profile, &record)
                 .unwrap()
                 .encode_file()
-        }))
+        }));
+        let stripe = StripeDescriptor {
+            file_offset: 0,
+            geometry: StripeGeometry::new(Profile::SMALL, 200, 1),
+            hash: Default::default(),
+        };
+        let record = build_record(Profile::SMALL, 256).into();
+        let fragment = Fragment::parse_record(Profile::SMALL, &record).and_then(|fragment| {
+            fragment.with_position(StripePosition {
+                stripe,
+                chunk_index: 0,
+            })
+        });
+        examples.push(fragment.unwrap().encode_file());
+        examples
     },
     check_input: |input| {
         let mut corrected = input.to_vec();
@@ -146,11 +163,11 @@ fn check_fragment_file(input: Bytes) -> bool {
         return false;
     };
     assert_eq!(fragment.encode_file(), input);
-    let basis = FragmentBasis::new(fragment);
+    let basis = FragmentBasis::new(fragment.clone());
     let recoded = basis.recode_fragment(&mut StdRng::seed_from_u64(1));
     assert_eq!(
-        FragmentBasis::new(recoded).decode_chunk(),
-        basis.decode_chunk()
+        StripeDecoder::new(recoded).decode_stripe(),
+        StripeDecoder::new(fragment).decode_stripe()
     );
     true
 }

@@ -24,17 +24,15 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     request.authorize_bucket(&bucket, Permission::Read).await?;
     let manifest = require_manifest(request.gateway, &bucket, &key).await?;
     let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
-    let chunks = Vec::from_iter(manifest.stripes.iter_chunks());
-    let chunk = chunks.get(chunk_index).ok_or_else(|| {
-        let count = chunks.len();
-        s3_error!(
-            InvalidArgument,
-            "chunk is {chunk_index}, but the object has {count} chunks"
-        )
-    })?;
-    let contents = match request.gateway.export_fragment(chunk, slot).await {
+    let export = request
+        .gateway
+        .export_fragment(&manifest.stripes, chunk_index, slot);
+    let contents = match export.await {
         Ok(fragment) => fragment.encode_file(),
         Err(ExportError::Metadata(error)) => return Err(error).map_s3_error(),
+        Err(error @ ExportError::NoSuchChunk { .. }) => {
+            return Err(s3_error!(InvalidArgument, "{error}"));
+        }
         Err(error) => return Err(s3_error!(NoSuchResource, "{error}")),
     };
     Ok(create_response(

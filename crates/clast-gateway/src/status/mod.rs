@@ -102,6 +102,11 @@ impl Gateway {
             content_hash: manifest.content_hash,
             volumes: volumes.into_iter().collect(),
             part_sizes: manifest.part_sizes.clone(),
+            stripes: manifest
+                .stripes
+                .iter()
+                .map(|stripe| stripe.geometry())
+                .collect(),
             crc64nvme: format!("{:016x}", manifest.crc64),
             etag: manifest.etag.clone(),
             created_at: humantime::format_rfc3339_millis(manifest.created_at.into()).to_string(),

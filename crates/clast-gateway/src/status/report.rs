@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use clast_codec::{Hash, Profile};
+use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
 
 use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, Verdict};
@@ -248,6 +249,9 @@ pub struct StatReport {
     pub volumes: Vec<u64>,
     /// The sizes of the uploaded parts. A single PUT is one part.
     pub part_sizes: Vec<u64>,
+    /// The stripes in file order. A 0.2.0 gateway omits them.
+    #[serde(default)]
+    pub stripes: Vec<StripeGeometry>,
     /// The CRC-64/NVME of the whole file as 16 hexadecimal digits.
     pub crc64nvme: String,
     /// The S3 entity tag without quotes.

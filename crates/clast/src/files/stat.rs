@@ -72,6 +72,11 @@ impl Report for StatReport {
             .chunk_by(PartialEq::eq)
             .map(|run| format!("{} x {}", run.len(), run[0]))
             .collect();
+        let stripes: Vec<_> = self
+            .stripes
+            .chunk_by(|left, right| left.depth() == right.depth())
+            .map(|group| format!("{} of depth {}", group.len(), group[0].depth()))
+            .collect();
         let volumes: Vec<_> = self.volumes.iter().map(ToString::to_string).collect();
         writeln!(output, "Size\t{} ({})", self.size, ByteSize(self.size))?;
         writeln!(output, "Created\t{}", self.created_at)?;
@@ -79,6 +84,7 @@ impl Report for StatReport {
         writeln!(output, "CRC-64/NVME\t{}", self.crc64nvme)?;
         writeln!(output, "ETag\t{}", self.etag)?;
         writeln!(output, "Part sizes\t{}", parts.join(", "))?;
+        writeln!(output, "Stripes\t{}", stripes.join(", "))?;
         writeln!(output, "Volumes\t{}", volumes.join(", "))
     }
 }

@@ -101,7 +101,7 @@ pub async fn has_same_content(path: &Path, stat: &StatReport) -> anyhow::Result<
         .with_context(|| format!("cannot read {path:?}"))
 }
 
-/// Hashes `file` with the chunk boundaries of the stored file: each part starts a new chunk.
+/// Hashes `file` with the section boundaries of the stored file: each part starts a new section.
 async fn compute_content_hash(file: Arc<File>, stat: &StatReport) -> io::Result<Hash> {
     let (profile, mut part_end) = (stat.profile, 0);
     let ranges = stat.part_sizes.iter().flat_map(|&size| {
@@ -111,9 +111,9 @@ async fn compute_content_hash(file: Arc<File>, stat: &StatReport) -> io::Result<
     let hash_range = async |range: Range<u64>| {
         let file = file.clone();
         let job = tokio::task::spawn_blocking(move || {
-            let mut chunk = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut chunk, range.start)?;
-            io::Result::Ok(hash_chunk_bytes(profile, &chunk))
+            let mut section = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut section, range.start)?;
+            io::Result::Ok(hash_chunk_bytes(profile, &section))
         });
         job.await?
     };

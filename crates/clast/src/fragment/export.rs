@@ -1,17 +1,20 @@
 //! `clast fragment export`.
 
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_client::{Client, ClientError, Request};
 use clast_codec::Hash;
-use clast_node::fragment::Fragment;
+use clast_node::fragment::{Fragment, StripeDescriptor};
+use clast_planner::stripe::StripeGeometry;
 use futures::StreamExt;
 use http::Method;
 use serde::Serialize;
 
+use super::describe_stripe;
 use crate::files::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 use crate::private_file::write_private_file;
@@ -23,9 +26,12 @@ pub struct ExportArguments {
     /// The stored file
     #[arg(value_name = "s3://BUCKET/KEY")]
     url: ObjectUrl,
-    /// Index of the chunk within the file, from 0
+    /// Index of the stripe within the file, from 0. `clast stat` counts the stripes
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
-    chunk: usize,
+    stripe: usize,
+    /// Export only the chunk with this index within the file, from 0
+    #[arg(long, value_name = "INDEX", conflicts_with = "stripe")]
+    chunk: Option<usize>,
     /// Directory for the files chunk-INDEX-slot-SLOT.fragment. It is created if necessary
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: PathBuf,
@@ -35,13 +41,17 @@ pub struct ExportArguments {
 
 #[derive(Default, Serialize)]
 struct ExportReport {
+    /// Of the first exported chunk.
     chunk_hash: Option<Hash>,
+    /// `None` for a plain stripe.
+    stripe: Option<StripeDescriptor>,
     files: Vec<PathBuf>,
     skipped_slots: Vec<SkippedSlot>,
 }
 
 #[derive(Serialize)]
 struct SkippedSlot {
+    chunk: usize,
     slot: usize,
     reason: String,
 }
@@ -49,21 +59,28 @@ struct SkippedSlot {
 impl ExportArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.report.connection.create_client()?;
-        let slot_count = self.url.fetch_stat(&client).await?.profile.slot_count();
-        let mut responses = futures::stream::iter(0..slot_count)
-            .map(|slot| self.fetch_file(&client, slot))
+        let stat = self.url.fetch_stat(&client).await?;
+        let slot_count = stat.profile.slot_count();
+        let fragments = (self.select_chunks(&stat.stripes)?)
+            .flat_map(|chunk| (0..slot_count).map(move |slot| (chunk, slot)));
+        let mut responses = futures::stream::iter(fragments.clone())
+            .map(|(chunk, slot)| self.fetch_file(&client, chunk, slot))
             .buffered(CONCURRENT_REQUEST_COUNT)
-            .enumerate();
+            .zip(futures::stream::iter(fragments));
         let mut report = ExportReport::default();
-        while let Some((slot, response)) = responses.next().await {
+        while let Some((response, (chunk, slot))) = responses.next().await {
             match response {
                 Ok(contents) => {
                     let fragment = Fragment::parse_file(&contents)?;
-                    report.chunk_hash = Some(fragment.record().identity().chunk_hash);
-                    report.files.push(self.write_file(slot, &contents)?);
+                    report
+                        .chunk_hash
+                        .get_or_insert(fragment.record().identity().chunk_hash);
+                    report.stripe = fragment.get_stripe();
+                    report.files.push(self.write_file(chunk, slot, &contents)?);
                 }
                 Err(ClientError::Status { code, message, .. }) if code == "NoSuchResource" => {
                     report.skipped_slots.push(SkippedSlot {
+                        chunk,
                         slot,
                         reason: message,
                     });
@@ -79,11 +96,31 @@ impl ExportArguments {
         Ok(())
     }
 
-    async fn fetch_file(&self, client: &Client, slot: usize) -> Result<bytes::Bytes, ClientError> {
+    /// Returns the indices of the chunks to export. `stripes` is empty if the gateway is 0.2.0.
+    fn select_chunks(&self, stripes: &[StripeGeometry]) -> anyhow::Result<RangeInclusive<usize>> {
+        let (index, count) = (self.stripe, stripes.len());
+        if let Some(chunk) = self.chunk.or(stripes.is_empty().then_some(index)) {
+            return Ok(chunk..=chunk);
+        }
+        ensure!(
+            index < count,
+            "--stripe is {index}, but {} has {count} stripes",
+            self.url
+        );
+        let first_chunk: usize = stripes[..index].iter().map(|stripe| stripe.depth()).sum();
+        Ok(first_chunk..=first_chunk + stripes[index].depth() - 1)
+    }
+
+    async fn fetch_file(
+        &self,
+        client: &Client,
+        chunk: usize,
+        slot: usize,
+    ) -> Result<bytes::Bytes, ClientError> {
         let query: [(_, &str); 4] = [
             ("bucket", &self.url.bucket),
             ("key", &self.url.key),
-            ("chunk", &self.chunk.to_string()),
+            ("chunk", &chunk.to_string()),
             ("slot", &slot.to_string()),
         ];
         let request = Request::for_admin(Method::GET, "fragment", &query);
@@ -91,11 +128,11 @@ impl ExportArguments {
     }
 
     /// The file names do not identify the object, so an earlier export of another is protected.
-    fn write_file(&self, slot: usize, contents: &[u8]) -> anyhow::Result<PathBuf> {
+    fn write_file(&self, chunk: usize, slot: usize, contents: &[u8]) -> anyhow::Result<PathBuf> {
         let directory = &self.output_directory;
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        let path = directory.join(format!("chunk-{}-slot-{slot:02}.fragment", self.chunk));
+        let path = directory.join(format!("chunk-{chunk}-slot-{slot:02}.fragment"));
         ensure!(
             !std::fs::read(&path).is_ok_and(|existing| existing != contents),
             "{} exists with other contents; choose another --output-dir",
@@ -108,11 +145,23 @@ impl ExportArguments {
 
 impl Report for ExportReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        for SkippedSlot { slot, reason } in &self.skipped_slots {
-            writeln!(output, "Skipped slot {slot}: {}", escape_controls(reason))?;
+        for SkippedSlot {
+            chunk,
+            slot,
+            reason,
+        } in &self.skipped_slots
+        {
+            let reason = escape_controls(reason);
+            writeln!(output, "Skipped slot {slot} of chunk {chunk}: {reason}")?;
         }
-        if let Some(hash) = self.chunk_hash {
-            let count = self.files.len();
+        let count = self.files.len();
+        if let Some(stripe) = &self.stripe {
+            writeln!(
+                output,
+                "Exported {count} fragments of the stripe with {}.",
+                describe_stripe(stripe)
+            )?;
+        } else if let Some(hash) = self.chunk_hash {
             writeln!(
                 output,
                 "Exported {count} fragments of the chunk with hash {hash}."

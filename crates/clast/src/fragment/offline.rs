@@ -7,15 +7,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_codec::Hash;
-use clast_node::fragment::{Fragment, FragmentBasis};
+use clast_node::fragment::{
+    CombineError, Fragment, FragmentBasis, StripeDecoder, StripeDescriptor,
+};
 use serde::Serialize;
 
+use super::describe_stripe;
 use crate::output::{OutputArguments, Report};
 use crate::private_file::write_private_file;
 
 #[derive(Args)]
 pub struct CombineArguments {
-    /// Fragment files of one chunk
+    /// Fragment files: of one chunk to recode, or of one stripe to decode
     #[arg(value_name = "FILE", required = true)]
     input_paths: Vec<PathBuf>,
     /// File to write
@@ -25,15 +28,44 @@ pub struct CombineArguments {
     report: OutputArguments,
 }
 
+#[derive(Args)]
+pub struct DecodeArguments {
+    /// Write one chunk as it is stored. The blocks of an interleaved chunk are not adjacent in the file
+    #[arg(long)]
+    raw: bool,
+    #[command(flatten)]
+    files: CombineArguments,
+}
+
+/// `rank`, `chunk_hash` and `chunk_length` are those of the first chunk.
 #[derive(Serialize)]
 struct CombineReport {
     input_count: usize,
     rank: usize,
     chunk_hash: Hash,
     chunk_length: u32,
+    /// The stripe that was decoded, if it is interleaved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stripe: Option<StripeDescriptor>,
     /// The row of a recoded fragment in hexadecimal.
     #[serde(skip_serializing_if = "Option::is_none")]
     coefficients: Option<String>,
+}
+
+impl DecodeArguments {
+    pub fn decode_fragments(self) -> anyhow::Result<()> {
+        let files = self.files;
+        if self.raw {
+            let basis = files.load_basis()?;
+            files.write_output(&basis.decode_chunk()?)?;
+            return files.print_report(&basis, None, None);
+        }
+        let mut decoder = StripeDecoder::new(load_fragment(&files.input_paths[0])?);
+        files.load_remaining_fragments(|fragment| decoder.insert_fragment(fragment))?;
+        files.write_output(&decoder.decode_stripe()?)?;
+        let basis = decoder.first_basis();
+        files.print_report(basis, basis.get_stripe(), None)
+    }
 }
 
 impl CombineArguments {
@@ -41,23 +73,29 @@ impl CombineArguments {
         let basis = self.load_basis()?;
         let fragment = basis.recode_fragment(&mut rand::rng());
         self.write_output(&fragment.encode_file())?;
-        self.print_report(&basis, Some(hex::encode(fragment.record().coefficients())))
-    }
-
-    pub fn decode_chunk(self) -> anyhow::Result<()> {
-        let basis = self.load_basis()?;
-        self.write_output(&basis.decode_chunk()?)?;
-        self.print_report(&basis, None)
+        self.print_report(
+            &basis,
+            None,
+            Some(hex::encode(fragment.record().coefficients())),
+        )
     }
 
     fn load_basis(&self) -> anyhow::Result<FragmentBasis> {
         let mut basis = FragmentBasis::new(load_fragment(&self.input_paths[0])?);
+        self.load_remaining_fragments(|fragment| basis.insert_fragment(fragment))?;
+        Ok(basis)
+    }
+
+    /// Passes every input but the first to `insert_fragment`.
+    fn load_remaining_fragments(
+        &self,
+        mut insert_fragment: impl FnMut(Fragment) -> Result<(), CombineError>,
+    ) -> anyhow::Result<()> {
         for path in &self.input_paths[1..] {
-            basis
-                .insert_fragment(load_fragment(path)?)
+            insert_fragment(load_fragment(path)?)
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }
-        Ok(basis)
+        Ok(())
     }
 
     fn write_output(&self, contents: &[u8]) -> anyhow::Result<()> {
@@ -81,6 +119,7 @@ impl CombineArguments {
     fn print_report(
         &self,
         basis: &FragmentBasis,
+        stripe: Option<StripeDescriptor>,
         coefficients: Option<String>,
     ) -> anyhow::Result<()> {
         let identity = basis.records()[0].identity();
@@ -89,6 +128,7 @@ impl CombineArguments {
             rank: basis.records().len(),
             chunk_hash: identity.chunk_hash,
             chunk_length: identity.address.length,
+            stripe,
             coefficients,
         })
     }
@@ -113,6 +153,9 @@ impl Report for CombineReport {
             "Inputs\t{} fragments of rank {}",
             self.input_count, self.rank
         )?;
+        if let Some(stripe) = &self.stripe {
+            return writeln!(output, "Decoded\t{}", describe_stripe(stripe));
+        }
         writeln!(output, "Chunk hash\t{}", self.chunk_hash)?;
         match &self.coefficients {
             Some(coefficients) => writeln!(output, "New coefficients\t{coefficients}"),
