@@ -24,7 +24,6 @@ const RECORD_COUNT: usize = 1024;
 #[derive(Serialize, Deserialize)]
 struct ReadRecord {
     offset: u64,
-    use_file_range: bool,
 }
 
 impl Method for ReadRecord {
@@ -39,14 +38,9 @@ impl Method for ReadRecord {
 fn start_server(authority: &Authority, file: Arc<File>) -> Peer {
     let mut router = Router::new();
     router.register(move |_, request: ReadRecord, _| {
-        let mut payload = Payload::empty();
-        if request.use_file_range {
-            payload.push_file_range(file.clone(), request.offset, RECORD_LENGTH);
-        } else {
-            let mut buffer = clast_codec::Buffer::acquire(RECORD_LENGTH);
-            file.read_exact_at(&mut buffer, request.offset).unwrap();
-            payload.push_bytes(buffer.into_bytes());
-        }
+        let mut buffer = clast_codec::Buffer::acquire(RECORD_LENGTH);
+        file.read_exact_at(&mut buffer, request.offset).unwrap();
+        let payload = Payload::from(buffer.into_bytes());
         async { Ok(((), payload)) }
     });
     let bundle = authority.issue(Role::Node, "node", "site").unwrap();
@@ -64,13 +58,10 @@ fn start_server(authority: &Authority, file: Arc<File>) -> Peer {
     peer
 }
 
-async fn read_chunks(client: Client, peers: Vec<Peer>, use_file_range: bool) {
+async fn read_chunks(client: Client, peers: Vec<Peer>) {
     let read_record = async |peer| {
         let offset = (rand::random_range(0..RECORD_COUNT) * RECORD_LENGTH) as u64;
-        let request = ReadRecord {
-            offset,
-            use_file_range,
-        };
+        let request = ReadRecord { offset };
         let response = client
             .call(peer, &request, Payload::empty(), Duration::from_secs(60))
             .await;
@@ -96,10 +87,7 @@ fn main() {
     const MESSAGE_COUNT: usize = 100_000;
     measure_cpu_time("encode and decode a request", MESSAGE_COUNT, || {
         for offset in 0..MESSAGE_COUNT as u64 {
-            let message = encode(&ReadRecord {
-                offset,
-                use_file_range: true,
-            });
+            let message = encode(&ReadRecord { offset });
             black_box(decode::<ReadRecord>(black_box(&message)).unwrap());
         }
     });
@@ -114,13 +102,9 @@ fn main() {
         .collect();
     let runtime = Builder::new_multi_thread().enable_all().build().unwrap();
     let _runtime_context = runtime.enter();
-    for (label, encrypt_loopback, use_file_range) in [
-        ("plain, sendfile", false, true),
-        ("plain, pread and write", false, false),
-        ("TLS", true, true),
-    ] {
+    for (label, encrypt_loopback) in [("plain", false), ("TLS", true)] {
         let client = Client::new(&gateway, TransportConfig { encrypt_loopback });
-        let create_reader = || read_chunks(client.clone(), peers.clone(), use_file_range);
+        let create_reader = || read_chunks(client.clone(), peers.clone());
         runtime.block_on(create_reader());
         measure_cpu_time(
             label,

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use clast_codec::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::payload::{Payload, Segment};
+use crate::payload::Payload;
 
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
@@ -122,15 +122,13 @@ impl OutgoingFrame {
         HEADER_LENGTH + self.message.len() + self.payload.len()
     }
 
-    /// Does the work that can fail or block for this frame alone, before it takes its turn on the
-    /// connection.
-    pub async fn prepare_for_sending(&mut self, can_send_files: bool) -> io::Result<()> {
-        check_lengths(self.message.len(), self.payload.len())?;
-        self.payload.load_file_ranges(can_send_files).await
+    /// Fails if the receiver would close the connection because of this frame's size.
+    pub fn check_lengths(&self) -> io::Result<()> {
+        check_lengths(self.message.len(), self.payload.len())
     }
 
     /// Returns the header and the message, and the segments of the payload.
-    pub fn as_parts(&self) -> ([&[u8]; 2], &[Segment]) {
+    pub fn as_parts(&self) -> ([&[u8]; 2], &[Bytes]) {
         ([&self.header, &self.message], &self.payload.segments)
     }
 }

@@ -1,7 +1,7 @@
 //! Multiplexed unary RPC over mutual TLS, and the credentials that it rests on.
 //!
 //! A frame is a fixed header, a MessagePack message and a raw payload. Fragments travel in the
-//! payload, so they are never serialized: the sender writes them from their own buffers or files,
+//! payload, so they are never serialized: the sender writes them from their own buffers,
 //! and the receiver reads them into a recycled buffer.
 //!
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers

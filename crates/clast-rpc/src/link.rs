@@ -90,7 +90,7 @@ pub(crate) struct LinkWriter {
 }
 
 impl LinkWriter {
-    /// Writes prepared `frames` in order.
+    /// Writes `frames` in order.
     pub async fn write_frames(&mut self, frames: &[OutgoingFrame]) -> io::Result<()> {
         let version = self.check.check_peer()?;
         if version > self.announced_version

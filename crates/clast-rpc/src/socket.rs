@@ -17,10 +17,7 @@ use tokio::{
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-use crate::{
-    frame::OutgoingFrame,
-    payload::{FileRange, Segment},
-};
+use crate::frame::OutgoingFrame;
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -84,10 +81,6 @@ pub(crate) enum SocketWriter {
 }
 
 impl SocketWriter {
-    pub fn can_send_files(&self) -> bool {
-        matches!(self, Self::Plain(_))
-    }
-
     /// Ends the outgoing stream, which makes the peer close the connection.
     pub async fn shut_down(&mut self) -> io::Result<()> {
         match self {
@@ -96,29 +89,16 @@ impl SocketWriter {
         }
     }
 
-    /// Writes prepared `frames` in order, with one vectored write for each run of memory segments.
+    /// Writes `frames` in order, with vectored writes.
     pub async fn write_frames(&mut self, frames: &[OutgoingFrame]) -> io::Result<()> {
         let mut buffers = SmallVec::<[IoSlice; 4]>::new();
         for frame in frames {
             let (prefix, segments) = frame.as_parts();
             buffers.extend(prefix.map(IoSlice::new));
-            for segment in segments {
-                match (segment, &*self) {
-                    (Segment::Memory(bytes), _) => buffers.push(IoSlice::new(bytes)),
-                    (Segment::File(_), Self::Encrypted(_)) => unreachable!("the frame is prepared"),
-                    (Segment::File(range), Self::Plain(writer)) => {
-                        // MORE holds the header back for the file's bytes: the peer wakes once.
-                        send_buffers(writer.as_ref(), &mut buffers, SendFlags::MORE).await?;
-                        buffers.clear();
-                        send_file_range(writer.as_ref(), range).await?;
-                    }
-                }
-            }
+            buffers.extend(segments.iter().map(|bytes| IoSlice::new(bytes)));
         }
         match self {
-            Self::Plain(writer) => {
-                send_buffers(writer.as_ref(), &mut buffers, SendFlags::empty()).await
-            }
+            Self::Plain(writer) => send_buffers(writer.as_ref(), &mut buffers).await,
             Self::Encrypted(writer) => write_encrypted(writer, &mut buffers).await,
         }
     }
@@ -137,46 +117,18 @@ async fn write_encrypted(
     writer.flush().await
 }
 
-async fn send_buffers(
-    stream: &TcpStream,
-    mut remaining: &mut [IoSlice<'_>],
-    flags: SendFlags,
-) -> io::Result<()> {
+async fn send_buffers(stream: &TcpStream, mut remaining: &mut [IoSlice<'_>]) -> io::Result<()> {
     while !remaining.is_empty() {
         let send = || {
             Ok(sendmsg(
                 stream,
                 &remaining[..remaining.len().min(MAX_IO_SLICE_COUNT)],
                 &mut SendAncillaryBuffer::default(),
-                flags,
+                SendFlags::empty(),
             )?)
         };
         let length = stream.async_io(Interest::WRITABLE, send).await?;
         IoSlice::advance_slices(&mut remaining, length);
-    }
-    Ok(())
-}
-
-async fn send_file_range(stream: &TcpStream, range: &FileRange) -> io::Result<()> {
-    let mut offset = range.offset;
-    let mut remaining = range.length;
-    while remaining > 0 {
-        let send = || {
-            Ok(rustix::fs::sendfile(
-                stream,
-                &range.file,
-                Some(&mut offset),
-                remaining,
-            )?)
-        };
-        match stream.async_io(Interest::WRITABLE, send).await? {
-            0 => {
-                return Err(io::Error::other(format!(
-                    "payload file ends at offset {offset}"
-                )));
-            }
-            length => remaining -= length,
-        }
     }
     Ok(())
 }

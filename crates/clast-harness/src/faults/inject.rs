@@ -332,8 +332,6 @@ impl Testbed {
             let (machine, spares_raft_store) = (self.get_machine(name), rng.random::<bool>());
             machine.set_control(ControlField::SparesRaftStore, spares_raft_store.into())?;
             machine.set_control(field, errno.raw_os_error().into())?;
-            // The shim cannot fail the `sendfile` that serves cached ranges.
-            self.cluster.set_fault(name, "cold_page_cache", true);
             if fault.kind != DiskFull || !spares_raft_store {
                 restarted.push(name.clone());
             }
@@ -347,7 +345,6 @@ impl Testbed {
             HealStep::Kill(restarted),
             HealStep::DropUnsyncedWrites(unsynced),
             HealStep::ClearControl(victims.clone(), field),
-            HealStep::ClearFault(victims.clone(), "cold_page_cache"),
             HealStep::Start(victims),
         ])
     }

@@ -179,9 +179,10 @@ impl Call<'_> {
         self.id
     }
 
-    pub async fn exchange_frames(&mut self, mut request: OutgoingFrame) -> CallOutcome {
-        let prepared = request.prepare_for_sending(false).await;
-        prepared.map_err(|error| TransportError::Rejected(error.to_string()))?;
+    pub async fn exchange_frames(&mut self, request: OutgoingFrame) -> CallOutcome {
+        request
+            .check_lengths()
+            .map_err(|error| TransportError::Rejected(error.to_string()))?;
         let _permit = self.connection.in_flight_limit.acquire().await;
         self.connection.queue.push_frame(request).await;
         (&mut self.outcome)

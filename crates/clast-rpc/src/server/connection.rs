@@ -1,6 +1,6 @@
 //! One authenticated server connection.
 //!
-//! A handler that completes without waiting, as a cached fragment read does, runs on the
+//! A handler that completes without waiting, as a probe does, runs on the
 //! connection's task with no spawn. The connection stops reading while its running requests are at
 //! their limit or a response waits for the socket, which pushes back on the caller through TCP.
 
@@ -38,7 +38,6 @@ pub(super) async fn serve_connection(
     let dispatcher = Dispatcher {
         caller,
         router,
-        can_send_files: writer.socket.can_send_files(),
         writer: Arc::new(AsyncMutex::new(writer)),
         request_limit: ByteLimit::new(MAX_RUNNING_REQUEST_BYTES),
         cancellable_calls: Arc::default(),
@@ -56,7 +55,6 @@ pub(super) async fn serve_connection(
 struct Dispatcher {
     caller: Arc<Identity>,
     router: Arc<Router>,
-    can_send_files: bool,
     writer: Arc<AsyncMutex<LinkWriter>>,
     request_limit: ByteLimit,
     /// Removing an entry, or dropping the map with the connection, cancels the handler.
@@ -75,7 +73,7 @@ impl Dispatcher {
         };
         let cost = request.wire_length().max(MIN_REQUEST_COST);
         let permit = self.request_limit.reserve_bytes(cost).await;
-        let mut response = (route.handler)(self.caller.clone(), request, self.can_send_files);
+        let mut response = (route.handler)(self.caller.clone(), request);
         if let Some(response) = response.as_mut().now_or_never() {
             return self.writer.lock().await.write_frames(&[response]).await;
         }

@@ -12,10 +12,9 @@ use crate::{
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
 };
 
-/// Takes the caller, the request and whether the connection can send files.
-type ErasedHandler = Box<
-    dyn Fn(Arc<Identity>, IncomingFrame, bool) -> BoxFuture<'static, OutgoingFrame> + Send + Sync,
->;
+/// Takes the caller and the request.
+type ErasedHandler =
+    Box<dyn Fn(Arc<Identity>, IncomingFrame) -> BoxFuture<'static, OutgoingFrame> + Send + Sync>;
 
 /// The handlers of one server.
 #[derive(Default)]
@@ -57,8 +56,8 @@ impl Router {
             callers: M::CALLERS,
             is_for_voters: M::VOTERS_ONLY,
             is_cancellable: M::CANCELLABLE,
-            handler: Box::new(move |caller, frame, can_send_files| {
-                build_response(handler.clone(), caller, frame, can_send_files).boxed()
+            handler: Box::new(move |caller, frame| {
+                build_response(handler.clone(), caller, frame).boxed()
             }),
         };
         if let Some(previous) = self.routes.insert(M::ID, route) {
@@ -90,19 +89,18 @@ async fn build_response<M: Method, F>(
     handler: Arc<impl Fn(Arc<Identity>, M, Bytes) -> F>,
     caller: Arc<Identity>,
     frame: IncomingFrame,
-    can_send_files: bool,
 ) -> OutgoingFrame
 where
     F: Future<Output = Result<(M::Response, Payload), M::Error>>,
 {
     let call_id = frame.call_id;
-    let Ok(mut response) = AssertUnwindSafe(run_handler(handler, caller, frame))
+    let Ok(response) = AssertUnwindSafe(run_handler(handler, caller, frame))
         .catch_unwind()
         .await
     else {
         return OutgoingFrame::from_message(FrameKind::Failed, call_id, "handler panicked");
     };
-    match response.prepare_for_sending(can_send_files).await {
+    match response.check_lengths() {
         Ok(()) => response,
         Err(error) => OutgoingFrame::from_message(FrameKind::Failed, call_id, error.to_string()),
     }

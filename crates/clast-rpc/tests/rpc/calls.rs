@@ -1,12 +1,11 @@
 //! Multiplexing, payloads, cancellation and the classification of failures.
 
-use std::{io::Write, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use clast_rpc::{CallError, Lane, MAX_PAYLOAD_LENGTH, Method, Payload, Role, TransportError};
 use futures::future::join_all;
 use rand::RngCore;
-use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use tokio::{io::copy_bidirectional, net::TcpStream};
 
@@ -53,40 +52,6 @@ async fn payload_may_have_more_buffers_than_one_system_call_takes() {
         .client
         .call(&fixture.peer, &Request::Echo, payload, TIMEOUT);
     assert_eq!(call.await.unwrap().1, expected);
-}
-
-#[tokio::test]
-async fn file_ranges_are_sent_from_the_page_cache_and_from_disk() {
-    let content = generate_bytes(6 << 20);
-    let mut file = tempfile::NamedTempFile::new().unwrap();
-    file.write_all(&content).unwrap();
-    let build_request = |length| Request::ReadFile {
-        path: file.path().into(),
-        offset: 5,
-        length,
-    };
-    let expected = [b"edge", &content[5..], b"edge"].concat();
-    for config in [PLAIN, ENCRYPTED] {
-        let fixture = Fixture::start(config, config).await;
-        file.as_file().sync_all().unwrap();
-        fadvise(file.as_file(), 0, None, Advice::DontNeed).unwrap();
-        for cache_state in ["cold", "warm"] {
-            let result = fixture
-                .send_request(build_request(content.len() - 5), b"edge")
-                .await;
-            assert!(
-                result.unwrap().1 == expected,
-                "{cache_state} payload differs"
-            );
-        }
-        let past_end = fixture
-            .send_request(build_request(content.len()), b"")
-            .await;
-        assert!(matches!(
-            past_end,
-            Err(CallError::OutcomeUnknown(TransportError::Protocol(_)))
-        ));
-    }
 }
 
 #[derive(Serialize, Deserialize)]

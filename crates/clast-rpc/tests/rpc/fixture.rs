@@ -1,6 +1,6 @@
 //! A server with one test method.
 
-use std::{fs::File, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use clast_codec::Profile;
@@ -28,11 +28,6 @@ pub enum Request {
     Fail,
     Panic,
     Hang,
-    ReadFile {
-        path: PathBuf,
-        offset: u64,
-        length: usize,
-    },
 }
 
 impl Method for Request {
@@ -59,16 +54,6 @@ async fn handle_request(request: Request, payload: Bytes) -> Result<Payload, Str
         Request::Fail => Err("requested failure".into()),
         Request::Panic => panic!("requested panic"),
         Request::Hang => std::future::pending().await,
-        Request::ReadFile {
-            path,
-            offset,
-            length,
-        } => {
-            let mut response = Payload::from(payload.clone());
-            response.push_file_range(Arc::new(File::open(path).unwrap()), offset, length);
-            response.push_bytes(payload);
-            Ok(response)
-        }
     }
 }
 
