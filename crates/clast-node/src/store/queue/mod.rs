@@ -26,6 +26,8 @@ use crate::protocol::{ClassCounters, DiskHealth, DiskState, IoClass, IoReport, S
 
 /// Longer than the 7 s for which a disk with limited error recovery retries a sector.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A disk that is merely overloaded ends an operation at least this often.
+const MAX_BUSY_SILENCE: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit on the waiting requests of each class.
 const MAX_QUEUED_COUNT: usize = 4096;
@@ -70,6 +72,12 @@ impl State {
     }
 
     fn refuse_request(&mut self, queue: QueueId, queue_delay: Duration) -> SlotError {
+        // Callers wait out an overload, but must go around a disk that has stopped answering.
+        let last_end_time = self.statistics.last_end_time;
+        let progress_time = self.scheduler.find_oldest_progress();
+        if progress_time.is_some_and(|time| time.max(last_end_time).elapsed() > MAX_BUSY_SILENCE) {
+            return SlotError::DiskStalled;
+        }
         if let Some(class) = queue {
             self.statistics.counters[class as usize].refused_count += 1;
         }
@@ -339,3 +347,6 @@ impl Drop for RequestGuard<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

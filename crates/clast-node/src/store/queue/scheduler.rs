@@ -194,3 +194,6 @@ impl<T, W: PartialEq> Scheduler<T, W> {
         operation
     }
 }
+
+#[cfg(test)]
+mod tests;

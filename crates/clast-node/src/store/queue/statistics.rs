@@ -23,8 +23,8 @@ pub struct Statistics {
     pub queue_delay: Duration,
     pub error_count: u64,
     pub counters: [ClassCounters; IoClass::ALL.len()],
+    pub last_end_time: Instant,
     slow_since: Option<Instant>,
-    last_end_time: Instant,
 }
 
 impl Statistics {

@@ -1,12 +1,13 @@
 //! Disk errors, produced by putting a device that always fails into the descriptor cache.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use clast_codec::{Buffer, Profile};
-use clast_planner::{Generation, SlotIndex, VolumeId};
+use clast_planner::{Generation, RangeSet, SlotIndex, VolumeId};
 use clast_rpc::{Authority, Role};
 use tempfile::TempDir;
 
@@ -119,4 +120,71 @@ async fn descriptor_count_is_bounded() {
     tokio::time::timeout(Duration::from_secs(60), closing)
         .await
         .unwrap();
+}
+
+/// Reads 16 MiB from a device that fails every request that touches the file offsets `bad`. Returns
+/// the missing ranges in file offsets, and the number of errors.
+fn read_with_bad_sectors(
+    slot: &SlotFile,
+    bad: &RangeSet,
+) -> Result<(Vec<Range<u64>>, usize), SlotError> {
+    let (mut buffer, mut error_count) = (vec![9; 16 << 20], 0);
+    slot.publish_length(buffer.len() as u64);
+    let missing = slot.fill_buffer(&mut buffer, 0, |buffer, offset| {
+        buffer.fill(1);
+        if bad.overlaps(&(offset..offset + buffer.len() as u64)) {
+            error_count += 1;
+            return Err(rustix::io::Errno::IO.into());
+        }
+        Ok(buffer.len())
+    })?;
+    for offset in (0..buffer.len()).step_by(512) {
+        assert_eq!(buffer[offset], u8::from(!missing.contains(offset as u64)));
+    }
+    let to_file_range = |range: Range<u64>| range.start + HEADER_LENGTH..range.end + HEADER_LENGTH;
+    Ok((missing.iter().map(to_file_range).collect(), error_count))
+}
+
+#[tokio::test]
+async fn an_unreadable_block_costs_its_range_and_is_not_read_again() {
+    let directory = TempDir::new().unwrap();
+    let slot = create_slots(directory.path(), 1).await.remove(0);
+    let bad = RangeSet::from(vec![(1024 << 10, 1152 << 10)]);
+    let expected = Vec::from_iter(bad.iter());
+    assert_eq!(
+        read_with_bad_sectors(&slot, &bad),
+        Ok((expected.clone(), 2))
+    );
+    assert_eq!(read_with_bad_sectors(&slot, &bad), Ok((expected, 0)));
+
+    let result = slot.read_range(IoClass::ClientRead, 1 << 20..2 << 20).await;
+    assert_eq!(result, Err(SlotError::Unreadable));
+    assert_eq!(
+        slot.queue().get_counters(IoClass::ClientRead).request_count,
+        0
+    );
+    assert_eq!(
+        slot.read_range(IoClass::ClientRead, 0..4).await.unwrap().0,
+        "data"
+    );
+    assert_eq!(slot.queue().get_health().error_count, 2);
+}
+
+#[tokio::test]
+async fn a_long_run_of_bad_sectors_takes_few_errors_and_many_runs_lose_the_slot() {
+    let directory = TempDir::new().unwrap();
+    let slots = create_slots(directory.path(), 2).await;
+    let (missing, error_count) =
+        read_with_bad_sectors(&slots[0], &vec![(1 << 20, 8 << 20)].into()).unwrap();
+    assert_eq!(
+        (missing.len(), &missing[0], error_count),
+        (1, &(1 << 20..9 << 20), 8)
+    );
+    assert!(!slots[0].is_lost());
+
+    let blocks = (0..128).filter(|index| index % 3 != 0);
+    let scattered = Vec::from_iter(blocks.map(|index| (index << 17, (index << 17) + 512)));
+    let result = read_with_bad_sectors(&slots[1], &scattered.into());
+    assert!(matches!(result, Err(SlotError::Disk { .. })), "{result:?}");
+    assert!(slots[1].is_lost() && !slots[0].is_lost());
 }
