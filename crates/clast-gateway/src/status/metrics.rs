@@ -218,10 +218,10 @@ impl Collector for NodeResponses {
         encode_families(&mut encoder, TIME_METRICS, times)?;
         let mut queues = Vec::new();
         for (labels, node) in nodes.clone() {
-            for (index, classes) in node.disk_queues.iter().enumerate() {
+            for (entry, classes) in iter_valid_directories(&node.report).zip(&node.disk_queues) {
+                let labels = add_label(&labels, "directory", &entry.disk.directory);
                 for (class, counters) in classes {
-                    let queue_labels = [("disk", index.to_string()), ("class", class.to_string())];
-                    queues.push(([&labels[..], &queue_labels].concat(), counters));
+                    queues.push((add_label(&labels, "class", class), counters));
                 }
             }
         }

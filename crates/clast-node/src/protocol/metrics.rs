@@ -23,7 +23,7 @@ pub struct NodeMetrics {
     /// Absent in the answer of a 0.1.0 node.
     #[serde(default)]
     pub times: Option<NodeTimes>,
-    /// One entry for each data directory. Absent in the answer of a 0.2.0 node.
+    /// One entry for each of `report.directories`. Absent in the answer of a 0.2.0 node.
     #[serde(default)]
     pub disk_queues: Vec<BTreeMap<IoClass, ClassCounters>>,
 }
