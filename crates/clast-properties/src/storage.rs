@@ -19,7 +19,8 @@ use rand::rngs::StdRng;
 
 use crate::{Target, correct_crc};
 
-const FRAGMENT_HEADER_LENGTH: usize = 34;
+const PLAIN_FRAGMENT_HEADER_LENGTH: usize = 34;
+const INTERLEAVED_FRAGMENT_HEADER_LENGTH: usize = 85;
 const PARAMETERS: ClusterParameters = ClusterParameters {
     cluster_id: ClusterId([7; 16]),
     profile: Profile::SMALL,
@@ -85,11 +86,15 @@ pub const FRAGMENT_FILE: Target = Target {
     },
     check_input: |input| {
         let mut corrected = input.to_vec();
-        correct_crc(&mut corrected, 30, 10..30);
+        let header_length = match input.get(8) {
+            Some(2) => INTERLEAVED_FRAGMENT_HEADER_LENGTH,
+            _ => PLAIN_FRAGMENT_HEADER_LENGTH,
+        };
+        correct_crc(&mut corrected, header_length - 4, 10..header_length - 4);
         correct_crc(
             &mut corrected,
-            FRAGMENT_HEADER_LENGTH + 4,
-            FRAGMENT_HEADER_LENGTH + 8..input.len(),
+            header_length + 4,
+            header_length + 8..input.len(),
         );
         check_fragment_file(corrected.into());
         check_fragment_file(Bytes::copy_from_slice(input))
