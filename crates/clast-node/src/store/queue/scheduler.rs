@@ -16,7 +16,8 @@ const BYTES_PER_SECOND: f64 = 220e6;
 
 /// A deep queue in the device lets it shorten its seeks.
 pub const MAX_RUNNING_COUNT: usize = 16;
-/// The limit on the running operations of each class other than client reads.
+/// The limit on the running operations of a class that uses spare time. One that is behind its
+/// share may have twice as many, or longer operations would crowd it out of the device.
 const MAX_CLASS_RUNNING_COUNT: usize = 4;
 /// The device has spare time if its running operations should take less than this. One operation
 /// of a hard disk exceeds it, and several of an SSD do not.
@@ -114,28 +115,29 @@ impl<T, W: PartialEq> Scheduler<T, W> {
         if self.running.len() >= MAX_RUNNING_COUNT {
             return None;
         }
-        if self.can_start(None) {
+        if self.can_start(None, MAX_CLASS_RUNNING_COUNT) {
             return Some(None);
         }
-        let candidates = iter_shared_classes().filter(|&class| self.can_start(Some(class)));
         let get_virtual_time = |class: &IoClass| self.virtual_times[*class as usize];
-        let is_overdue =
-            |&class: &IoClass| self.deficits[class as usize] >= get_deficit_limit(class);
-        let overdue = candidates.clone().filter(is_overdue);
-        overdue
-            .min_by_key(get_virtual_time)
-            .or(Some(IoClass::ClientRead).filter(|&class| self.can_start(Some(class))))
-            .or_else(|| {
-                let class = candidates.min_by_key(get_virtual_time)?;
-                self.has_spare_time(now, slowdown).then_some(class)
-            })
-            .map(Some)
+        let overdue = iter_shared_classes()
+            .filter(|&class| self.deficits[class as usize] >= get_deficit_limit(class))
+            .filter(|&class| self.can_start(Some(class), 2 * MAX_CLASS_RUNNING_COUNT))
+            .min_by_key(get_virtual_time);
+        if overdue.is_some() {
+            return Some(overdue);
+        }
+        if self.can_start(Some(IoClass::ClientRead), MAX_RUNNING_COUNT) {
+            return Some(Some(IoClass::ClientRead));
+        }
+        let class = iter_shared_classes()
+            .filter(|&class| self.can_start(Some(class), MAX_CLASS_RUNNING_COUNT))
+            .min_by_key(get_virtual_time)?;
+        self.has_spare_time(now, slowdown).then_some(Some(class))
     }
 
-    fn can_start(&self, queue: QueueId) -> bool {
+    fn can_start(&self, queue: QueueId, max_running_count: usize) -> bool {
         let running = self.running.iter().filter(|entry| entry.queue == queue);
-        !self.queues[get_queue_index(queue)].is_empty()
-            && (queue == Some(IoClass::ClientRead) || running.count() < MAX_CLASS_RUNNING_COUNT)
+        !self.queues[get_queue_index(queue)].is_empty() && running.count() < max_running_count
     }
 
     fn has_spare_time(&self, now: Instant, slowdown: f64) -> bool {

@@ -121,7 +121,7 @@ fn a_burst_of_reads_waits_for_one_background_operation_only() {
     simulation.submit_requests(ClientRead, 80);
     assert_eq!(simulation.device_queue.len(), MAX_RUNNING_COUNT);
     (0..80).for_each(|_| simulation.finish_operation());
-    assert_eq!(simulation.started[started_count..], [ClientRead; 80]);
+    assert_eq!(simulation.started[started_count..][..80], [ClientRead; 80]);
 }
 
 #[test]
