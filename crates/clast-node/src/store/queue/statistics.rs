@@ -24,6 +24,8 @@ pub struct Statistics {
     pub error_count: u64,
     pub counters: [ClassCounters; IoClass::ALL.len()],
     pub last_end_time: Instant,
+    /// The moving average of the cost of an operation.
+    cost: Duration,
     slow_since: Option<Instant>,
 }
 
@@ -36,6 +38,7 @@ impl Statistics {
             queue_delay: Duration::ZERO,
             error_count: 0,
             counters: Default::default(),
+            cost: Duration::ZERO,
             slow_since: None,
             last_end_time: now,
         }
@@ -61,8 +64,12 @@ impl Statistics {
         self.last_end_time = now;
         let counters = &mut self.counters[class as usize];
         counters.operation_count += 1;
-        counters.disk_seconds += service_time.as_secs_f64();
         update_average(&mut self.service_time, service_time);
+        update_average(&mut self.cost, operation.cost);
+        // A device interleaves long operations with short ones, so a single service time can
+        // include work for another class. Their mean is exact.
+        let relative_cost = operation.cost.div_duration_f64(self.cost);
+        counters.disk_seconds += self.service_time.as_secs_f64() * relative_cost;
 
         let sample = service_time.div_duration_f64(operation.cost);
         self.slowdown += (sample.min(MAX_SAMPLE_SLOWDOWN) - self.slowdown) * SAMPLE_WEIGHT;
