@@ -117,7 +117,8 @@ fn advise_on_voters(report: &StatusReport) -> Option<String> {
 fn advise_on_replicas(report: &StatusReport) -> Option<String> {
     let names = format_names(report.list_damaged_replica_nodes())?;
     Some(format!(
-        "Check the metadata disk of {names}. A damaged replica is rebuilt without an operator."
+        "Check the metadata disk of {names}. If it is full, free space or add nodes to its site. \
+         A damaged replica is rebuilt without an operator."
     ))
 }
 

@@ -161,6 +161,6 @@ fn assess_replicas(report: &StatusReport) -> Option<Assessment> {
     let names = format_names(report.list_damaged_replica_nodes())?;
     Some((
         Safety::Degraded,
-        format!("A metadata replica is damaged on {names}."),
+        format!("A metadata replica is damaged, stalled or out of space on {names}."),
     ))
 }

@@ -151,10 +151,13 @@ impl SeatPlanner {
         });
         // The node table may still list a dead member as up.
         let is_dead = |member: &Member| departing.iter().any(|seat| seat.member == *member);
-        let newcomers = self
-            .candidates
-            .iter()
-            .filter(|member| !is_excluded(&member.name) && !is_dead(member));
+        // Such a member would otherwise outrank its own seat as a newcomer.
+        let lacks_space = |member: &Member| {
+            (seats.iter()).any(|seat| seat.lacks_space && seat.member.name == member.name)
+        };
+        let newcomers = self.candidates.iter().filter(|member| {
+            !is_excluded(&member.name) && !is_dead(member) && !lacks_space(member)
+        });
         let mut site_counts = HashMap::new();
         let preferred = retained
             .into_iter()

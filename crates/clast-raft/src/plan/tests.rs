@@ -336,3 +336,21 @@ fn a_voter_that_cannot_be_enlisted_does_not_displace_its_replacement() {
         Some(Step::RemoveLearners([learner].into()))
     );
 }
+
+#[test]
+fn a_voter_without_space_hands_its_seat_only_to_a_node_of_its_site() {
+    let (mut seats, mut table) = (Vec::new(), build_candidate_table(23));
+    converge_group(GroupId::Cluster, &mut seats, &mut table);
+    seats.iter_mut().for_each(|seat| seat.lacks_space = true);
+    let newcomers = (24..84).step_by(6).map(build_member);
+    table
+        .candidates
+        .extend(newcomers.map(Candidate::from_live_member));
+    converge_group(GroupId::Cluster, &mut seats, &mut table);
+    assert_eq!(seats.len(), VOTER_COUNT);
+    assert!(
+        seats
+            .iter()
+            .all(|seat| seat.lacks_space != (seat.member.site == "site-0"))
+    );
+}

@@ -20,13 +20,15 @@ impl SpaceUsage {
     /// Measures the file system of `directory`, and the replicas in it if it has any. Blocks.
     pub fn measure_directory(directory: &Path) -> io::Result<Self> {
         let status = statvfs(directory)?;
+        let free_size = status.f_bavail * status.f_frsize;
+        #[cfg(feature = "fault-injection")]
+        let free_size = clast_faults::get_fault("metadata_free_size").unwrap_or(free_size);
         let replicas = list_directory(&directory.join(REPLICAS_DIRECTORY))?;
         let sizes = Vec::from_iter(replicas.iter().map(|path| measure_allocated_size(path)));
         Ok(Self {
             device: directory.metadata()?.dev(),
             capacity: status.f_blocks * status.f_frsize,
-            available_size: status.f_bavail * status.f_frsize
-                + measure_allocated_size(&directory.join(BALLAST_FILE)),
+            available_size: free_size + measure_allocated_size(&directory.join(BALLAST_FILE)),
             replica_count: sizes.len() as u64,
             total_replica_size: sizes.iter().sum(),
             max_replica_size: sizes.into_iter().max().unwrap_or(0),

@@ -11,6 +11,8 @@ mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
 mod membership;
+#[cfg(feature = "fault-injection")]
+mod metadata_disks;
 mod reads;
 mod recovery;
 mod repair;

@@ -1,0 +1,38 @@
+# Hung and full metadata disks
+
+## The problems
+
+With 0.2.0, one hung data disk on a catalog leader's node stopped that shard: slot reads took every thread of the blocking pool that
+queries and applies also used, while heartbeats continued. Separately, slot files could take all but 1% of the disk of the Raft
+store. A quorum of stores then failed, and did not run again.
+
+## Isolation
+
+Moving each blocking call off the async threads was not enough. fjall's destructors sync the journal and delete directories, and the
+last reference to a store or a view can be dropped in any task. The host therefore has its own runtime. It also has its own RPC
+client, because a connection's tasks run on the runtime that opened it. Each Raft message costs one more thread switch, which was not measured.
+
+## Resigning
+
+A leader could stop its instance, or transfer the leadership. Stopping leaves a group without a leader when every disk is slow, as on
+a loaded test machine. It therefore transfers, and only to a voter that is not slow itself. Queries get 8 s and not 3 s, because a large
+query would otherwise chase the leadership from node to node. A stalled follower refuses even heartbeats, since an answered one would
+restart its replacement delay.
+
+## Space
+
+The node table has one figure for all of a node's disks, so it cannot choose voters. Each node reports its own level to its leader,
+and refuses a seat for which it has no room. That needs no new command. A voter that lacks space is replaced only within its site:
+treating it as ineligible would move every seat to the first site that gets new nodes.
+
+The first version never moved a seat. A member is also in the list of candidates, where it had no mark, so it outranked itself.
+The cluster test found that.
+
+Preallocating the journal would protect it from other programs, but not on a copy-on-write file system, and it does not cover flushes.
+A ballast file covers both kinds of write. It follows the size of the replicas, so that a test cluster does not allocate gigabytes.
+Deleting slot files to make room was rejected: every node could do so at once, without a quorum to coordinate them.
+
+## Moving the store
+
+Refusing to start when `--metadata-directory` changes would be safe, but makes the operator copy files on every node. Starting empty
+would lose the quorum if all nodes were changed together. The node moves the store itself.
