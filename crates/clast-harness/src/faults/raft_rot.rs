@@ -108,7 +108,10 @@ fn list_raft_files(raft_directory: &Path) -> BTreeMap<Option<PathBuf>, FileSet> 
         .into_iter()
         .flatten()
     {
-        if (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0) {
+        // Nothing reads the ballast, which only occupies space.
+        if entry.file_name() != "ballast"
+            && (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+        {
             let replica = (entry.path().ancestors())
                 .find(|path| path.parent() == Some(&replicas_directory))
                 .map(Path::to_owned);

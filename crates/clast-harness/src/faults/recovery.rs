@@ -61,7 +61,7 @@ impl Testbed {
             .await
     }
 
-    /// Recovers the lost groups. The `absent` nodes may be started if they exceed the tolerance.
+    /// Recovers the lost groups. The `absent` nodes may be started if the command reports losses.
     pub async fn recover_groups(
         &mut self,
         absent: &[String],
@@ -98,12 +98,19 @@ impl Testbed {
         } else {
             "recoveries without some holders"
         };
+        let keeps_holders_absent = rng.random();
         let complete_recovery = async || {
+            let is_holder_absent = self.find_running(absent).len() < absent.len();
             let mut report = self.run_recovery_command::<Report>(&options).await?;
-            // The holders stay absent, and the checker still requires every key.
-            if !absent.is_empty() && report.as_ref().is_some_and(Report::lacks_only_ranges) {
-                let options = ["--apply", "--accept-data-loss"];
-                report = self.run_recovery_command(&options).await?;
+            if is_holder_absent && report.as_ref().is_some_and(Report::lacks_only_ranges) {
+                if keeps_holders_absent {
+                    // The checker still requires every key.
+                    let options = ["--apply", "--accept-data-loss"];
+                    report = self.run_recovery_command(&options).await?;
+                } else {
+                    // A later run must then report no loss.
+                    self.start_processes(absent);
+                }
             }
             if let Some(report) = report {
                 ensure!(
