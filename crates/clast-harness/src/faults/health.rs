@@ -157,9 +157,12 @@ impl Testbed {
                     slot.state,
                     slot.damaged_bytes
                 );
-                let message = format!("slot file is lost path={}", path.display());
+                // A missing file may be reported in any of the node's directories.
+                let name = format!("/{}", path.file_name().unwrap_or_default().display());
+                let is_loss =
+                    |line: &str| line.contains("slot file is lost") && line.contains(&name);
                 ensure!(
-                    !logs[&slot.node].contains(&message),
+                    !logs[&slot.node].lines().any(is_loss),
                     "{} is lost and has not been replaced",
                     path.display()
                 );
@@ -256,9 +259,21 @@ impl Testbed {
 
     /// Lists every key through every gateway, and reads every file.
     pub async fn check_all_keys(&self) -> Result<(), Violation> {
-        let workload = &self.workload;
         let gateways = Vec::from_iter(0..self.gateways.len());
-        for &gateway in &gateways {
+        self.wait_for_listings(&gateways, ViolationKind::NoRecovery)
+            .await?;
+        self.read_files(&self.workload.list_visible_files(), &gateways)
+            .await
+    }
+
+    /// Lists every key through each of `gateways`, or fails with `kind`.
+    pub async fn wait_for_listings(
+        &self,
+        gateways: &[usize],
+        kind: ViolationKind,
+    ) -> Result<(), Violation> {
+        let workload = &self.workload;
+        for &gateway in gateways {
             let list_files = async || {
                 ensure!(
                     workload.list_files(gateway, "").await,
@@ -268,11 +283,10 @@ impl Testbed {
             };
             workload
                 .history
-                .wait_until(ViolationKind::NoRecovery, READ_TIMEOUT, list_files)
+                .wait_until(kind, READ_TIMEOUT, list_files)
                 .await?;
         }
-        self.read_files(&workload.list_visible_files(), &gateways)
-            .await
+        Ok(())
     }
 
     /// Checks every key, matrix and slot file.

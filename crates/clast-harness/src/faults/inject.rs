@@ -8,6 +8,8 @@ use tokio::process::Child;
 
 use super::LinkRule;
 use super::plan::{Fault, FaultKind::*};
+use super::reports::Volume;
+use super::schedule::draw_duration;
 use super::shim::ControlField;
 use super::testbed::Testbed;
 use crate::process::Signal;
@@ -64,6 +66,18 @@ impl Testbed {
             PauseNodes | PauseLeaders | PauseGateway => {
                 self.signal_processes(&victims, Signal::STOP);
                 vec![HealStep::Resume(victims)]
+            }
+            PauseHolders => {
+                self.workload.spawn_burst();
+                self.run_workload(draw_duration(300, rng)).await?;
+                self.signal_processes(&victims, Signal::STOP);
+                vec![HealStep::Resume(victims)]
+            }
+            SlowDisk => self.delay_disks(victims, rng)?,
+            FullDisks => self.fill_disks(rng).await?,
+            SlowBadSectors | UnreadableBlock => {
+                self.fail_sectors(fault.kind, rng).await?;
+                Vec::new()
             }
             StaleAppend => self.delay_appends(victim).await,
             PartHoldersLost => self.kill_part_holders(victims, rng).await?,
@@ -211,6 +225,12 @@ impl Testbed {
         let processes = self.list_processes();
         let (candidates, count) = match fault.kind {
             DelaySites | PowerLossAll => return processes,
+            PauseHolders => {
+                let volumes: Vec<Volume> = self.fetch_report("volumes").await.unwrap_or_default();
+                let open_volumes = volumes.into_iter().filter(|volume| volume.owner.is_some());
+                let slots = open_volumes.flat_map(|volume| volume.slots);
+                (slots.map(|slot| slot.node).collect(), fault.victim_count)
+            }
             kind if kind.is_exclusive() => return processes,
             RaftRotRunning | RaftRotStopped => {
                 let groups = self.get_raft_groups().await;
@@ -326,7 +346,7 @@ impl Testbed {
             ReadError => (ControlField::ReadErrno, Errno::IO),
             _ => (ControlField::SyncErrno, Errno::IO),
         };
-        // A node exits when its Raft store fails, and does not use a failed directory until it restarts.
+        // A node does not use a failed Raft store or directory until it restarts.
         let mut restarted = Vec::new();
         for name in &victims {
             let (machine, spares_raft_store) = (self.get_machine(name), rng.random::<bool>());

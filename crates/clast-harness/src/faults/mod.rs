@@ -5,6 +5,7 @@
 
 mod checker;
 mod disaster;
+mod disks;
 mod health;
 mod history;
 mod inject;

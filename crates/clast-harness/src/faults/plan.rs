@@ -97,6 +97,15 @@ declare_fault_kinds! {
     LostAllGroups,
     /// Every node loses its `raft` directory.
     LostRaftDirectories,
+    SlowDisk,
+    /// The same disk of every node refuses writes for lack of space.
+    FullDisks,
+    /// Sectors of one slot file fail after 7 s.
+    SlowBadSectors,
+    /// 128 KiB of one slot file fail at once.
+    UnreadableBlock,
+    /// Holders of open volumes are paused with appends in flight.
+    PauseHolders,
 }
 
 /// A fault that needs a round of its own counts as this many, because it has several steps.
@@ -121,7 +130,19 @@ impl FaultKind {
                     | UndecodableUntilReturn
                     | UndecodableManifestCopy
                     | RepeatedWrites
+                    | FullDisks
+                    | SlowBadSectors
+                    | UnreadableBlock
             )
+    }
+
+    /// Whether every node of a schedule with this fault has several disks.
+    pub(super) fn needs_several_disks(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            SlowDisk | FullDisks | SlowBadSectors | UnreadableBlock
+        )
     }
 
     pub(super) fn is_raft_rot(self) -> bool {
@@ -184,6 +205,8 @@ impl FaultKind {
                 | SharedDirectory
                 | ForeignNode
                 | PowerLoss
+                | SlowDisk
+                | PauseHolders
         )
     }
 }

@@ -173,8 +173,8 @@ impl Testbed {
             .add_observations("faults triggered by a repair transfer", is_repairing.into());
     }
 
-    /// Checks that writes continue, and that stored files are readable, without the current victims.
-    async fn check_service(&mut self, rng: &mut StdRng) -> Result<(), Violation> {
+    /// Checks that reads, listings and writes continue without the current victims.
+    pub async fn check_service(&mut self, rng: &mut StdRng) -> Result<(), Violation> {
         let gateways = Vec::from_iter(
             (0..self.gateways.len())
                 .filter(|&index| !self.reserved.contains(&self.gateways[index])),
@@ -186,6 +186,8 @@ impl Testbed {
                 .cloned(),
         );
         self.read_files(&files, &gateways).await?;
+        self.wait_for_listings(&gateways, ViolationKind::Unavailable)
+            .await?;
         self.counts
             .add_observations("service checks during a fault", 1);
         self.wait_for_write(ViolationKind::Unavailable).await

@@ -20,6 +20,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -33,6 +34,8 @@
 #include <unistd.h>
 
 #define LOCK_COUNT 64
+#define SECTOR_LENGTH 4096
+#define DELAY_STEP_MS 10
 #define SYNC_DURATION_US 2000
 #define CURRENT_POSITION (-1)
 #define FJALL_JOURNAL_LIMIT 64000000
@@ -45,6 +48,17 @@ struct control {
     int64_t read_errno;
     /* Nonzero limits the errors to the `volumes` directory. */
     int64_t spares_raft_store;
+    /* Above 1, disk N of a node is the subdirectory disk-N of disk 0. */
+    int64_t disk_count;
+    /* The disk that the next two fields apply to. */
+    int64_t faulty_disk;
+    int64_t disk_delay_ms;
+    int64_t disk_write_errno;
+    /* Bit N of the mask makes sector N after the offset unreadable, until a write clears it. */
+    int64_t bad_inode;
+    int64_t bad_offset;
+    int64_t bad_sector_delay_ms;
+    int64_t bad_sector_mask;
 };
 
 struct undo_header {
@@ -61,7 +75,7 @@ struct target {
     pthread_mutex_t *lock;
 };
 
-static const volatile struct control *control;
+static volatile struct control *control;
 static char *data_path;
 static int state_directory;
 static pthread_mutex_t locks[LOCK_COUNT];
@@ -85,10 +99,21 @@ __attribute__((constructor)) static void initialize_shim(int argument_count, cha
                         asprintf(&state_path, "%s/shim/%s", root, name) > 0,
                     "allocate a path");
     state_directory = open(state_path, O_DIRECTORY | O_CLOEXEC);
-    int descriptor = openat(state_directory, "control", O_RDONLY | O_CLOEXEC);
-    void *mapping = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, descriptor, 0);
+    int descriptor = openat(state_directory, "control", O_RDWR | O_CLOEXEC);
+    void *mapping = mmap(NULL, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     require_success(mapping != MAP_FAILED, "map the control file");
     control = mapping;
+    char *directories = data_path;
+    int is_new = control->disk_count > 1 && mkdir(data_path, 0777) == 0;
+    for (int index = 1; index < control->disk_count; index++) {
+        char path[PATH_MAX];
+        snprintf(path, sizeof path, "%s/disk-%d", data_path, index);
+        require_success(!is_new || (mkdir(path, 0777) == 0 && mkdir(strcat(path, "/lost+found"), 0777) == 0),
+                        "create a disk");
+        require_success(asprintf(&directories, "%s,%s/disk-%d", directories, data_path, index) > 0 &&
+                            setenv("CLAST_DATA_DIRECTORIES", directories, 1) == 0,
+                        "add a disk");
+    }
 }
 
 static int find_target(int descriptor, struct target *target) {
@@ -102,6 +127,64 @@ static int find_target(int descriptor, struct target *target) {
     target->relative_path = target->path + strlen(data_path);
     target->lock = &locks[target->status.st_ino % LOCK_COUNT];
     return strncmp(target->path, data_path, strlen(data_path)) == 0;
+}
+
+/* Returns the index of the disk of `path`, or -1. */
+static int find_disk(const char *path) {
+    if (strncmp(path, data_path, strlen(data_path)) != 0) return -1;
+    int index = 0;
+    sscanf(path + strlen(data_path), "/disk-%d", &index);
+    return index;
+}
+
+static int is_on_faulty_disk(const char *path) { return find_disk(path) == control->faulty_disk; }
+
+/* Clearing the delay also ends the operations that are waiting. */
+static void delay_operation(const char *path) {
+    if (!control || !control->disk_delay_ms || !path || !is_on_faulty_disk(path)) return;
+    for (int64_t time_ms = 0; time_ms < control->disk_delay_ms; time_ms += DELAY_STEP_MS) {
+        usleep(DELAY_STEP_MS * 1000);
+    }
+}
+
+/* Returns the bits of the bad sectors that overlap `length` bytes at `offset`. */
+static int64_t find_bad_sectors(const struct target *target, int64_t offset, int64_t length) {
+    if ((int64_t)target->status.st_ino != control->bad_inode) return 0;
+    int64_t mask = 0;
+    for (int index = 0; index < 63; index++) {
+        int64_t start = control->bad_offset + index * SECTOR_LENGTH;
+        if (offset < start + SECTOR_LENGTH && start < offset + length) mask |= (int64_t)1 << index;
+    }
+    return mask & control->bad_sector_mask;
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    mode_t mode = va_arg(arguments, mode_t);
+    va_end(arguments);
+    delay_operation(path);
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+/* A further disk is a device of its own while it has `lost+found`. Returns its index, or else 0. */
+static int find_mounted_disk(const char *path) {
+    int index = find_disk(path);
+    char marker[PATH_MAX];
+    snprintf(marker, sizeof marker, "%s/disk-%d/lost+found", data_path, index);
+    return index > 0 && access(marker, F_OK) == 0 ? index : 0;
+}
+
+int statx(int directory, const char *path, int flags, unsigned mask, struct statx *status) {
+    /* Rust probes for this call with a null path, which the declaration rules out. */
+    const char *volatile nullable_path = path;
+    delay_operation(nullable_path);
+    int result = syscall(SYS_statx, directory, path, flags, mask, status);
+    if (result != 0 || !control || control->disk_count < 2) return result;
+    struct target target;
+    if (!*path && find_target(directory, &target)) path = target.path;
+    status->stx_dev_major += find_mounted_disk(path);
+    return 0;
 }
 
 static int inject_error(const struct target *target, int64_t error) {
@@ -164,9 +247,13 @@ static ssize_t write_buffers(int descriptor, const struct iovec *buffers, int co
     struct target target;
     int is_target = find_target(descriptor, &target);
     if (is_target) {
+        delay_operation(target.path);
         if (inject_error(&target, control->write_errno)) return -1;
+        int64_t error = control->disk_write_errno;
+        if (error && is_on_faulty_disk(target.path)) return errno = error, -1;
         uint64_t length = 0;
         for (int index = 0; index < count; index++) length += buffers[index].iov_len;
+        __sync_fetch_and_and(&control->bad_sector_mask, ~find_bad_sectors(&target, offset, length));
         pthread_mutex_lock(target.lock);
         record_undo(descriptor, &target, offset, length);
     }
@@ -190,8 +277,21 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
 
 ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
     struct target target;
-    int64_t error = control ? control->read_errno : 0;
-    if (error && find_target(descriptor, &target) && inject_error(&target, error)) return -1;
+    int has_fault = control && (control->read_errno || control->disk_delay_ms || control->bad_sector_mask);
+    if (has_fault && find_target(descriptor, &target)) {
+        delay_operation(target.path);
+        if (inject_error(&target, control->read_errno)) return -1;
+        int64_t mask = find_bad_sectors(&target, offset, length);
+        if (mask) {
+            /* As from the page cache, a read returns the bytes before the first bad sector. */
+            int64_t start = control->bad_offset + __builtin_ctzll(mask) * SECTOR_LENGTH;
+            if (start <= offset || fcntl(descriptor, F_GETFL) & O_DIRECT) {
+                usleep(control->bad_sector_delay_ms * 1000);
+                return errno = EIO, -1;
+            }
+            length = start - offset;
+        }
+    }
     return syscall(SYS_pread64, descriptor, bytes, length, offset);
 }
 
@@ -230,6 +330,7 @@ off64_t lseek64(int descriptor, off64_t offset, int whence) {
 int fsync(int descriptor) {
     struct target target;
     if (!find_target(descriptor, &target)) return 0;
+    delay_operation(target.path);
     if (inject_error(&target, control->sync_errno)) return -1;
     char name[32];
     pthread_mutex_lock(target.lock);

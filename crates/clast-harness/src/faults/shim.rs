@@ -11,7 +11,9 @@ use bytes::Buf;
 use rand::Rng;
 
 const UNDO_HEADER_LENGTH: usize = 24;
-const CONTROL_LENGTH: usize = 40;
+const CONTROL_LENGTH: usize = 8 * (ControlField::BadSectorMask as usize + 1);
+/// The disks of a node that has several.
+pub(super) const DISK_COUNT: usize = 3;
 
 /// The fields of `struct control`, in order.
 #[derive(Clone, Copy)]
@@ -21,6 +23,14 @@ pub(super) enum ControlField {
     SyncErrno,
     ReadErrno,
     SparesRaftStore,
+    DiskCount,
+    FaultyDisk,
+    DiskDelayMs,
+    DiskWriteErrno,
+    BadInode,
+    BadOffset,
+    BadSectorDelayMs,
+    BadSectorMask,
 }
 
 /// What a power loss has undone.
@@ -81,6 +91,19 @@ impl Machine {
             .write(true)
             .open(self.state_directory.join("control"))?;
         file.write_all_at(&value.to_ne_bytes(), 8 * field as u64)
+    }
+
+    pub fn get_control(&self, field: ControlField) -> io::Result<i64> {
+        let bytes = fs::read(self.state_directory.join("control"))?;
+        Ok((&bytes[8 * field as usize..]).get_i64_ne())
+    }
+
+    /// Further disks are inside the first, so that a fault of the whole machine covers them.
+    pub fn get_disk_directory(&self, index: usize) -> PathBuf {
+        match index {
+            0 => self.data_directory.clone(),
+            _ => self.data_directory.join(format!("disk-{index}")),
+        }
     }
 
     /// Copies the data directory of a stopped or paused server.

@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 
 use super::manifest_copies::ManifestCopies;
 use super::reports::Volume;
+use super::shim::{DISK_COUNT, Machine};
 
 pub(super) const SLOT_HEADER_LENGTH: usize = 4096;
 const RECORD_ALIGNMENT: usize = 512;
@@ -25,10 +26,10 @@ const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
 impl Volume {
     pub fn get_slot_path(&self, cluster_directory: &Path, index: usize) -> PathBuf {
         let slot = &self.slots[index];
-        cluster_directory.join(format!(
-            "data/{}/volumes/{}-{index}-{}.slot",
-            slot.node, self.id, slot.generation
-        ))
+        let machine = Machine::new(cluster_directory, &slot.node);
+        let name = format!("volumes/{}-{index}-{}.slot", self.id, slot.generation);
+        let get_path = |disk| machine.get_disk_directory(disk).join(&name);
+        ((0..DISK_COUNT).map(get_path).find(|path| path.exists())).unwrap_or_else(|| get_path(0))
     }
 
     pub fn build_matrix(&self, profile: Profile) -> Matrix {

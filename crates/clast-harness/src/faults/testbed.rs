@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::history::History;
 use super::reports::RaftGroup;
-use super::shim::{Machine, compile_shim};
+use super::shim::{ControlField, DISK_COUNT, Machine, compile_shim};
 use super::workload::{BUCKET, Workload};
 use super::{Counts, FaultKind, LinkRule, Schedule};
 use crate::TestCluster;
@@ -76,6 +76,13 @@ impl Testbed {
         );
         for name in nodes.iter().chain(&gateways) {
             Machine::new(cluster.directory(), name).create_control_file()?;
+        }
+        let mut kinds = schedule.rounds.iter().flatten().map(|fault| fault.kind);
+        if kinds.any(FaultKind::needs_several_disks) {
+            for name in &nodes {
+                let machine = Machine::new(cluster.directory(), name);
+                machine.set_control(ControlField::DiskCount, DISK_COUNT as i64)?;
+            }
         }
         let options = format!(
             "--profile {profile_name} --nodes {node_count} --sites {site_count} --gateways {GATEWAY_COUNT} \
