@@ -5,19 +5,13 @@ use std::sync::Arc;
 
 use clast_metadata::*;
 use clast_planner::*;
-use clast_rpc::FormatVersion;
 
 use crate::fixture::*;
 use crate::repair::begin_repair;
+use crate::transport::LocalGroups;
 use crate::uploads::{build_part_from_chunks, complete_upload};
 
 const VOLUME: VolumeId = VolumeId(VolumeId::STAGING_BASE.0 + 1);
-
-async fn start_fixture() -> Fixture {
-    let fixture = Fixture::start().await;
-    fixture.groups.activate_format(FormatVersion::V2);
-    fixture
-}
 
 async fn create_staging_volume(fixture: &Fixture) -> Result<Volume, MetadataError> {
     let (matrix, holders) = (Arc::clone(&fixture.matrix), HOLDERS.map(NodeId).into());
@@ -41,13 +35,18 @@ async fn list_staged_offsets(client: &Client) -> Vec<u64> {
 
 #[tokio::test]
 async fn staging_volume_needs_format_2() {
-    let result = create_staging_volume(&Fixture::start().await).await;
+    let groups = Arc::new(LocalGroups::open_in_format_1(PROFILE));
+    let fixture = Fixture {
+        client: connect_client(&groups, clast_rpc::Role::Gateway, "gateway-1", "site-0"),
+        ..Fixture::start().await
+    };
+    let result = create_staging_volume(&fixture).await;
     assert!(matches!(result, Err(MetadataError::Unavailable(_))));
 }
 
 #[tokio::test]
 async fn deletion_reaches_views_and_nodes_and_supersedes_every_file() {
-    let fixture = start_fixture().await;
+    let fixture = Fixture::start().await;
     let client = &fixture.client;
     let archive = fixture.create_volume(512).await;
     let kept = create_staging_volume(&fixture).await.unwrap();
@@ -89,7 +88,7 @@ async fn deletion_reaches_views_and_nodes_and_supersedes_every_file() {
 
 #[tokio::test]
 async fn staging_volume_keeps_the_tag_key_of_its_creation() {
-    let fixture = start_fixture().await;
+    let fixture = Fixture::start().await;
     let older = create_staging_volume(&fixture).await.unwrap();
     let rotation = UpdateSecurity::RotateTagKey(1);
     fixture.client.update_security(rotation).await.unwrap();
@@ -101,7 +100,7 @@ async fn staging_volume_keeps_the_tag_key_of_its_creation() {
 
 #[tokio::test]
 async fn references_follow_the_current_parts_and_never_grow_after_a_fence() {
-    let fixture = start_fixture().await;
+    let fixture = Fixture::start().await;
     let client = &fixture.client;
     let upload = create_upload(client, BUCKET, "key").await;
     let offsets = 1..MAX_PAGE_LENGTH as u64 + 2;
@@ -130,7 +129,7 @@ async fn references_follow_the_current_parts_and_never_grow_after_a_fence() {
 
 #[tokio::test]
 async fn no_command_stores_a_manifest_with_a_staged_chunk() {
-    let fixture = start_fixture().await;
+    let fixture = Fixture::start().await;
     let client = &fixture.client;
     let upload = create_upload(client, BUCKET, "key").await;
     let part = build_staged_part(1, [0]);
