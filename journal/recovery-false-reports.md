@@ -1,7 +1,6 @@
-# Open failures of the long fault run
+# False reports after a disaster recovery
 
-Two of 200 schedules failed on `6635764` (`FAULT_SEED=100 FAULT_SCHEDULES=200 FAULT_JOBS=30`). Neither is fixed, and the harness is
-unchanged.
+Two of 200 schedules failed on `6635764` (`FAULT_SEED=100 FAULT_SCHEDULES=200 FAULT_JOBS=30`).
 
 ## Seed 257: `LostSlot` after `LostClusterGroup`
 
@@ -29,3 +28,15 @@ tell a released copy from a lost one?
 
 When a recovery reports only `unreadable_ranges`, the harness starts the absent holders, even if they are within the tolerance. A
 stricter check would keep them absent, pass `--accept-data-loss`, and require every key.
+
+## Decisions
+
+- While `cluster` is closed, the restart check skips missing files, and checks them once the group opens. No test covers this yet.
+- A range counts as undecodable once its holders' repair delay has passed. Releasing some such ranges in an outage does not let the repair
+  continue, so they are now released only all together.
+- A copy that is stored again has the same chunk hash. A recovery that finds a disputed, unreadable copy audits the volumes again for a
+  readable record with that hash. Remembering every hash in the first scan would take memory per file. The first version could match a copy
+  with itself and release it, which a model review found. An outdated copy has no duplicate, and is still reported.
+- Keeping the holders absent is stricter about keys, but cannot notice a false report. The harness draws one of the two checks at random.
+
+The 200 schedules have not been repeated since.
