@@ -114,8 +114,7 @@ def test_every_named_metric_exists(small_cluster, path):
     expected = set(re.findall(r"\bclast_\w+[a-z]\b", (REPOSITORY_ROOT / path).read_text()))
     actual = {series.partition("{")[0] for series in fetch_metrics(small_cluster)}
     assert len(expected) > 15
-    # That series exists only while a disk is faulty, which test_disks.py covers.
-    assert expected - actual == {"clast_cluster_disk_fault"}
+    assert expected - actual == set()
 
 
 @pytest.fixture
