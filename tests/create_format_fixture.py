@@ -15,10 +15,12 @@ from pathlib import Path
 import numpy as np
 from obspy import Stream, Trace, UTCDateTime
 
-from support.cluster import Cluster, start_cluster
+from support.cluster import Cluster, start_cluster, wait_until
+from support.records import FILE_DATA, collect_new_records, corrupt_records, list_records
 from support.s3 import MIB, Upload, generate_bytes
 
 CLUSTER_OPTIONS = ["--profile", "small", "--nodes", "9", "--sites", "3", "--gateways", "1"]
+CLUSTER_OPTIONS += ["--cache-size", "0"]
 CHUNK_SIZE = 256 << 10
 # Linear combinations of periodic data are periodic, so parity slots compress too.
 PERIOD = 251
@@ -48,6 +50,7 @@ def store_files(client) -> dict[str, bytes]:
         "chunks/Zürich": generate_periodic_bytes(2 * CHUNK_SIZE + 5000, seed=1),
         "inline-index.mseed": generate_miniseed("XA", station_count=2),
         "coded-index.mseed": generate_miniseed("XB", station_count=150),
+        "excluded.mseed": generate_miniseed("XC", station_count=2),
     }
     for key, body in files.items():
         client.put_object(Bucket="archive", Key=key, Body=body, Metadata={"origin": "fixture"})
@@ -61,18 +64,48 @@ def store_files(client) -> dict[str, bytes]:
     return files | {"copy": files["chunks/Zürich"], "multipart": b"".join(parts)}
 
 
+def store_revised_file(cluster: Cluster, key: str) -> bytes:
+    """Upload `key`, destroy its chunk and upload it again, which revises its manifest."""
+    client, body = cluster.create_client(), generate_periodic_bytes(7000, seed=5)
+    arguments = {"Bucket": "archive", "Key": key, "Body": body, "Metadata": {"origin": "fixture"}}
+    with collect_new_records(cluster) as records:
+        client.put_object(**arguments)
+    data_records = {record for record in records if record.kind == FILE_DATA}
+    corrupt_records(cluster, data_records, range(9))
+    client.put_object(**arguments)
+    wait_until(lambda: not data_records & list_records(cluster), "the first chunk is released")
+    return body
+
+
+def start_open_upload(client) -> dict:
+    """Leave an upload of "private/open" with one part, and return what completes it."""
+    body = generate_periodic_bytes(3000, seed=6)
+    name = {"Bucket": "private", "Key": "open"}
+    name["UploadId"] = client.create_multipart_upload(**name)["UploadId"]
+    part = {"PartNumber": 1, "ETag": client.upload_part(**name, PartNumber=1, Body=body)["ETag"]}
+    completion = name | {"MultipartUpload": {"Parts": [part]}}
+    return {"completion": completion, "digest": sha256(body).hexdigest()}
+
+
 def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
     """Store files, create a key, export fragments, and return the content of expected.json."""
     client = cluster.create_client()
     for bucket in ["archive", "private"]:
         client.create_bucket(Bucket=bucket)
-    files = store_files(client)
+    files = store_files(client) | {"revised": store_revised_file(cluster, "revised")}
+    cluster.get_report("waveform", "exclude", "s3://archive/excluded.mseed")
+    # Only the program that wrote format 2 accepts a stripe depth in that format.
+    cluster.get_report("cluster", "set", "--retirement-delay", "3d", "--max-stripe-depth", "4")
+    open_upload = start_open_upload(client)
     source = ["s3://archive/multipart", "--chunk", "0"]
     cluster.get_report("fragment", "export", *source, "--output-dir", fragment_directory)
     cluster.get_report("scrub", "--wait")
+    wait_until(lambda: not cluster.get_report("status")["degraded_volume_count"], "repairs end")
     return {
         "file_digests": {key: sha256(body).hexdigest() for key, body in files.items()},
         "chunk_digest": sha256(files["multipart"][:CHUNK_SIZE]).hexdigest(),
+        "open_upload": open_upload,
+        "restored_bytes": cluster.get_report("status")["repair"]["restored_bytes"],
         "read_key": cluster.create_key("--read", "archive"),
     }
 

@@ -1,20 +1,23 @@
-"""A cluster that loses its metadata in format version 1 cannot activate version 2 beforehand."""
+"""A cluster that loses its metadata in an earlier format cannot activate the latest one first."""
 
 import json
 import shutil
 from contextlib import suppress
 from hashlib import sha256
 
+import pytest
 from botocore.exceptions import ClientError
 
 from support.cluster import Cluster, wait_until
-from support.format_fixture import extract_fixture
+from support.format_fixture import FIXTURE_VERSIONS, extract_fixture
 from support.records import recover_cluster
 from support.s3 import read_object
 
 
-def test_slot_files_of_format_1_are_recovered_when_their_holders_return(clast_binary, tmp_path):
-    expected = json.loads((extract_fixture(tmp_path) / "expected.json").read_text())["file_digests"]
+@pytest.mark.parametrize("version", FIXTURE_VERSIONS)
+def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_path, version):
+    extract_fixture(version, tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())["file_digests"]
     cluster = Cluster(clast_binary, tmp_path / "cluster", {"CLAST_MAY_BOOTSTRAP": "true"})
     for path in cluster.directory.glob("data/*/raft"):
         shutil.rmtree(path)

@@ -20,6 +20,7 @@ from support.s3 import read_object
 
 pytestmark = pytest.mark.previous_binary
 
+PREVIOUS_FORMAT = 2
 BUCKET = "archive"
 RETRYING = Config(retries={"mode": "standard", "max_attempts": 12})
 
@@ -69,6 +70,14 @@ def read_directory_formats(cluster: Cluster) -> dict[str, int]:
         stamp = (Path(node["data_directory"]) / "identity.toml").read_text()
         formats[node["name"]] = tomllib.loads(stamp)["format_version"]
     return formats
+
+
+def get_latest_format(cluster: Cluster) -> int:
+    """Ask the first gateway, which must run the current program."""
+    version = cluster.get_report("cluster", "format")["latest_version"]
+    if version == PREVIOUS_FORMAT:
+        pytest.skip("both releases have the same format version, so nothing is activated")
+    return version
 
 
 def wait_for_format_report(cluster: Cluster, **expected) -> None:
@@ -125,21 +134,24 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster
             restart_processes(new_cluster, [gateway])
             wait_for_writes()
         restart_processes(new_cluster, nodes)
+        latest_format = get_latest_format(new_cluster)
         wait_for_format_report(new_cluster, outdated_processes=[last_node], down_processes=[])
         wait_for_writes()
-        assert set(read_directory_formats(new_cluster).values()) == {1}
+        assert set(read_directory_formats(new_cluster).values()) == {PREVIOUS_FORMAT}
 
         # Until the activation, a node can return to the previous release.
         stop_process(new_cluster, nodes[0])
         old_cluster.run_dev_command("start", nodes[0])
         restart_processes(new_cluster, [last_node])
-        wait_for_format_report(new_cluster, active_version=1, outdated_processes=[nodes[0]])
+        wait_for_format_report(
+            new_cluster, active_version=PREVIOUS_FORMAT, outdated_processes=[nodes[0]]
+        )
 
         restart_processes(new_cluster, [nodes[0]])
-        wait_for_format_report(new_cluster, active_version=2)
+        wait_for_format_report(new_cluster, active_version=latest_format)
         wait_until(
-            lambda: set(read_directory_formats(new_cluster).values()) == {2},
-            "every directory has format version 2",
+            lambda: set(read_directory_formats(new_cluster).values()) == {latest_format},
+            "every directory has the latest format version",
         )
         wait_for_writes()
 
@@ -149,7 +161,7 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster
     stop_process(new_cluster, last_node)
     config_path = old_cluster.directory / "config" / f"{last_node}.toml"
     error = run_failing_command(old_cluster.binary, "node", "--config", config_path)
-    assert "has format version 2" in error
+    assert f"has format version {latest_format}" in error
 
 
 def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
@@ -158,6 +170,7 @@ def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
     old_client = old_cluster.create_client(1, Config(retries={"max_attempts": 0}))
     old_client.put_object(Bucket=BUCKET, Key="before", Body=b"before")
     restart_processes(new_cluster, ["gateway-0", *list_names(old_cluster, "nodes")[:-1]])
+    latest_format = get_latest_format(new_cluster)
     names = [paused_node["name"], paused_gateway["name"]]
     wait_for_format_report(new_cluster, outdated_processes=names)
     force = ["cluster", "format", "--force-activation"]
@@ -167,8 +180,8 @@ def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
 
     for process in [paused_node, paused_gateway]:
         os.kill(process["pid"], signal.SIGSTOP)
-    wait_for_format_report(new_cluster, active_version=1, down_processes=names)
-    assert new_cluster.get_report(*force)["active_version"] == 2
+    wait_for_format_report(new_cluster, active_version=PREVIOUS_FORMAT, down_processes=names)
+    assert new_cluster.get_report(*force)["active_version"] == latest_format
     client = new_cluster.create_client(0, RETRYING)
     client.put_object(Bucket=BUCKET, Key="after", Body=b"after")
     for process in [paused_node, paused_gateway]:
@@ -184,11 +197,13 @@ def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
     new_cluster.run_dev_command("kill", *names)
     new_cluster.run_dev_command("start", *names)
     wait_until(lambda: new_cluster.get_report("status")["nodes_down"] == 0, "the node returns")
-    assert set(read_directory_formats(new_cluster).values()) == {2}
+    assert set(read_directory_formats(new_cluster).values()) == {latest_format}
     assert read_object(new_cluster.create_client(1, RETRYING), BUCKET, "after") == b"after"
 
 
-def test_recovery_from_a_survivor_in_format_1_keeps_format_2(old_cluster, new_cluster, tmp_path):
+def test_recovery_from_a_survivor_in_the_old_format_keeps_the_new_one(
+    old_cluster, new_cluster, tmp_path
+):
     old_cluster.create_client().put_object(Bucket=BUCKET, Key="before", Body=b"before")
     [survivor, *_] = old_cluster.get_report("status")["raft_groups"][0]["voters"]
     directories = {
@@ -197,7 +212,8 @@ def test_recovery_from_a_survivor_in_format_1_keeps_format_2(old_cluster, new_cl
     old_cluster.run_dev_command("down")
     shutil.copytree(directories[survivor] / "raft", tmp_path / "old-raft")
     new_cluster.run_dev_command("up")
-    wait_for_format_report(new_cluster, active_version=2)
+    latest_format = get_latest_format(new_cluster)
+    wait_for_format_report(new_cluster, active_version=latest_format)
     new_cluster.create_client().put_object(Bucket=BUCKET, Key="after", Body=b"after")
     new_cluster.run_dev_command("down")
 
@@ -214,7 +230,7 @@ def test_recovery_from_a_survivor_in_format_1_keeps_format_2(old_cluster, new_cl
     assert new_cluster.get_report("cluster", "recover", "--apply")["is_complete"]
     new_cluster.run_dev_command("start", "gateway-0")
 
-    assert new_cluster.get_report("cluster", "format")["active_version"] == 2
+    assert new_cluster.get_report("cluster", "format")["active_version"] == latest_format
     client = new_cluster.create_client(0, RETRYING)
     for key in ["before", "after"]:
         assert read_object(client, BUCKET, key) == key.encode()

@@ -80,6 +80,13 @@ class Cluster:
         command = [self.binary, *arguments, "--json", "--cluster", self.directory / "cluster.json"]
         return json.loads(subprocess.check_output(command, timeout=COMMAND_TIMEOUT_SECONDS))
 
+    def wait_for_latest_format(self) -> None:
+        def is_latest_format_active() -> bool:
+            report = self.get_report("cluster", "format")
+            return report["active_version"] == report["latest_version"]
+
+        wait_until(is_latest_format_active, "the latest format is active")
+
     def create_key(self, *options: str) -> dict[str, str]:
         """Create an access key and return it as overrides for `create_client`."""
         key = self.get_report("key", "create", *options)

@@ -1,4 +1,4 @@
-"""The stopped cluster that an earlier binary wrote in format version 1."""
+"""The stopped clusters that earlier releases wrote, one for each of their format versions."""
 
 import json
 import tarfile
@@ -6,12 +6,16 @@ from pathlib import Path
 
 from support.cluster import iterate_free_addresses
 
-FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "format-1.tar.xz"
+FIXTURE_VERSIONS = [1, 2]
 
 
-def extract_fixture(directory: Path) -> Path:
+def get_fixture_path(version: int) -> Path:
+    return Path(__file__).parents[1] / "fixtures" / f"format-{version}.tar.xz"
+
+
+def extract_fixture(version: int, directory: Path) -> Path:
     """Extract the archive with a new address for every process, and return `directory`."""
-    with tarfile.open(FIXTURE_PATH) as archive:
+    with tarfile.open(get_fixture_path(version)) as archive:
         archive.extractall(directory, filter="data")
     for name in ["config", "logs"]:
         (directory / "cluster" / name).mkdir()

@@ -10,7 +10,7 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_node::protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
 use clast_planner::{GatewaySession, Membership, NodeId};
-use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload, TransportError};
+use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -192,7 +192,7 @@ fn list_pending_processes<'a>(
                 Some(Ok(formats)) if formats.supported_format >= FormatVersion::LATEST => {
                     return None;
                 }
-                Some(Ok(_) | Err(CallError::NotSent(TransportError::Rejected(_)))) => true,
+                Some(Ok(_)) => true,
                 _ => node.is_up(),
             };
             Some((node.name.as_str(), is_up))

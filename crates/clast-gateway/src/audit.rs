@@ -130,7 +130,7 @@ pub async fn audit_batch(
         },
         seed: AuditSeed::generate(),
         omits_proof: false,
-        class: Some(IoClass::Repair),
+        class: IoClass::Repair,
     };
     let (report, proof) = context
         .rpc

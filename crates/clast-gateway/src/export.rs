@@ -66,7 +66,7 @@ impl Gateway {
             slot_file: volume.get_slot_file(slot),
             offset: address.offset,
             length: get_record_length(&context.profile, address.length as usize) as u64,
-            class: Some(IoClass::ClientRead),
+            class: IoClass::ClientRead,
         };
         let (_, bytes) = (context.rpc)
             .call(&get_peer(holder), &request, Payload::empty(), READ_TIMEOUT)

@@ -14,6 +14,7 @@ mod request;
 mod superseded;
 mod table;
 mod unique_id;
+mod versioned;
 mod view;
 mod watcher;
 

@@ -3,6 +3,8 @@
 //! Each request is a struct that implements [`Command`] or [`Query`]. A machine lists its requests
 //! in two enums, whose variant and field names are the format of the log and the wire.
 
+use std::fmt::Display;
+
 use clast_codec::Profile;
 use clast_raft::{MachineError, ReadView, StoreError, Transaction};
 use clast_rpc::{FormatVersion, Identity, Role, encoding};
@@ -21,8 +23,8 @@ pub(crate) trait Command {
     const IS_ALLOWED_IN_RECOVERY: bool = false;
 
     /// Returns the format version that introduced the command, or the newest of its fields that is
-    /// set. An older voter would skip the one and ignore the other, so the client sends neither
-    /// before that version is active.
+    /// set. Before that version is active, the client does not send the command and the leader
+    /// does not log it. A logged command is applied whatever this returns.
     fn get_required_format(&self) -> FormatVersion {
         FormatVersion::V1
     }
@@ -84,10 +86,11 @@ macro_rules! define_machine {
                 &self,
                 caller: &clast_rpc::Identity,
                 command: &[u8],
+                active_format: clast_rpc::FormatVersion,
             ) -> Result<(), clast_raft::MachineError> {
-                match $crate::request::decode_request(command)? {
+                match $crate::request::decode_proposed_command(command)? {
                     $($commands::$command(command) => {
-                        $crate::request::authorize_command(&*command, caller)
+                        $crate::request::authorize_command(&*command, caller, active_format)
                     })+
                 }
             }
@@ -110,7 +113,7 @@ macro_rules! define_machine {
                 query: &[u8],
                 view: &clast_raft::ReadView,
             ) -> Result<Vec<u8>, clast_raft::MachineError> {
-                match $crate::request::decode_request(query)? {
+                match $crate::request::decode_query(query)? {
                     $($queries::$query(query) => {
                         $crate::request::execute_query(*query, view, caller)
                     })+
@@ -123,9 +126,14 @@ macro_rules! define_machine {
 }
 pub(crate) use define_machine;
 
-pub(crate) fn decode_request<R: DeserializeOwned>(bytes: &[u8]) -> Result<R, MachineError> {
-    encoding::decode(bytes)
-        .map_err(|error| MachineError::Rejected(format!("malformed request: {error}")))
+pub(crate) fn decode_query<R: DeserializeOwned>(bytes: &[u8]) -> Result<R, MachineError> {
+    encoding::decode(bytes).map_err(reject_malformed_request)
+}
+
+pub(crate) fn decode_proposed_command<R: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<R, MachineError> {
+    decode_command(bytes, false).map_err(reject_malformed_request)
 }
 
 /// The leader decoded the command before it logged it, so a failure stops this replica.
@@ -133,17 +141,46 @@ pub(crate) fn decode_committed_command<R: DeserializeOwned>(
     bytes: &[u8],
     view: &ReadView,
 ) -> Result<R, StoreError> {
-    encoding::decode(bytes).map_err(|error| StoreError::UnknownCommand {
+    // The programs whose latest format was 1 or 2 ignored unknown fields, and replicas must agree.
+    let ignores_unknown_fields = view.get_format_version() <= FormatVersion::V2;
+    decode_command(bytes, ignores_unknown_fields).map_err(|reason| StoreError::UnknownCommand {
         index: view.get_applied_index(),
-        reason: error.to_string(),
+        reason,
     })
+}
+
+fn decode_command<R: DeserializeOwned>(
+    bytes: &[u8],
+    ignores_unknown_fields: bool,
+) -> Result<R, String> {
+    match encoding::decode_and_find_unknown_field(bytes).map_err(|error| error.to_string())? {
+        (_, Some(path)) if !ignores_unknown_fields => Err(format!("unknown field {path}")),
+        (command, _) => Ok(command),
+    }
+}
+
+fn reject_malformed_request(reason: impl Display) -> MachineError {
+    MachineError::Rejected(format!("malformed request: {reason}"))
 }
 
 pub(crate) fn authorize_command(
     command: &impl Command,
     caller: &Identity,
+    active_format: FormatVersion,
 ) -> Result<(), MachineError> {
-    check_permission(command.is_permitted(caller), caller)
+    check_permission(command.is_permitted(caller), caller)?;
+    check_format(command.get_required_format(), active_format).map_err(MachineError::Rejected)
+}
+
+/// Returns the reason to refuse a request if the version `required` is above the `active` one.
+pub(crate) fn check_format(required: FormatVersion, active: FormatVersion) -> Result<(), String> {
+    if required <= active {
+        return Ok(());
+    }
+    Err(format!(
+        "the request needs format version {required}, but version {active} is active until every \
+         node and gateway is upgraded; `clast cluster format` lists those that are not"
+    ))
 }
 
 pub(crate) fn apply_command<C: Command>(

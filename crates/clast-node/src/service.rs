@@ -87,10 +87,10 @@ impl StorageNode {
         });
         self.register_method(router, async |node, _, _: GetMetrics, _| {
             let (report, operations) = (node.build_report(), node.request_counters.get_totals());
-            let times = Some(NodeTimes {
+            let times = NodeTimes {
                 now: Timestamp::now(),
                 certificate_expiry: node.bundle.certificate().expires_at.into(),
-            });
+            };
             add_empty_payload(Ok(NodeMetrics {
                 report,
                 operations,
@@ -102,20 +102,11 @@ impl StorageNode {
             add_empty_payload(node.open_slot(request).await)
         });
         self.register_method(router, async |node, _, request: Append, records| {
-            let report = node.append_records(request, records).await?;
-            add_empty_payload(Ok(request.class.map(|_| report)))
+            add_empty_payload(node.append_records(request, records).await)
         });
         self.register_method(router, async |node, _, request: Read, _| {
-            match node.read_range(request).await {
-                Ok((bytes, report)) => Ok((request.class.map(|_| report), bytes.into())),
-                // Version 0.2.0 takes an error that it cannot decode for damage.
-                Err(SlotError::Overloaded { .. } | SlotError::DiskStalled)
-                    if request.class.is_none() =>
-                {
-                    Err(SlotError::Timeout)
-                }
-                Err(error) => Err(error),
-            }
+            let (bytes, report) = node.read_range(request).await?;
+            Ok((report, bytes.into()))
         });
         self.register_method(router, async |node, _, _: ListSlots, _| {
             add_empty_payload(node.get_store().map(Store::list_slots))
@@ -286,7 +277,6 @@ impl StorageNode {
             return Err(SlotError::InvalidRequest { message });
         }
         let slot = self.get_slot(slot_file)?;
-        let class = class.unwrap_or(IoClass::ClientRead);
         let (bytes, report) = slot
             .read_range(class, offset..offset.saturating_add(length))
             .await?;
@@ -307,7 +297,6 @@ impl StorageNode {
         let slot = self.get_slot(slot_file)?;
         let validator =
             RecordValidator::for_span(self.get_profile(), slot_file.volume, &row, &span);
-        let class = class.unwrap_or(IoClass::Repair);
         slot.run_operation(class, SlotFile::reopen_file).await?;
         let scanner = RecordScanner::new(slot, class, validator, span.range.clone());
         let seed = (!omits_proof).then_some(&seed);

@@ -5,9 +5,8 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use clast_metadata::{MetadataClient, MetadataError};
+use clast_metadata::MetadataClient;
 use clast_raft::GroupId;
-use clast_rpc::FormatVersion;
 use tokio::time::sleep;
 
 use crate::StorageNode;
@@ -24,7 +23,7 @@ pub(crate) async fn announce_shutdown(
 ) {
     node.is_stopping.store(true, Ordering::Release);
     let reason = tokio::select! {
-        result = wait_until_listed_as_down(node, metadata, address) => match result {
+        result = metadata.announce_shutdown(address) => match result {
             Ok(()) => return tracing::info!("announced the shutdown"),
             Err(error) => error.to_string(),
         },
@@ -35,21 +34,6 @@ pub(crate) async fn announce_shutdown(
         reason,
         "stopping unannounced; probes will find this node down"
     );
-}
-
-async fn wait_until_listed_as_down(
-    node: &StorageNode,
-    metadata: &MetadataClient,
-    address: SocketAddr,
-) -> Result<(), MetadataError> {
-    if node.client.get_active_format() >= FormatVersion::V2 {
-        return metadata.announce_shutdown(address).await;
-    }
-    // In format 1, the first gateway whose probe finds `is_stopping` commits the change.
-    while !metadata.is_listed_as_down().await? {
-        sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
 }
 
 async fn wait_for_quorum_loss(metadata: &MetadataClient) {

@@ -23,17 +23,18 @@ impl LocalMachine {
         })
     }
 
-    /// Raises the format version, which is 1 in a new store.
+    /// Raises the format version, which is 1 in a new store. It may exceed
+    /// [`FormatVersion::LATEST`], for the tests of an unfinished capability.
     pub fn activate_format(&mut self, version: FormatVersion) -> Result<(), StoreError> {
         let mut transaction = Transaction::new(self.get_view());
-        transaction.activate_format(version)?;
+        transaction.raise_format_version(version);
         self.store.commit_transaction(transaction)
     }
 
     /// Authorizes and applies `command`.
     pub fn propose(&mut self, caller: &Identity, command: &[u8]) -> Result<Vec<u8>, MachineError> {
-        self.machine.authorize(caller, command)?;
         let mut transaction = Transaction::new(self.get_view());
+        (self.machine).authorize(caller, command, transaction.get_format_version())?;
         transaction.begin_command(transaction.get_applied_index() + 1);
         let outcome = apply_command(&*self.machine, command, &mut transaction)?;
         self.store.commit_transaction(transaction)?;

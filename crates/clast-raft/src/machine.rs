@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{ReadView, StoreError, Transaction};
@@ -15,8 +15,14 @@ use crate::types::Member;
 ///
 /// Methods are called on blocking threads.
 pub trait StateMachine: Send + Sync + 'static {
-    /// Checks on the leader, before anything is logged, that `caller` may propose `command`.
-    fn authorize(&self, caller: &Identity, command: &[u8]) -> Result<(), MachineError>;
+    /// Checks on the leader, before anything is logged, that `caller` may propose `command`, and
+    /// that the group's `active_format` can store it.
+    fn authorize(
+        &self,
+        caller: &Identity,
+        command: &[u8],
+        active_format: FormatVersion,
+    ) -> Result<(), MachineError>;
 
     /// Applies a committed `command` and returns the response.
     ///

@@ -3,6 +3,7 @@
 //! A decoder ignores unknown fields, and `#[serde(default)]` fills in absent ones, so a structure
 //! can gain fields between releases. Hash or sign the stored bytes, never a re-encoding.
 
+use rmp_serde::{Deserializer, decode::ReadRefReader};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Bounds the decoder's recursion.
@@ -26,9 +27,26 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes the value at the start of `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes);
+    T::deserialize(&mut create_deserializer(bytes)).map_err(DecodeError)
+}
+
+/// Like [`decode`], and also returns the path of the first field, at any depth, that `T` lacks.
+///
+/// It cannot see into an untagged enum, which needs `#[serde(deny_unknown_fields)]`.
+pub fn decode_and_find_unknown_field<T: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, Option<String>), DecodeError> {
+    let mut unknown_field = None;
+    let value = serde_ignored::deserialize(&mut create_deserializer(bytes), |path| {
+        unknown_field.get_or_insert_with(|| path.to_string());
+    });
+    Ok((value.map_err(DecodeError)?, unknown_field))
+}
+
+fn create_deserializer(bytes: &[u8]) -> Deserializer<ReadRefReader<'_, [u8]>> {
+    let mut deserializer = Deserializer::from_read_ref(bytes);
     deserializer.set_max_depth(MAX_NESTING_DEPTH);
-    T::deserialize(&mut deserializer).map_err(DecodeError)
+    deserializer
 }
 
 #[cfg(test)]

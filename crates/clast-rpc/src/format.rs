@@ -31,7 +31,15 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// The format of Clast 0.3.
     pub const V2: Self = Self(2);
-    /// The highest version that this program supports.
+    /// Manifests and parts with interleaved stripes, and the setting `max_stripe_depth`.
+    pub const INTERLEAVED_STRIPES: Self = Self(5);
+    /// Staging volumes, and parts that refer to them.
+    pub const STAGING_VOLUMES: Self = Self(6);
+
+    /// The highest version of the previous release. A peer that does not support it is refused.
+    pub const PREVIOUS_RELEASE: Self = Self::V2;
+    /// The highest version that this program supports. A capability above it is unfinished, and no
+    /// cluster can activate it.
     pub const LATEST: Self = Self::V2;
 }
 

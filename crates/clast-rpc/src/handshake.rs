@@ -1,15 +1,16 @@
 //! Mutual TLS 1.3, version negotiation and the loopback switch to plain TCP.
 //!
 //! ALPN carries the format version and the choice of encryption, so the TLS transcript
-//! authenticates both. Each end offers the versions from the active one to its latest, and their
-//! plain variants only if it sees two loopback addresses.
+//! authenticates both. Each end offers every version up to its latest, so that it can name a peer
+//! that is too old, and their plain variants only if it sees two loopback addresses.
 //!
 //! The server ends the handshake with one encrypted byte. It tells the client that its certificate
 //! was accepted, which TLS 1.3 does not, and that the server has read its last TLS record, so no
 //! plain frame can end up in a TLS buffer.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rustls::{
     CipherSuite, ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -37,6 +38,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;
 const ACCEPTED: u8 = 1;
 const REVOKED: u8 = 2;
+const OUTDATED: u8 = 3;
 
 /// Returns the default provider, preferring AES-128 to AES-256, whose 14 rounds take longer than 10.
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
@@ -71,9 +73,9 @@ struct Protocol {
 }
 
 impl Protocol {
-    /// Lists the protocols of `min_version` and later, preferred first.
-    fn list_from(min_version: FormatVersion, allows_plain: bool) -> impl Iterator<Item = Self> {
-        (min_version.0..=FormatVersion::LATEST.0)
+    /// Lists the protocols of all versions, preferred first.
+    fn list_all(allows_plain: bool) -> impl Iterator<Item = Self> {
+        (FormatVersion::V1.0..=FormatVersion::LATEST.0)
             .rev()
             .map(FormatVersion)
             .flat_map(|version| [true, false].map(|is_plain| Self { version, is_plain }))
@@ -84,6 +86,12 @@ impl Protocol {
         let suffix = if self.is_plain { "+plain" } else { "" };
         format!("clast/{}{suffix}", self.version).into()
     }
+
+    fn list_names(allows_plain: bool) -> Vec<Vec<u8>> {
+        Self::list_all(allows_plain)
+            .map(Self::format_name)
+            .collect()
+    }
 }
 
 /// One process's TLS configuration for both directions.
@@ -92,6 +100,8 @@ pub(crate) struct TlsEndpoint {
     server: ServerConfig,
     pub revocations: RevocationList,
     pub format: Arc<ActiveFormat>,
+    /// The peers whose refusal as too old was logged.
+    outdated_peer_names: Mutex<HashSet<String>>,
 }
 
 impl TlsEndpoint {
@@ -127,21 +137,34 @@ impl TlsEndpoint {
             server,
             revocations,
             format: Arc::new(format),
+            outdated_peer_names: Mutex::default(),
         })
     }
 
-    fn list_protocol_names(&self, allows_plain: bool) -> Vec<Vec<u8>> {
-        let protocols = Protocol::list_from(self.format.get_version(), allows_plain);
-        protocols.map(Protocol::format_name).collect()
-    }
-
-    fn apply_negotiated_protocol(&self, stream: EncryptedStream) -> io::Result<Link> {
-        #[cfg(feature = "fault-injection")]
-        let peer = get_peer_certificate(&stream)?.identity;
+    /// Returns the negotiated protocol, unless the program of `peer_name` is too old.
+    fn check_protocol(&self, stream: &EncryptedStream, peer_name: &str) -> io::Result<Protocol> {
         let name = stream.get_ref().1.alpn_protocol();
-        let protocol = Protocol::list_from(FormatVersion::V1, true)
+        let protocol = Protocol::list_all(true)
             .find(|protocol| Some(&protocol.format_name()[..]) == name)
             .ok_or_else(|| io::Error::other("peer offered no protocol version"))?;
+        let min_version = (self.format.get_version()).max(FormatVersion::PREVIOUS_RELEASE);
+        if protocol.version >= min_version {
+            return Ok(protocol);
+        }
+        let message = format!(
+            "{peer_name} supports only format version {}, but version {min_version} is required; \
+             upgrade it as CHANGELOG.md describes",
+            protocol.version
+        );
+        if self.outdated_peer_names.lock().insert(peer_name.to_owned()) {
+            tracing::warn!("{message}");
+        }
+        Err(io::Error::other(message))
+    }
+
+    fn create_link(&self, stream: EncryptedStream, protocol: Protocol) -> io::Result<Link> {
+        #[cfg(feature = "fault-injection")]
+        let peer = get_peer_certificate(&stream)?.identity;
         let socket = if protocol.is_plain {
             Socket::from_plain(match stream {
                 TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
@@ -169,7 +192,7 @@ impl TlsEndpoint {
         configure_socket(&stream)?;
         let mut client = self.client.clone();
         let allows_plain = config.allows_plain(&stream)?;
-        client.alpn_protocols = self.list_protocol_names(allows_plain);
+        client.alpn_protocols = Protocol::list_names(allows_plain);
         let stream = buffer_input(stream, allows_plain);
         let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
         run_with_timeout(async {
@@ -183,9 +206,11 @@ impl TlsEndpoint {
                     "peer is {name}, expected {expected}"
                 )));
             }
+            let protocol = self.check_protocol(&stream, name)?;
             match stream.read_u8().await? {
-                ACCEPTED => Ok((certificate, self.apply_negotiated_protocol(stream)?)),
+                ACCEPTED => Ok((certificate, self.create_link(stream, protocol)?)),
                 REVOKED => Err(io::Error::other("this process's certificate is revoked")),
+                OUTDATED => Err(io::Error::other("this program is too old for its cluster")),
                 _ => Err(io::Error::other("peer did not accept the connection")),
             }
         })
@@ -201,19 +226,23 @@ impl TlsEndpoint {
         configure_socket(&stream)?;
         let mut server = self.server.clone();
         let allows_plain = config.allows_plain(&stream)?;
-        server.alpn_protocols = self.list_protocol_names(allows_plain);
+        server.alpn_protocols = Protocol::list_names(allows_plain);
         let stream = buffer_input(stream, allows_plain);
         run_with_timeout(async {
             let acceptor = TlsAcceptor::from(Arc::new(server));
             let mut stream = TlsStream::from(acceptor.accept(stream).await?);
             let certificate = get_peer_certificate(&stream)?;
             let verdict = self.revocations.check_certificate(&certificate);
-            stream
-                .write_u8(if verdict.is_ok() { ACCEPTED } else { REVOKED })
-                .await?;
+            let protocol = self.check_protocol(&stream, &certificate.identity.name);
+            let answer = match (&verdict, &protocol) {
+                (Err(_), _) => REVOKED,
+                (_, Err(_)) => OUTDATED,
+                _ => ACCEPTED,
+            };
+            stream.write_u8(answer).await?;
             stream.flush().await?;
-            verdict?;
-            Ok((certificate, self.apply_negotiated_protocol(stream)?))
+            let protocol = verdict.and(protocol)?;
+            Ok((certificate, self.create_link(stream, protocol)?))
         })
         .await
     }

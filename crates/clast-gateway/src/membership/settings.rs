@@ -22,9 +22,6 @@ pub struct SettingsUpdate {
     pub scrub_interval_seconds: Option<u64>,
     /// The new delay before a dead node is retired.
     pub retirement_delay_seconds: Option<u64>,
-    /// The new depth of stripes. A 0.2.0 gateway rejects the field, so it is omitted unless set.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_stripe_depth: Option<usize>,
 }
 
 /// The settings in effect.
@@ -40,13 +37,6 @@ pub struct SettingsReport {
     pub scrub_interval_seconds: u64,
     /// How long a node that holds nothing is down before it leaves the node table.
     pub retirement_delay_seconds: u64,
-    /// The number of chunks that a new stripe interleaves.
-    #[serde(default = "get_format1_stripe_depth")]
-    pub max_stripe_depth: usize,
-}
-
-fn get_format1_stripe_depth() -> usize {
-    1
 }
 
 impl SettingsUpdate {
@@ -59,7 +49,6 @@ impl SettingsUpdate {
             rebalance: self.rebalance.unwrap_or(settings.rebalance),
             scrub_interval: scrub_interval.or(settings.scrub_interval),
             retirement_delay: retirement_delay.unwrap_or(settings.retirement_delay),
-            max_stripe_depth: self.max_stripe_depth.or(settings.max_stripe_depth),
             ..*settings
         };
     }
@@ -91,7 +80,6 @@ impl Gateway {
             rebalance: settings.rebalance,
             scrub_interval_seconds: context.get_scrub_interval().as_secs(),
             retirement_delay_seconds: settings.retirement_delay.as_secs(),
-            max_stripe_depth: settings.get_max_stripe_depth(),
         })
     }
 }

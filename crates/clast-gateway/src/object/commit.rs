@@ -122,9 +122,6 @@ impl Objects {
         completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
         proposal.manifest.created_at = Timestamp::now();
-        if !self.can_reserve() {
-            return self.commit_in_format1(proposal, completed).await;
-        }
         let state = self.reserve_key(&mut proposal, &completed).await?;
         let created = state.manifest.write_id == proposal.manifest.write_id;
         let manifest = if created {

@@ -37,7 +37,7 @@ impl Objects {
         access_key: &str,
     ) -> Result<InspectionReport, ObjectError> {
         // Format 1 records no copies. The backfill stores one for every key after the activation.
-        let copy_chunks = if first_chunk == 0 && self.can_reserve() {
+        let copy_chunks = if first_chunk == 0 && self.check_format().is_ok() {
             self.find_copy_chunks(name).await?
         } else {
             Some(Arc::default())

@@ -90,7 +90,7 @@ impl Objects {
 
     fn maintains_shard(&self, shard: u32) -> bool {
         let view = self.context.cluster.get_view();
-        self.can_reserve() && is_assigned(&self.context, &view, shard.into())
+        self.check_format().is_ok() && is_assigned(&self.context, &view, shard.into())
     }
 
     async fn wait_for_sweep(&self, shard: u32) {

@@ -11,7 +11,6 @@ mod copy;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
-mod format1;
 mod inspection;
 mod mac;
 mod maintenance;
@@ -32,7 +31,6 @@ use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary};
 use clast_rpc::FormatVersion;
 use futures::Stream;
 use tokio::sync::Semaphore;
-use tokio_util::task::TaskTracker;
 
 use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
@@ -69,7 +67,6 @@ pub struct Objects {
     writer: Arc<Writer>,
     reader: Reader,
     manifests: Arc<ManifestCache>,
-    copy_retries: TaskTracker,
     check_permits: Arc<Semaphore>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
@@ -85,20 +82,20 @@ impl Objects {
             writer,
             reader,
             manifests: Arc::new(ManifestCache::new()),
-            copy_retries: TaskTracker::new(),
             check_permits: Arc::new(Semaphore::new(redundancy::MAX_CONCURRENT_CHECKS)),
         };
         objects.spawn_maintenance();
         objects
     }
 
-    /// Returns whether the catalog accepts reservations and revisions.
-    fn can_reserve(&self) -> bool {
-        self.context.rpc.get_active_format() >= FormatVersion::V2
+    /// Fails in format 1, which is read-only because it has no reservations and no revisions.
+    fn check_format(&self) -> Result<(), ObjectError> {
+        Ok(self.context.metadata.require_format(FormatVersion::V2)?)
     }
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
     pub async fn check_ready(&self) -> Result<(), ObjectError> {
+        self.check_format()?;
         self.writer.check_ready()?;
         // A listing reads every catalog shard.
         let request = ListRequest {

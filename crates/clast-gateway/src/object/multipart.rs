@@ -171,7 +171,7 @@ impl Objects {
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
-        let index = assemble_index(&self.reader, parts, get_index_version(&self.context)).await?;
+        let index = assemble_index(&self.reader, parts, get_index_version()).await?;
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,
@@ -228,18 +228,12 @@ impl Objects {
             crc64,
         };
         let name = FileName::new(&upload.bucket, &upload.key);
-        let manifest = if self.can_reserve() {
-            let state = self.load_state(&name).await?;
-            let state = self.publish_state(state).await?;
-            if !self.has_same_content(&state.manifest, &proposed).await? {
-                return Err(ObjectError::Conflict);
-            }
-            self.ensure_durability(state, Evidence::None, None).await?
-        } else {
-            let manifest = self.reload_manifest(&name).await?;
-            self.repeat_in_format1(&manifest, &proposed).await?;
-            manifest
-        };
+        let state = self.load_state(&name).await?;
+        let state = self.publish_state(state).await?;
+        if !self.has_same_content(&state.manifest, &proposed).await? {
+            return Err(ObjectError::Conflict);
+        }
+        let manifest = self.ensure_durability(state, Evidence::None, None).await?;
         Ok(Completion::Done {
             manifest,
             proposed_etag: etag,

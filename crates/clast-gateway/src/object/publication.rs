@@ -55,9 +55,7 @@ impl Objects {
         manifest: &Manifest,
         is_excluded: bool,
     ) -> Result<(), ObjectError> {
-        if !self.can_reserve() {
-            return self.set_exclusion_in_format1(manifest, is_excluded).await;
-        }
+        self.check_format()?;
         let name = manifest.get_name();
         let mut state = self.load_state(&name).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {

@@ -213,7 +213,7 @@ impl RecordVerifier<'_> {
             },
             seed: AuditSeed::generate(),
             omits_proof: true,
-            class: Some(IoClass::Append),
+            class: IoClass::Append,
         };
         let call = (self.context.rpc).call(&peer, &request, Payload::empty(), RUN_TIMEOUT);
         let (report, _) = call.await.ok()?;

@@ -29,11 +29,7 @@ impl Objects {
         name: &FileName,
         access_key: &str,
     ) -> Result<ReindexOutcome, ObjectError> {
-        if !self.can_reserve() {
-            let message = "an index can be rebuilt only after format version 2 is active; \
-                           see `clast cluster format`";
-            return Err(ObjectError::Unavailable(message.to_owned()));
-        }
+        self.check_format()?;
         let state = self.publish_state(self.load_state(name).await?).await?;
         let Manifest {
             size,

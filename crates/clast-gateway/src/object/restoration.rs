@@ -110,7 +110,7 @@ impl Objects {
             .is_some()
         {
             let (stripes, size) = (manifest.stripes.clone(), manifest.size);
-            let version = get_index_version(&self.context);
+            let version = get_index_version();
             let index = index_range(&self.reader, stripes, 0..size, version, INTERNAL_ACCESS_KEY);
             let index = store_index(&self.writer, index.await?, size).await?;
             (manifest.attachments, owned_chunks) = (index.attachments, index.pending_chunks);

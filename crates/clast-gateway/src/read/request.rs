@@ -80,7 +80,7 @@ impl RecordSource<'_> {
             slot_file: self.get_slot_file(slot),
             offset: range.start,
             length: range.end - range.start,
-            class: Some(IoClass::ClientRead),
+            class: IoClass::ClientRead,
         }
     }
 

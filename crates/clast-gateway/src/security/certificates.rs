@@ -79,7 +79,6 @@ async fn check_command(
     command: &RevokeCertificates,
 ) -> Result<(), SecurityError> {
     let refuse = |reason| Err(SecurityError::Refused(reason));
-    let view = context.cluster.get_view();
     let bundle = &context.config.bundle;
     for revocation in &command.revocations {
         let name = &revocation.name;
@@ -90,13 +89,7 @@ async fn check_command(
                 "{name} is serving this request; send it to another gateway"
             ));
         }
-        // The view is asked first, because a leader of version 0.1.0 lacks the query.
-        let is_current = view.topology().nodes().any(|node| node.name == *name)
-            || view.gateways().any(|gateway| gateway.name == *name);
-        if !is_current
-            && !command.allow_unregistered
-            && !context.metadata.has_registered(name).await?
-        {
+        if !command.allow_unregistered && !context.metadata.has_registered(name).await? {
             return refuse(format!(
                 "no node or gateway named {name:?} has ever joined; pass --allow-unregistered to revoke it anyway"
             ));

@@ -212,9 +212,7 @@ impl Collector for NodeResponses {
             .map(|(labels, entry)| (add_label(labels, "state", entry.disk.state), *entry));
         encode_families(&mut encoder, DISK_STATE_METRICS, states)?;
         encode_families(&mut encoder, DISK_METRICS, disks)?;
-        let times = nodes
-            .clone()
-            .filter_map(|(labels, node)| Some((labels, node.times.as_ref()?)));
+        let times = nodes.clone().map(|(labels, node)| (labels, &node.times));
         encode_families(&mut encoder, TIME_METRICS, times)?;
         let mut queues = Vec::new();
         for (labels, node) in nodes.clone() {

@@ -249,8 +249,7 @@ pub struct StatReport {
     pub volumes: Vec<u64>,
     /// The sizes of the uploaded parts. A single PUT is one part.
     pub part_sizes: Vec<u64>,
-    /// The stripes in file order. A 0.2.0 gateway omits them.
-    #[serde(default)]
+    /// The stripes in file order.
     pub stripes: Vec<StripeGeometry>,
     /// The CRC-64/NVME of the whole file as 16 hexadecimal digits.
     pub crc64nvme: String,

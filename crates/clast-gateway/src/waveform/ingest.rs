@@ -8,13 +8,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
-use clast_rpc::FormatVersion;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::compute::run_job;
-use crate::context::Context;
 use crate::object::ObjectError;
 use crate::read::Reader;
 use crate::release::PendingChunk;
@@ -32,12 +30,13 @@ pub(crate) struct StoredIndex {
     pub pending_chunks: Vec<PendingChunk>,
 }
 
-/// Returns the latest version of the index that every gateway can read.
-pub(crate) fn get_index_version(context: &Context) -> IndexVersion {
-    match context.rpc.get_active_format() {
-        FormatVersion::V1 => IndexVersion::V1,
-        _ => IndexVersion::V2,
+/// Returns the version of new indices.
+pub(crate) fn get_index_version() -> IndexVersion {
+    #[cfg(feature = "fault-injection")]
+    if clast_faults::is_fault_set("build_version_1_indices") {
+        return IndexVersion::V1;
     }
+    IndexVersion::V2
 }
 
 /// Stores the `index` of `size` bytes of content.

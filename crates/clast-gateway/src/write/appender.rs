@@ -123,7 +123,7 @@ impl Appender {
             slot_file,
             write_epoch: self.volume.current_write_epoch(),
             offset: references[0].address.offset,
-            class: Some(IoClass::Append),
+            class: IoClass::Append,
         };
         let payloads = records.into_iter().map(Payload::from).collect();
         self.call_holders(build_request, payloads).await?;

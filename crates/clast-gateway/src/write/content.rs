@@ -159,7 +159,7 @@ impl Writer {
                 index_receiver,
                 (
                     Digest::new(CrcAlgorithm::Crc64Nvme),
-                    Indexer::new(get_index_version(&self.context)),
+                    Indexer::new(get_index_version()),
                     observer,
                 ),
             )

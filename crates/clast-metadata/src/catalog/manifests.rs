@@ -15,6 +15,7 @@ use super::superseded::find_superseded;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
+use crate::versioned::Versioned;
 use crate::{
     MAX_CHUNK_COUNT, Manifest, ManifestInsert, ObjectSummary, Rejection, SecondaryRow, StripeList,
 };
@@ -97,7 +98,7 @@ impl Command for ManifestInsert {
     type Response = Manifest;
 
     fn get_required_format(&self) -> FormatVersion {
-        self.manifest.stripes.get_required_format()
+        self.manifest.get_required_format()
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Manifest> {

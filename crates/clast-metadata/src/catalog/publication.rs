@@ -215,7 +215,7 @@ impl Command for ReserveKey {
     type Response = Reservation;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        FormatVersion::V2.max(self.insert.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Reservation> {
@@ -259,7 +259,7 @@ impl Command for ReserveChange {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        FormatVersion::V2.max(self.insert.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {

@@ -121,10 +121,13 @@ impl Command for RestoreManifest {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn get_required_format(&self) -> FormatVersion {
-        match (&self.copy, self.exclusion, self.insert.manifest.revision) {
-            (None, None, 0) => self.insert.get_required_format(),
+        let own_format = match (&self.copy, self.exclusion) {
+            (None, None) => FormatVersion::V1,
             _ => FormatVersion::V2,
-        }
+        };
+        (self.replaced.iter().chain([&self.insert]))
+            .map(Command::get_required_format)
+            .fold(own_format, Ord::max)
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<RestoreOutcome> {

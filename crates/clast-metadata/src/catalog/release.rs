@@ -22,7 +22,7 @@ use crate::request::{Command, Query};
 use crate::{Attachment, ChunkRef, FileName, MAX_PAGE_LENGTH, Manifest, Part, StripeList};
 
 /// A value that refers to chunks.
-pub(super) trait ChunkSet {
+pub(crate) trait ChunkSet {
     fn iter_addresses(&self) -> impl Iterator<Item = ChunkAddress>;
 }
 

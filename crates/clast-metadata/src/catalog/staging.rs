@@ -62,7 +62,7 @@ impl Command for FenceStagingVolumes {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        FormatVersion::STAGING_VOLUMES
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {

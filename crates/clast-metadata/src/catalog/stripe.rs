@@ -116,7 +116,7 @@ impl StripeList {
         if self.is_plain() {
             FormatVersion::V1
         } else {
-            FormatVersion::V2
+            FormatVersion::INTERLEAVED_STRIPES
         }
     }
 
@@ -141,7 +141,11 @@ impl FromIterator<Stripe> for StripeList {
 /// A plain list has the encoding of format 1. A format 1 decoder fails on any other, so it cannot
 /// return interleaved chunks as file content.
 #[derive(Serialize, Deserialize)]
-#[serde(untagged, expecting = "a packed list of chunks or stripes")]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "a packed list of chunks or stripes"
+)]
 enum EncodedStripes {
     Plain(#[serde(with = "packed")] Arc<[ChunkRef]>),
     Interleaved {

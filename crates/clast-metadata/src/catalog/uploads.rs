@@ -27,6 +27,7 @@ use super::schema::{
 use super::staging::{add_references, is_fenced, remove_references};
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
+use crate::versioned::Versioned;
 use crate::{
     FileName, MAX_CHUNK_COUNT, Manifest, ManifestInsert, Part, PartListing, Rejection, UniqueId,
     Upload, UploadRef, UploadState,
@@ -108,7 +109,7 @@ impl Command for PutPart {
     type Response = Result<(), Rejection>;
 
     fn get_required_format(&self) -> FormatVersion {
-        self.part.stripes.get_required_format()
+        self.part.get_required_format()
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
@@ -183,7 +184,7 @@ impl Command for CompleteUpload {
     type Response = Result<Manifest, Rejection>;
 
     fn get_required_format(&self) -> FormatVersion {
-        self.insert.manifest.stripes.get_required_format()
+        self.insert.get_required_format()
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {

@@ -1,6 +1,6 @@
 //! Calls that keep the status of the cluster true.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use clast_planner::{Disk, Node, NodeDisks, Timestamp};
 use clast_raft::GroupId;
@@ -24,13 +24,6 @@ impl<T: Transport> MetadataClient<T> {
             time,
         })
         .await
-    }
-
-    /// Returns whether the calling node is listed as down, or is retired.
-    pub async fn is_listed_as_down(&self) -> Result<bool> {
-        // No node is registered at this address.
-        self.needs_registration((Ipv4Addr::UNSPECIFIED, 0).into())
-            .await
     }
 
     /// Replaces the disks of `node`, unless its entry has changed. Needs format 2.

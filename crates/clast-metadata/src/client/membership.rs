@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use clast_planner::{GatewayId, GatewaySession, Node, VolumeId};
+use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
@@ -22,7 +23,11 @@ impl<T: Transport> MetadataClient<T> {
         modify: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings> {
         retry_on_conflict(|| async {
-            let current = self.query_cluster(GetSettings {}).await?;
+            let mut current = self.query_cluster(GetSettings {}).await?;
+            // Format 2 may have stored a depth, which had no effect and must not block other changes.
+            if self.transport.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
+                current.max_stripe_depth = None;
+            }
             let mut settings = current;
             modify(&mut settings);
             if settings != current {

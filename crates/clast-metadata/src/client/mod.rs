@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::recovery::encode_recovery_start;
-use crate::request::Command;
+use crate::request::{Command, check_format};
 use crate::{MetadataError, Rejection};
 
 pub(crate) type Result<T, E = MetadataError> = std::result::Result<T, E>;
@@ -125,18 +125,18 @@ impl<T: Transport> MetadataClient<T> {
         &self.transport
     }
 
+    /// Fails with [`MetadataError::Unavailable`] unless `version` or a later one is active.
+    pub fn require_format(&self, version: FormatVersion) -> Result<()> {
+        check_format(version, self.transport.get_active_format())
+            .map_err(MetadataError::Unavailable)
+    }
+
     async fn propose_command<Envelope: Serialize, C: Command + Into<Envelope>>(
         &self,
         group: GroupId,
         command: C,
     ) -> Result<C::Response> {
-        let version = command.get_required_format();
-        if version > self.transport.get_active_format() {
-            return Err(MetadataError::Unavailable(format!(
-                "the request needs format version {version}, which is activated when every node \
-                 and gateway is upgraded; `clast cluster format` lists those that are not"
-            )));
-        }
+        self.require_format(command.get_required_format())?;
         let command = encode_request::<Envelope>(command);
         decode_response(&self.transport.propose(group, command).await?)
     }

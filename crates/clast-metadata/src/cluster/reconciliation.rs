@@ -12,6 +12,7 @@ use super::volume_store::{interrupt_volume, load_volume, modify_volume, resolve_
 use super::volumes::{issue_write_epoch, start_write_epoch};
 use crate::error::{Outcome, ensure_argument};
 use crate::request::Command;
+use crate::versioned::Versioned;
 use crate::{Rejection, UniqueId};
 
 /// Seals a volume that may hold manifest copies which a restored shard lacks, and makes it
@@ -55,7 +56,7 @@ impl Command for ReconcileVolume {
     type Response = Volume;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        FormatVersion::V2.max(self.volume.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {

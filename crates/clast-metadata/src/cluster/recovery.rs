@@ -32,6 +32,7 @@ use crate::error::{Outcome, ensure_argument};
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::Table;
+use crate::versioned::Versioned;
 use crate::{NodeRegistration, Rejection, UniqueId};
 
 /// The number of node IDs, and of gateway IDs, in each recovery epoch.
@@ -161,6 +162,10 @@ pub(crate) struct RestoreVolume {
 impl Command for RestoreVolume {
     type Response = Volume;
     const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn get_required_format(&self) -> FormatVersion {
+        self.volume.get_required_format()
+    }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
         check_recovery_epoch(transaction, self.recovery_epoch)?;

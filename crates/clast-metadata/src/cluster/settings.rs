@@ -59,7 +59,7 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns the depth of new stripes in format 2. The last of a body may be twice as deep.
+    /// Returns the depth of new interleaved stripes. The last of a body may be twice as deep.
     pub fn get_max_stripe_depth(&self) -> usize {
         self.max_stripe_depth.unwrap_or(DEFAULT_MAX_STRIPE_DEPTH)
     }
@@ -90,7 +90,8 @@ impl Command for ReplaceSettings {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
-        (self.settings.max_stripe_depth).map_or(FormatVersion::V1, |_| FormatVersion::V2)
+        (self.settings.max_stripe_depth)
+            .map_or(FormatVersion::V1, |_| FormatVersion::INTERLEAVED_STRIPES)
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {

@@ -38,7 +38,7 @@ impl Command for DeleteStagingVolumes {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        FormatVersion::STAGING_VOLUMES
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {

@@ -28,6 +28,7 @@ use super::volume_store::{
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::superseded::derive_generation_base;
+use crate::versioned::Versioned;
 use crate::{LengthAdvance, Rejection, UniqueId};
 
 /// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
@@ -93,10 +94,7 @@ impl Command for CreateVolume {
     type Response = Volume;
 
     fn get_required_format(&self) -> FormatVersion {
-        match self.class {
-            VolumeClass::Archive => FormatVersion::V1,
-            VolumeClass::Staging => FormatVersion::V2,
-        }
+        self.class.get_required_format()
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {

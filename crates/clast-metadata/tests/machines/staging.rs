@@ -8,19 +8,18 @@ use clast_planner::*;
 
 use crate::fixture::*;
 use crate::repair::begin_repair;
-use crate::transport::LocalGroups;
 use crate::uploads::{build_part_from_chunks, complete_upload};
 
 const VOLUME: VolumeId = VolumeId(VolumeId::STAGING_BASE.0 + 1);
 
-async fn create_staging_volume(fixture: &Fixture) -> Result<Volume, MetadataError> {
+pub async fn create_staging_volume(fixture: &Fixture) -> Result<Volume, MetadataError> {
     let (matrix, holders) = (Arc::clone(&fixture.matrix), HOLDERS.map(NodeId).into());
     (fixture.client)
         .create_volume(fixture.session, VolumeClass::Staging, matrix, holders)
         .await
 }
 
-fn build_staged_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Part {
+pub fn build_staged_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Part {
     let mut chunks = build_chunks(offsets).to_vec();
     for chunk in &mut chunks {
         chunk.address.volume = VOLUME;
@@ -31,17 +30,6 @@ fn build_staged_part(number: u32, offsets: impl IntoIterator<Item = u64>) -> Par
 async fn list_staged_offsets(client: &Client) -> Vec<u64> {
     let addresses = client.list_staged_chunks(VOLUME).await.unwrap();
     addresses.iter().map(|address| address.offset).collect()
-}
-
-#[tokio::test]
-async fn staging_volume_needs_format_2() {
-    let groups = Arc::new(LocalGroups::open_in_format_1(PROFILE));
-    let fixture = Fixture {
-        client: connect_client(&groups, clast_rpc::Role::Gateway, "gateway-1", "site-0"),
-        ..Fixture::start().await
-    };
-    let result = create_staging_volume(&fixture).await;
-    assert!(matches!(result, Err(MetadataError::Unavailable(_))));
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use crate::fixture::*;
 
 const STRIPE_LENGTH: u64 = 300_000;
 
-fn build_geometry(length: u64, depth: u8, rotation: u8) -> StripeGeometry {
+pub fn build_geometry(length: u64, depth: u8, rotation: u8) -> StripeGeometry {
     let bytes = [&length.to_be_bytes()[..], &[depth, rotation]].concat();
     StripeGeometry::from_bytes(&bytes.try_into().unwrap())
 }
@@ -30,7 +30,10 @@ fn only_plain_stripes_have_the_encoding_of_format_1() {
     let stripe = Stripe::new(build_geometry(STRIPE_LENGTH, 2, 1), chunks.iter().copied());
     let mixed = StripeList::from_iter([chunks[0].into(), stripe]);
     assert!(decode::<Bytes>(&encode(&mixed)).is_err());
-    for (stripes, format) in [(plain, FormatVersion::V1), (mixed, FormatVersion::V2)] {
+    for (stripes, format) in [
+        (plain, FormatVersion::V1),
+        (mixed, FormatVersion::INTERLEAVED_STRIPES),
+    ] {
         assert_eq!(stripes.get_required_format(), format);
         assert_eq!(decode::<StripeList>(&encode(&stripes)).unwrap(), stripes);
     }

@@ -33,9 +33,10 @@ pub struct LocalGroups {
 }
 
 impl LocalGroups {
+    /// Opens groups in which every capability is active, even an unfinished one.
     pub fn open(profile: Profile) -> Self {
         let groups = Self::open_in_format_1(profile);
-        groups.activate_format(FormatVersion::LATEST);
+        groups.activate_format(FormatVersion(u16::MAX));
         groups
     }
 

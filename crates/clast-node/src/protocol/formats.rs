@@ -17,7 +17,7 @@ pub struct FormatAdvertisement {
     pub supported_format: FormatVersion,
 }
 
-/// Exchanges advertisements. A node that supports only version 1 does not know this method.
+/// Exchanges advertisements.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ProbeFormats {
     pub advertisement: Ticket<FormatAdvertisement>,

@@ -20,11 +20,8 @@ define_method!(GetMetrics => Result<NodeMetrics, SlotError>,
 pub struct NodeMetrics {
     pub report: NodeReport,
     pub operations: BTreeMap<Operation, OperationCounters>,
-    /// Absent in the answer of a 0.1.0 node.
-    #[serde(default)]
-    pub times: Option<NodeTimes>,
-    /// One entry for each of `report.directories`. Absent in the answer of a 0.2.0 node.
-    #[serde(default)]
+    pub times: NodeTimes,
+    /// One entry for each of `report.directories`.
     pub disk_queues: Vec<BTreeMap<IoClass, ClassCounters>>,
 }
 

@@ -130,11 +130,9 @@ pub struct Append {
     pub slot_file: SlotFileId,
     pub write_epoch: WriteEpoch,
     pub offset: u64,
-    /// `None` from version 0.2.0, which accepts no [`IoReport`] and sends none.
-    #[serde(default)]
-    pub class: Option<IoClass>,
+    pub class: IoClass,
 }
-define_method!(Append => Result<Option<IoReport>, SlotError>,
+define_method!(Append => Result<IoReport, SlotError>,
     id: 302, lane: Bulk, caller: Gateway, cancellable: false);
 
 /// Asks for exactly `length` unverified bytes at any `offset`, as the response's payload.
@@ -143,11 +141,9 @@ pub struct Read {
     pub slot_file: SlotFileId,
     pub offset: u64,
     pub length: u64,
-    /// `None` from version 0.2.0, which accepts no [`IoReport`] and sends none.
-    #[serde(default)]
-    pub class: Option<IoClass>,
+    pub class: IoClass,
 }
-define_method!(Read => Result<Option<IoReport>, SlotError>,
+define_method!(Read => Result<IoReport, SlotError>,
     id: 303, lane: Read, caller: Gateway, cancellable: true);
 
 /// Lists every slot file, including staged ones and lost ones whose file is missing.
@@ -227,9 +223,7 @@ pub struct Audit {
     /// Asks only for the report. A node that does not know this field also sends the proof.
     #[serde(default)]
     pub omits_proof: bool,
-    /// `None` from version 0.2.0, whose audits count as repair.
-    #[serde(default)]
-    pub class: Option<IoClass>,
+    pub class: IoClass,
 }
 define_method!(Audit => Result<AuditReport, SlotError>,
     id: 306, lane: Bulk, caller: Gateway, cancellable: true);

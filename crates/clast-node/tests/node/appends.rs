@@ -82,7 +82,7 @@ async fn invalid_requests_are_refused_and_change_nothing() {
         slot_file,
         write_epoch: WriteEpoch(1),
         offset: volume.get_length(),
-        class: Some(IoClass::Append),
+        class: IoClass::Append,
     };
     for payload in [corrupt, truncated, volume.encode_record(row, 0)] {
         let result = call_peer(&network.client, &node.peer, request, payload).await;

@@ -280,7 +280,7 @@ impl TestNode {
             slot_file,
             write_epoch: volume.chunks[index].0,
             offset: volume.offsets[index],
-            class: Some(IoClass::Append),
+            class: IoClass::Append,
         };
         let record = volume.encode_record(volume.matrix.row(slot_file.slot.as_usize()), index);
         call_peer(&self.gateway_client, &self.peer, request, record)
@@ -307,7 +307,7 @@ impl TestNode {
             slot_file,
             offset: range.start,
             length: range.end - range.start,
-            class: Some(IoClass::ClientRead),
+            class: IoClass::ClientRead,
         };
         Ok(
             call_peer(&self.gateway_client, &self.peer, request, Payload::empty())
@@ -343,7 +343,7 @@ impl TestNode {
             span,
             seed,
             omits_proof: false,
-            class: Some(IoClass::Background),
+            class: IoClass::Background,
         };
         let (report, proof) =
             call_peer(&self.gateway_client, &self.peer, request, Payload::empty()).await?;

@@ -70,7 +70,7 @@ async fn a_helper_serves_only_its_successor_once_under_a_valid_ticket() {
         slot_file: hop.slot_file,
         offset: 0,
         length,
-        class: Some(IoClass::ClientRead),
+        class: IoClass::ClientRead,
     };
     let client = create_client(&network.issue_bundle("helper-1"));
     let result = client

@@ -72,11 +72,12 @@ pub(super) async fn execute_operation(
                 let cause = "the metadata disks of its voters are full; add nodes or free space";
                 return Err(host.build_storage_refusal(cause.to_owned()));
             }
+            let active_format = instance.get_format_version();
             // The copy returns the transport's buffer, which the log's tail would otherwise hold.
             let authorize = move || {
                 replica
                     .machine
-                    .authorize(&caller, &body)
+                    .authorize(&caller, &body, active_format)
                     .map(|()| Bytes::copy_from_slice(&body))
             };
             return commit_command(&instance, Command::Machine(run_blocking(authorize).await?))

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
@@ -12,7 +12,7 @@ use crate::{MachineError, StateMachine};
 struct EchoMachine;
 
 impl StateMachine for EchoMachine {
-    fn authorize(&self, _: &Identity, _: &[u8]) -> Result<(), MachineError> {
+    fn authorize(&self, _: &Identity, _: &[u8], _: FormatVersion) -> Result<(), MachineError> {
         Ok(())
     }
 

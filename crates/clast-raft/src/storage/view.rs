@@ -176,11 +176,16 @@ impl Transaction {
                 reason: format!("it activates format version {version}"),
             });
         }
+        self.raise_format_version(version);
+        Ok(())
+    }
+
+    /// Like [`Self::activate_format`], but accepts a `version` that is not supported yet.
+    pub(crate) fn raise_format_version(&mut self, version: FormatVersion) {
         if version > self.format_version {
             self.view.format_version = version;
             self.put_system_value(ACTIVE_FORMAT_KEY, encode(&version));
         }
-        Ok(())
     }
 
     fn record_write(&mut self, key: &[u8], value: Option<Slice>) {

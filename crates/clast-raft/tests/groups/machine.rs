@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use clast_raft::{Candidate, MachineError, ReadView, StateMachine, StoreError, Transaction};
 use clast_rpc::encoding::{decode, encode};
-use clast_rpc::{Identity, Role};
+use clast_rpc::{FormatVersion, Identity, Role};
 
 /// The machine of the node `NAME` imitates damage once: it loses the write of the key `lost-by/NAME`,
 /// or fails at that of `failed-by/NAME`. It hangs at the key `hung-at/NAME/PATH` while `/PATH` exists.
@@ -44,7 +44,12 @@ fn decode_put(command: &[u8]) -> Result<(String, Bytes), MachineError> {
 }
 
 impl StateMachine for KeyValueMachine {
-    fn authorize(&self, caller: &Identity, command: &[u8]) -> Result<(), MachineError> {
+    fn authorize(
+        &self,
+        caller: &Identity,
+        command: &[u8],
+        _: FormatVersion,
+    ) -> Result<(), MachineError> {
         match caller.role {
             Role::Gateway => decode_put(command).map(drop),
             Role::Node => Err(MachineError::Rejected(format!(

@@ -41,7 +41,7 @@ async fn an_open_connection_carries_the_activation_ahead_of_the_next_request() {
 }
 
 #[tokio::test]
-async fn a_node_relays_the_activation_and_refuses_older_programs() {
+async fn a_node_relays_the_activation() {
     let mut fixture = Fixture::start(PLAIN, PLAIN).await;
     let activation = sign_activation(&fixture.gateway, FormatVersion::V2);
     let format = fixture.node.active_format();
@@ -55,11 +55,26 @@ async fn a_node_relays_the_activation_and_refuses_older_programs() {
     assert_eq!(fixture.client.get_active_format(), FormatVersion::V1);
     fixture.send_request(Request::Echo, b"").await.unwrap();
     assert_eq!(fixture.client.get_active_format(), FormatVersion::V2);
+}
 
-    let bundle = serialize_bundle(&gateway);
-    let handshake = run_raw_handshake(&fixture.peer, &bundle, Some(&bundle), "clast/1");
-    let error = handshake.await.unwrap_err().to_string();
-    assert!(error.contains("NoApplicationProtocol"), "{error}");
+#[tokio::test]
+async fn a_node_refuses_programs_below_the_previous_release_or_the_active_format() {
+    const ACCEPTED: u8 = 1;
+    const OUTDATED: u8 = 3;
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let bundle = serialize_bundle(&fixture.gateway);
+    let assert_min_version = async |FormatVersion(min_version)| {
+        for (version, expected) in [(min_version - 1, OUTDATED), (min_version, ACCEPTED)] {
+            let protocol = format!("clast/{version}");
+            let answer = run_raw_handshake(&fixture.peer, &bundle, Some(&bundle), &protocol);
+            assert_eq!(answer.await.unwrap(), expected, "{protocol}");
+        }
+    };
+    assert_min_version(FormatVersion::PREVIOUS_RELEASE).await;
+    let activation = sign_activation(&fixture.gateway, FormatVersion::LATEST);
+    let format = fixture.node.active_format();
+    format.apply_activation(activation).unwrap();
+    assert_min_version(FormatVersion::LATEST).await;
 }
 
 #[test]

@@ -149,12 +149,12 @@ async fn server_refuses_a_missing_or_foreign_certificate_and_an_unknown_version(
                 .unwrap(),
         )
     });
-    run_raw_handshake(&fixture.peer, &valid, Some(&valid), "clast/1")
+    run_raw_handshake(&fixture.peer, &valid, Some(&valid), "clast/2")
         .await
         .unwrap();
     for (presented, protocol, expected) in [
-        (None, "clast/1", "CertificateRequired"),
-        (Some(foreign.as_str()), "clast/1", "UnknownCA"),
+        (None, "clast/2", "CertificateRequired"),
+        (Some(foreign.as_str()), "clast/2", "UnknownCA"),
         (Some(valid.as_str()), "clast/999", "NoApplicationProtocol"),
     ] {
         let error = run_raw_handshake(&fixture.peer, &valid, presented, protocol)

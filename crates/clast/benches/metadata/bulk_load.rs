@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use clast_metadata::{Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection};
 use clast_raft::{GroupId, MachineError, ReadView, StateMachine, Transaction};
-use clast_rpc::Identity;
 use clast_rpc::encoding::{decode, encode};
+use clast_rpc::{FormatVersion, Identity};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -31,10 +31,15 @@ enum CatalogCommand {
 pub struct BatchingMachine(pub Arc<dyn StateMachine>);
 
 impl StateMachine for BatchingMachine {
-    fn authorize(&self, caller: &Identity, command: &[u8]) -> Result<(), MachineError> {
+    fn authorize(
+        &self,
+        caller: &Identity,
+        command: &[u8],
+        format: FormatVersion,
+    ) -> Result<(), MachineError> {
         match command {
             [BATCH_MARKER, ..] => Ok(()),
-            _ => self.0.authorize(caller, command),
+            _ => self.0.authorize(caller, command, format),
         }
     }
 

@@ -96,10 +96,10 @@ impl ExportArguments {
         Ok(())
     }
 
-    /// Returns the indices of the chunks to export. `stripes` is empty if the gateway is 0.2.0.
+    /// Returns the indices of the chunks to export.
     fn select_chunks(&self, stripes: &[StripeGeometry]) -> anyhow::Result<RangeInclusive<usize>> {
         let (index, count) = (self.stripe, stripes.len());
-        if let Some(chunk) = self.chunk.or(stripes.is_empty().then_some(index)) {
+        if let Some(chunk) = self.chunk {
             return Ok(chunk..=chunk);
         }
         ensure!(

@@ -1,0 +1,60 @@
+//! The format versions that the values inside commands require.
+
+use clast_planner::{Volume, VolumeClass};
+use clast_rpc::FormatVersion;
+
+use crate::catalog::release::ChunkSet;
+use crate::{Manifest, Part};
+
+/// A value that only some format versions can store. Every command that carries one includes its
+/// version in [`crate::request::Command::get_required_format`].
+pub(crate) trait Versioned {
+    /// Returns the earliest format version that can store the value.
+    fn get_required_format(&self) -> FormatVersion;
+}
+
+impl Versioned for VolumeClass {
+    fn get_required_format(&self) -> FormatVersion {
+        match self {
+            Self::Archive => FormatVersion::V1,
+            Self::Staging => FormatVersion::STAGING_VOLUMES,
+        }
+    }
+}
+
+impl Versioned for Volume {
+    fn get_required_format(&self) -> FormatVersion {
+        self.id.get_class().get_required_format()
+    }
+}
+
+impl Versioned for Manifest {
+    fn get_required_format(&self) -> FormatVersion {
+        let revision_format = match self.revision {
+            0 => FormatVersion::V1,
+            _ => FormatVersion::V2,
+        };
+        revision_format
+            .max(self.stripes.get_required_format())
+            .max(get_address_format(self))
+    }
+}
+
+impl Versioned for Part {
+    fn get_required_format(&self) -> FormatVersion {
+        let hash_format = match self.section_hashes.is_empty() {
+            true => FormatVersion::V1,
+            false => FormatVersion::INTERLEAVED_STRIPES,
+        };
+        hash_format
+            .max(self.stripes.get_required_format())
+            .max(get_address_format(self))
+    }
+}
+
+/// Returns the earliest format version that has the volume classes of all `chunks`.
+fn get_address_format(chunks: &impl ChunkSet) -> FormatVersion {
+    (chunks.iter_addresses())
+        .map(|address| address.volume.get_class().get_required_format())
+        .fold(FormatVersion::V1, Ord::max)
+}
