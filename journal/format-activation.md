@@ -36,4 +36,21 @@ from the answers. The session makes a statement void when that gateway restarts,
   gateway activates at once if the cluster has never had a volume.
 - Gateways store nothing. An activation that reached no node is simply decided again.
 
-`tests/test_upgrade.py` checks these against the real 0.2.0 program, not against a switch that imitates it.
+`tests/test_upgrade.py` checks these against the real program of the previous release, not against a switch that imitates it.
+
+## One version for each capability
+
+Commit `8d55c92` was released while stripes and staging volumes were half built, and both were declared as format 2. Its gateways
+decode an interleaved manifest but read it as plain chunks. Had a later release written one during a rolling upgrade, they would
+have returned bytes in the wrong order. Now each capability has its own number, and `LATEST` stays below the unfinished ones.
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| Where is the required version checked? | In the client and on the leader | In `apply`, it would reject a `max_stripe_depth` that `8d55c92` logged and its replicas applied |
+| How are unknown fields found? | `serde_ignored` in the one command decoder | `deny_unknown_fields` is needed on every nested type, and those types are also stored values and responses, which must stay extensible |
+| Does an unknown field stop a replica? | From version 3 on | Older programs ignored it, and a replay must give their result. The leader refuses it in every version |
+| Where does the schema snapshot come from? | The source code, parsed with `syn` | Tracing the deserializers (not tried) does not see `default` or `skip_serializing_if`, and needs a sample of each validated type. The source does not show handwritten encodings, which only the fixtures cover |
+| What happens in format 1? | Reads work, and uploads wait for the activation | Activating at the start of a gateway would lock a running 0.2.0 cluster out of its directories after one mistaken upgrade |
+
+`ReplaceSettings` carries all settings. Giving `max_stripe_depth` a later version would therefore have blocked every other change in a
+cluster that had once set it. The client drops the stored value, which never had an effect, and the format 2 fixture contains one.

@@ -9,9 +9,10 @@ from support.s3 import MIB, Upload
 from support.waveforms import Archive, generate_samples
 
 
-def restart_gateway(cluster, **faults: bool) -> None:
-    (cluster.directory / "config" / "gateway-0.faults").write_text(json.dumps(faults))
-    cluster.run_dev_command("kill", "gateway-0")
+def restart_gateways(cluster, **faults: bool) -> None:
+    for name in ["gateway-0", "gateway-1"]:
+        (cluster.directory / "config" / f"{name}.faults").write_text(json.dumps(faults))
+        cluster.run_dev_command("kill", name)
     cluster.run_dev_command("up")
 
 
@@ -24,8 +25,8 @@ def fetch_answers(archive: Archive) -> dict[str, bytes]:
 
 
 def test_old_indices_are_served_and_corrected(start_small_cluster):
-    with start_small_cluster("--gateways", "1") as cluster:
-        restart_gateway(cluster, build_version_1_indices=True)
+    with start_small_cluster() as cluster:
+        restart_gateways(cluster, build_version_1_indices=True)
         archive = Archive(cluster, "10", "archive")
         url = f"s3://{archive.bucket}"
         files = {
@@ -47,7 +48,7 @@ def test_old_indices_are_served_and_corrected(start_small_cluster):
         old_answers = fetch_answers(archive)
         assert sum(map(bool, old_answers.values())) >= 30
 
-        restart_gateway(cluster)
+        restart_gateways(cluster)
         assert fetch_answers(archive) == old_answers
 
         upload.complete([first_part, upload.upload_part(2, files["D"])])

@@ -44,7 +44,7 @@ pub use self::multipart::{
 pub use self::reindex::ReindexOutcome;
 use crate::context::Context;
 use crate::read::{Reader, is_released};
-use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, Writer};
+use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, WriteError, Writer};
 
 /// The longest key in bytes of UTF-8, as in S3.
 pub const MAX_KEY_LENGTH: usize = 1024;
@@ -128,6 +128,7 @@ impl Objects {
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
+        (self.check_format()).map_err(|error| WriteError::Unavailable(error.to_string()))?;
         let request = ContentRequest {
             size,
             access_key,

@@ -11,7 +11,7 @@ use std::{env, fs};
 use clast_rpc::FormatVersion;
 use quote::{ToTokens, quote};
 use syn::visit::{self, Visit};
-use syn::{Attribute, Fields, Item};
+use syn::{Attribute, Fields, Item, Visibility};
 use walkdir::WalkDir;
 
 const UPDATE_VARIABLE: &str = "UPDATE_COMMAND_SCHEMA";
@@ -24,6 +24,7 @@ type TypeName = (usize, String);
 
 #[derive(Default)]
 struct Definition {
+    is_public: bool,
     lines: Vec<String>,
     used_names: Vec<String>,
 }
@@ -39,6 +40,8 @@ impl Definition {
     fn add_line(&mut self, path: &str, field_type: Option<&syn::Type>, attributes: &[Attribute]) {
         let attributes = (attributes.iter()).filter(|attribute| attribute.path().is_ident("serde"));
         let tokens = quote!(#field_type #(#attributes)*).to_string();
+        // An attribute such as `try_from` names the encoded type in a string.
+        self.used_names.extend(tokens.split('"').map(str::to_owned));
         let line = format!("{path} {}", tokens.replace(' ', ""));
         self.lines.push(line.trim_end().to_owned());
         if let Some(field_type) = field_type {
@@ -74,20 +77,26 @@ struct TypeTable {
 }
 
 impl TypeTable {
-    fn get_definition(&mut self, crate_index: usize, name: &syn::Ident) -> &mut Definition {
-        self.definitions
-            .entry((crate_index, name.to_string()))
-            .or_default()
+    fn get_definition(
+        &mut self,
+        crate_index: usize,
+        name: &syn::Ident,
+        visibility: &Visibility,
+    ) -> &mut Definition {
+        let key = (crate_index, name.to_string());
+        let definition = self.definitions.entry(key).or_default();
+        definition.is_public |= matches!(visibility, Visibility::Public(_));
+        definition
     }
 
     fn add_item(&mut self, crate_index: usize, item: &Item) {
         match item {
             Item::Struct(item) if derives_serde(&item.attrs) => {
-                let definition = self.get_definition(crate_index, &item.ident);
+                let definition = self.get_definition(crate_index, &item.ident, &item.vis);
                 definition.add_fields(&item.ident.to_string(), &item.fields, &item.attrs);
             }
             Item::Enum(item) if derives_serde(&item.attrs) => {
-                let definition = self.get_definition(crate_index, &item.ident);
+                let definition = self.get_definition(crate_index, &item.ident, &item.vis);
                 definition.add_line(&item.ident.to_string(), None, &item.attrs);
                 for variant in &item.variants {
                     let path = format!("{}::{}", item.ident, variant.ident);
@@ -99,7 +108,7 @@ impl TypeTable {
                 }
             }
             Item::Type(item) => {
-                let definition = self.get_definition(crate_index, &item.ident);
+                let definition = self.get_definition(crate_index, &item.ident, &item.vis);
                 definition.add_line(&item.ident.to_string(), Some(&item.ty), &[]);
             }
             Item::Impl(item)
@@ -133,7 +142,9 @@ fn read_schema(crate_directory: &Path) -> BTreeSet<String> {
     let (mut lines, mut pending_names) = (BTreeSet::new(), table.commands);
     while let Some((first_index, name)) = pending_names.pop() {
         for index in first_index..CRATES.len() {
-            if let Some(definition) = table.definitions.get_mut(&(index, name.clone())) {
+            if let Some(definition) = table.definitions.get_mut(&(index, name.clone()))
+                && (index == first_index || definition.is_public)
+            {
                 lines.extend(definition.lines.drain(..));
                 pending_names.extend(definition.used_names.drain(..).map(|name| (index, name)));
                 break;
