@@ -30,3 +30,15 @@ By default it presigns `x-amz-checksum-crc32=AAAAAA==`, the CRC32 of an empty bo
 with the SDK); with `requestChecksumCalculation: "WHEN_REQUIRED"` its PUT, copy and GET work. Reports in other S3 servers'
 trackers disagree on whether AWS verifies the value. Ignoring that one value would acknowledge a body that contradicts a
 signed checksum, so the error names the setting instead.
+
+That choice was wrong: the same program worked on 0.2.0, and the SDK's default is not a statement about the body. The checksum of an
+empty body is now ignored, but only in a query string and after the signature check. In a header it is still verified.
+
+## Whatever is accepted must be readable and listable
+
+Parameters also bypassed hyper's limit of 100 header fields, so 120 metadata entries made a key that boto3 could not read. Counting the
+request's fields would not have been enough, because a response adds fields of its own. The limit is therefore on what is stored.
+
+For keys that XML 1.0 cannot represent, a character reference does not help: parsers reject `&#27;` too. New keys are refused. For stored
+ones, U+FFFD or `%1B` would keep the listing well-formed, but a client sends the last key back as its marker, and would then skip or
+repeat keys. Unicode's noncharacters from U+FDD0 are valid XML and give a reversible mapping.

@@ -160,3 +160,28 @@ def test_unsigned_parameter_is_refused(send_signed, client, bucket, object_url, 
     assert get_error(response) == (403, "AccessDenied")
     with expect_error(404, "NoSuchKey"):
         read_object(client, bucket, "key")
+
+
+def test_checksum_of_an_empty_body_is_ignored_only_in_a_query(send_signed, client, bucket):
+    empty_checksum = encode_base64(compute_crc32(b""))
+    parameters = {"Bucket": bucket, "Key": "key", "ChecksumCRC32": empty_checksum}
+    url = client.generate_presigned_url("put_object", parameters)
+    header = {"x-amz-checksum-crc32": empty_checksum}
+    header_only_url = url.replace(f"&{urlencode(header)}", "")
+    assert get_error(send_request("PUT", header_only_url, header, DATA)) == (400, "BadDigest")
+    assert (
+        send_signed("PUT", header | {"x-amz-sdk-checksum-algorithm": "CRC32"}, DATA).status == 200
+    )
+    stored = client.head_object(Bucket=bucket, Key="key", ChecksumMode="ENABLED")
+    assert stored["ChecksumCRC32"] == encode_base64(compute_crc32(DATA))
+
+
+def test_accepted_metadata_is_readable(send_signed, client, bucket):
+    metadata = {f"name{index}": "value" for index in range(75)}
+    fields = {f"x-amz-meta-{name}": value for name, value in metadata.items()}
+    response = send_signed("PUT", fields | {"x-amz-meta-excess": "value"}, DATA)
+    assert get_error(response) == (400, "MetadataTooLarge")
+    response = send_signed("PUT", {}, DATA, headers={"Content-Disposition": "x" * 8193})
+    assert get_error(response) == (400, "RequestHeaderSectionTooLarge")
+    assert send_signed("PUT", fields, DATA).status == 200
+    assert client.get_object(Bucket=bucket, Key="key")["Metadata"] == metadata

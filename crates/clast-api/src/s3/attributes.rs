@@ -7,6 +7,7 @@ use clast_metadata::{Manifest, ObjectAttributes};
 use clast_planner::Timestamp;
 use http::header::{CONTENT_TYPE, ETAG, IntoHeaderName, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, Uri};
+use s3s::header::X_AMZ_MISSING_META;
 use s3s::{S3Result, dto, s3_error};
 
 use crate::query::find_parameter;
@@ -22,6 +23,12 @@ const STORED_HEADERS: [&str; 6] = [
 const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
 /// The limit of AWS on the names and values of user metadata together.
 const MAX_USER_METADATA_LENGTH: usize = 2048;
+/// Python's `http.client` refuses a response with more header fields.
+const MAX_RESPONSE_FIELD_COUNT: usize = 99;
+/// Leaves room for the other fields of a response, and for those that a proxy adds.
+const MAX_USER_METADATA_COUNT: usize = 75;
+/// The limit of AWS on the headers of a PUT. Node.js refuses a response with twice as much.
+const MAX_STORED_HEADER_LENGTH: usize = 8 << 10;
 
 pub(super) fn parse_attributes(
     headers: &HeaderMap,
@@ -38,6 +45,13 @@ pub(super) fn parse_attributes(
             "the user metadata takes {length} bytes; the limit is {MAX_USER_METADATA_LENGTH}"
         ));
     }
+    if user_metadata.len() > MAX_USER_METADATA_COUNT {
+        return Err(s3_error!(
+            MetadataTooLarge,
+            "the user metadata has {} entries; the limit is {MAX_USER_METADATA_COUNT}",
+            user_metadata.len()
+        ));
+    }
     let stored_headers = STORED_HEADERS.into_iter().filter_map(|name| {
         let value = super::get_header(headers, name)?;
         let value = if name == "content-encoding" {
@@ -47,8 +61,16 @@ pub(super) fn parse_attributes(
         };
         (!value.is_empty()).then(|| (name.to_owned(), value))
     });
+    let headers: BTreeMap<_, _> = stored_headers.collect();
+    let length: usize = headers.values().map(String::len).sum();
+    if length > MAX_STORED_HEADER_LENGTH {
+        return Err(s3_error!(
+            RequestHeaderSectionTooLarge,
+            "the stored headers take {length} bytes; the limit is {MAX_STORED_HEADER_LENGTH}"
+        ));
+    }
     Ok(ObjectAttributes {
-        headers: stored_headers.collect(),
+        headers,
         user_metadata,
         checksum: None,
     })
@@ -88,6 +110,21 @@ pub(super) fn build_object_headers(manifest: &Manifest, uri: &Uri) -> S3Result<H
         }
     }
     Ok(headers)
+}
+
+/// Returns the user metadata for a response with `headers`.
+///
+/// An object of format 2 can have more entries than clients accept. `x-amz-missing-meta` then
+/// counts the omitted ones.
+pub(super) fn select_user_metadata(manifest: &Manifest, headers: &mut HeaderMap) -> dto::Metadata {
+    let entries = &manifest.attributes.user_metadata;
+    let mut count = entries.len();
+    // The server adds `Date`.
+    if headers.len() + 1 + count > MAX_RESPONSE_FIELD_COUNT {
+        count = count.min(MAX_USER_METADATA_COUNT);
+        headers.insert(X_AMZ_MISSING_META, (entries.len() - count).into());
+    }
+    entries.clone().into_iter().take(count).collect()
 }
 
 pub(super) fn insert_header(

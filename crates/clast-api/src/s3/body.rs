@@ -53,7 +53,8 @@ pub(super) async fn receive_body<T>(
 ) -> S3Result<(Content, BodyDigests)> {
     let size = find_content_length(&request.headers)
         .ok_or_else(|| s3_error!(MissingContentLength, "Content-Length is required"))?;
-    let verifier = ChecksumVerifier::new(&request.headers, required_algorithm)?;
+    let mut verifier = ChecksumVerifier::new(&request.headers, required_algorithm)?;
+    verifier.ignore_presigned_placeholder(&request.uri);
     let monitor = request
         .extensions
         .get::<Arc<BodyMonitor>>()

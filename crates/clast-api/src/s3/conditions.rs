@@ -14,6 +14,7 @@ use super::attributes::get_modification_time;
 use super::error::MapS3Error;
 use super::get::require_manifest;
 use super::get_header;
+use super::xml_text::check_new_key;
 
 /// Fails with 412 unless `If-Match` or, in its absence, `If-Unmodified-Since` holds.
 pub(super) fn check_preconditions(headers: &HeaderMap, manifest: &Manifest) -> S3Result<()> {
@@ -87,7 +88,7 @@ pub(super) async fn check_write_preconditions(
         let manifest = require_manifest(gateway, bucket, key).await?;
         check_preconditions(headers, &manifest)?;
     }
-    Ok(())
+    check_new_key(gateway, bucket, key).await
 }
 
 /// Applies `If-None-Match: *` to the result of the atomic insert, and returns the stored manifest.

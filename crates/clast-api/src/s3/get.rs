@@ -11,7 +11,7 @@ use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE};
 use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 
-use super::attributes::{build_object_headers, insert_header};
+use super::attributes::{build_object_headers, insert_header, select_user_metadata};
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
 use super::error::MapS3Error;
@@ -37,8 +37,9 @@ pub(super) async fn get_object(
 ) -> S3Result<S3Response<dto::GetObjectOutput>> {
     let input = &request.input;
     let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
-    let (range, headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
-    let metadata = Some(copy_user_metadata(&manifest));
+    let (range, mut headers) =
+        prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let metadata = Some(select_user_metadata(&manifest, &mut headers));
 
     // This waits for the first chunk, so an unreadable object gets a 503 and not a broken body.
     let stream = gateway
@@ -63,9 +64,9 @@ pub(super) async fn head_object(
 ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
     let input = &request.input;
     let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
-    let (_, headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let (_, mut headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
     let output = dto::HeadObjectOutput {
-        metadata: Some(copy_user_metadata(&manifest)),
+        metadata: Some(select_user_metadata(&manifest, &mut headers)),
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
@@ -89,15 +90,6 @@ pub(super) fn check_version(version: Option<&str>) -> S3Result<()> {
             "versionId is {version:?}, but objects have no versions"
         )),
     }
-}
-
-fn copy_user_metadata(manifest: &Manifest) -> dto::Metadata {
-    manifest
-        .attributes
-        .user_metadata
-        .clone()
-        .into_iter()
-        .collect()
 }
 
 /// Evaluates the conditions of `request`, and returns the selected bytes and the response headers.

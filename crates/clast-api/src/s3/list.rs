@@ -10,6 +10,7 @@ use s3s::{S3Result, dto, s3_error};
 
 use super::attributes::get_modification_time;
 use super::error::MapS3Error;
+use super::xml_text::restore_marker;
 
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
 const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
@@ -42,7 +43,7 @@ pub(super) async fn list_objects_v2(
 ) -> S3Result<dto::ListObjectsV2Output> {
     let encoding = KeyEncoding::parse(input.encoding_type.as_ref())?;
     let start_after = match input.continuation_token.as_deref() {
-        None | Some("") => input.start_after.clone(),
+        None | Some("") => encoding.decode_marker(input.start_after.clone()),
         Some(token) => Some(decode_token(token)?),
     };
     let limit = parse_page_size("max-keys", input.max_keys, MAX_PAGE_SIZE)?;
@@ -87,7 +88,7 @@ pub(super) async fn list_objects(
         input.bucket,
         input.prefix,
         input.delimiter,
-        input.marker,
+        encoding.decode_marker(input.marker),
         limit,
     );
     let listing = gateway
@@ -129,7 +130,7 @@ pub(super) async fn list_uploads(
         input.bucket,
         input.prefix,
         input.delimiter,
-        input.key_marker,
+        encoding.decode_marker(input.key_marker),
         limit,
     );
     let listing = gateway
@@ -203,6 +204,13 @@ impl KeyEncoding {
         match self {
             Self::Plain => key,
             Self::Url => utf8_percent_encode(&key, ENCODED_CHARACTERS).to_string(),
+        }
+    }
+
+    fn decode_marker(self, marker: Option<String>) -> Option<String> {
+        match self {
+            Self::Plain => marker.as_deref().map(restore_marker),
+            Self::Url => marker,
         }
     }
 

@@ -23,6 +23,7 @@ mod operations;
 mod put;
 mod routes;
 mod unsupported;
+mod xml_text;
 
 use std::sync::Arc;
 
@@ -113,13 +114,16 @@ impl SignedService {
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
+        xml_text::escape_document(&mut response);
         Ok(response)
     }
 }
 
 fn build_error_response(error: S3Error) -> HttpResponse {
     let response = error.to_http_response();
-    response.expect("serializing an error to memory cannot fail")
+    let mut response = response.expect("serializing an error to memory cannot fail");
+    xml_text::escape_document(&mut response);
+    response
 }
 
 /// Returns the key whose share of the memory `request` uses. Anonymous requests have one share.

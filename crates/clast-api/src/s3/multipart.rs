@@ -14,6 +14,7 @@ use super::body::receive_body;
 use super::checksum::{self, Algorithm, BodyDigests};
 use super::error::MapS3Error;
 use super::list::{MAX_PAGE_SIZE, parse_page_size};
+use super::xml_text::check_new_key;
 
 /// A valid part number of an open upload.
 pub(super) struct PartTarget {
@@ -60,6 +61,7 @@ pub(super) async fn create_upload(
     request: S3Request<dto::CreateMultipartUploadInput>,
 ) -> S3Result<dto::CreateMultipartUploadOutput> {
     let input = request.input;
+    check_new_key(gateway, &input.bucket, &input.key).await?;
     let checksum_options = checksum::parse_upload_checksum(
         input.checksum_algorithm.as_ref().map(|name| name.as_str()),
         input.checksum_type.as_ref().map(|name| name.as_str()),

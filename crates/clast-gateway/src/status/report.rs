@@ -255,6 +255,9 @@ pub struct StatReport {
     pub crc64nvme: String,
     /// The S3 entity tag without quotes.
     pub etag: String,
+    /// The `x-amz-meta-*` headers of the upload, without that prefix.
+    #[serde(default)]
+    pub user_metadata: std::collections::BTreeMap<String, String>,
     /// The creation time in RFC 3339 format.
     pub created_at: String,
     /// The code parameters.

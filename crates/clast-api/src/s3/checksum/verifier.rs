@@ -3,12 +3,13 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clast_gateway::write::ContentObserver;
 use clast_metadata::Checksum;
-use http::HeaderMap;
+use http::{HeaderMap, Uri};
 use s3s::header::{CONTENT_MD5, X_AMZ_SDK_CHECKSUM_ALGORITHM};
 use s3s::{S3Result, s3_error};
 
 use super::algorithm::{Algorithm, Hasher};
 use super::{HEADER_PREFIX, create_mismatch_error, encode_checksum, find_checksum};
+use crate::query::parse_parameters;
 use crate::s3::get_header;
 
 const MD5_LENGTH: usize = 16;
@@ -50,6 +51,16 @@ impl ChecksumVerifier {
             header_checksum,
             expects_trailer: trailer_algorithm.is_some(),
         })
+    }
+
+    /// Ignores the checksum of an empty body if it came from the query string of `uri`. The AWS SDK
+    /// for JavaScript presigns that value for a body that it has not seen.
+    pub(crate) fn ignore_presigned_placeholder(&mut self, uri: &Uri) {
+        self.header_checksum.take_if(|(algorithm, value)| {
+            let header_name = format!("{HEADER_PREFIX}{}", algorithm.name());
+            parse_parameters(uri).any(|(name, _)| name.eq_ignore_ascii_case(&header_name))
+                && *value == encode_checksum(*algorithm, &algorithm.create_hasher().finish()).value
+        });
     }
 
     /// Returns the checksum of the observed bytes, if an algorithm was chosen.
