@@ -64,6 +64,28 @@ groups:
         annotations:
           summary: "{{ $labels.node }} lost {{ $value }} slot files"
           action: "`clast cluster disks {{ $labels.node }}` shows the state and the errors of its disks."
+      - alert: ClastDiskFaulty
+        expr: max by (node, site, directory, state) (clast_cluster_disk_fault{state!="slow"})
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            The disk of {{ $labels.node }} at {{ $labels.directory }}
+            {{ if eq $labels.state "healthy" }}has failed before{{ else }}is {{ $labels.state }}{{ end }}
+          action: Mount or replace it. `clast cluster disks` gives the cause.
+      - alert: ClastDiskSlow
+        expr: max by (node, site, directory) (clast_cluster_disk_fault{state="slow"})
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} at {{ $labels.directory }} is slow"
+          action: Check its SMART data and its cable, and replace it if it stays slow.
+      - alert: ClastDiskErrors
+        expr: max by (node, site, directory) (delta(clast_node_disk_errors[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} at {{ $labels.directory }} has new I/O errors"
+          action: Repair is automatic. Replace the disk if the errors continue.
 
   - name: clast-integrity # P2
     rules:

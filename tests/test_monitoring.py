@@ -6,13 +6,19 @@ import re
 import shutil
 import subprocess
 from datetime import UTC, datetime
-from urllib.parse import quote
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from support.cluster import REPOSITORY_ROOT, iterate_free_addresses, start_cluster, wait_until
+from support.cluster import REPOSITORY_ROOT, start_cluster, wait_until
+from support.monitoring import (
+    count_series,
+    fetch_metrics,
+    start_prometheus,
+    sum_series,
+    wait_for_series,
+)
 from support.raw_http import send_request
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
@@ -77,19 +83,6 @@ def wait_for_text(page, selector, expected):
     )
 
 
-def fetch_metrics(cluster):
-    """Return the value of each series of both endpoints."""
-    lines = []
-    for path in ("metrics", "metrics/nodes"):
-        lines += send_request("GET", f"{cluster.admin_endpoint}/{path}").data.decode().splitlines()
-    samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
-    return {series.removesuffix("{}"): float(value) for series, value in samples}
-
-
-def sum_series(metrics, pattern):
-    return sum(value for series, value in metrics.items() if re.match(pattern, series))
-
-
 def wait_for_status_output(cluster, pattern):
     command = [cluster.binary, "status", "--cluster", cluster.directory / "cluster.json"]
     wait_until(
@@ -109,48 +102,20 @@ def test_gateway_and_nodes_count_a_read(small_cluster):
     assert sum_series(metrics, 'clast_node_received_bytes_total.*"append"') >= OBJECT_SIZE * 9 / 4
 
 
-@pytest.mark.parametrize("path", ["deploy/alerts.yml", "docs/monitoring.md"])
-def test_every_named_metric_exists(small_cluster, path):
-    expected = set(re.findall(r"\bclast_\w+[a-z]\b", (REPOSITORY_ROOT / path).read_text()))
+@pytest.mark.parametrize("paths", [["deploy/alerts.yml"], ["docs/monitoring.md", "docs/disks.md"]])
+def test_every_named_metric_exists(small_cluster, paths):
+    text = "".join((REPOSITORY_ROOT / path).read_text() for path in paths)
+    expected = set(re.findall(r"\bclast_\w+[a-z]\b", text))
     actual = {series.partition("{")[0] for series in fetch_metrics(small_cluster)}
     assert len(expected) > 15
-    assert expected - actual == set()
+    # That series exists only while a disk is faulty, which test_disks.py covers.
+    assert expected - actual == {"clast_cluster_disk_fault"}
 
 
 @pytest.fixture
 def prometheus_url(small_cluster, tmp_path):
-    """A Prometheus server that scrapes the gateway and evaluates the alert rules."""
-    targets = [{"targets": [small_cluster.admin_endpoint.removeprefix("http://")]}]
-    config = {
-        "global": {"scrape_interval": "6s", "evaluation_interval": "1s"},
-        "rule_files": [str(REPOSITORY_ROOT / "deploy/alerts.yml")],
-        "scrape_configs": [
-            {"job_name": path, "metrics_path": path, "static_configs": targets}
-            for path in ("/metrics", "/metrics/nodes")
-        ],
-    }
-    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
-    address = next(iterate_free_addresses())
-    command = [REPOSITORY_ROOT / ".tools/bin/prometheus", f"--web.listen-address={address}"]
-    log_path = tmp_path / "prometheus.log"
-    with log_path.open("w") as log, subprocess.Popen(command, cwd=tmp_path, stderr=log) as process:
-        try:
-            wait_until(lambda: "Server is ready" in log_path.read_text(), f"{log_path} says ready")
-            yield f"http://{address}/api/v1"
-        finally:
-            process.kill()
-
-
-def count_series(prometheus_url, query):
-    response = send_request("GET", f"{prometheus_url}/query?query={quote(query)}")
-    return len(response.json()["data"]["result"])
-
-
-def wait_for_series(prometheus_url, query, expected_count):
-    wait_until(
-        lambda: count_series(prometheus_url, query) == expected_count,
-        f"{query} has {expected_count} series",
-    )
+    with start_prometheus(small_cluster, tmp_path, "6s") as url:
+        yield url
 
 
 def test_prometheus_scrapes_the_cluster_and_evaluates_every_rule(prometheus_url):

@@ -1,10 +1,10 @@
 //! The storage node's RPC handlers.
 //!
-//! They have no periodic task: they work only while a request is in progress.
+//! Their only periodic task starts the probes of the disks.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use crate::chain::{self, TicketLog, TraceTable};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, CountHoleBytes, Deallocate,
-    DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics, IoClass, IoReport, ListSlotHeaders,
-    ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, Read, Recode,
-    RepairTraffic, RunChain, SlotError, SurveySlot,
+    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, CountHoleBytes,
+    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics,
+    IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport,
+    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, Recode, RepairTraffic, RunChain, SlotError,
+    SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
@@ -28,6 +29,8 @@ use crate::{audit, run_blocking};
 
 /// The least time between two measurements of free space. Probes trigger them.
 const DIRECTORY_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// One seek in this interval takes 0.2% of a hard disk's time.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The storage half of a node: everything except Raft and registration.
 pub struct StorageNode {
@@ -57,7 +60,7 @@ impl StorageNode {
         client: Client,
         data_directories: &[PathBuf],
     ) -> Result<Arc<Self>, DirectoryError> {
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             store: Store::open(&bundle, data_directories).await?,
             bundle,
             client,
@@ -71,7 +74,9 @@ impl StorageNode {
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
             last_directory_refresh: Mutex::new(Some(Instant::now())),
-        }))
+        });
+        tokio::spawn(probe_disks_periodically(Arc::downgrade(&node)));
+        Ok(node)
     }
 
     /// The restart check (I7): marks slot files that fail `requirements` as lost, then serves.
@@ -84,6 +89,12 @@ impl StorageNode {
     pub fn register_methods(self: &Arc<Self>, router: &mut Router) {
         self.register_method(router, async |node, _, _: Probe, _| {
             add_empty_payload(Ok(node.build_report()))
+        });
+        self.register_method(router, async |node, _, _: ProbeDisks, _| {
+            let unconfirmed_slots = node.store.list_unconfirmed_slots(DISK_PROBE_TIMEOUT).await;
+            let mut report = node.build_report();
+            report.down_slots.extend(unconfirmed_slots);
+            add_empty_payload(Ok(report))
         });
         self.register_method(router, async |node, _, _: GetMetrics, _| {
             let (report, operations) = (node.build_report(), node.request_counters.get_totals());
@@ -232,8 +243,8 @@ impl StorageNode {
             free_bytes: usage.free,
             used_bytes: usage.used,
             lost_slots: self.store.list_lost_slots(),
-            down_slots: Vec::new(),
-            directories: Vec::new(),
+            down_slots: self.store.list_down_slots(),
+            directories: self.store.list_directory_reports(),
             repair_traffic: *self.repair_traffic.lock(),
         }
     }
@@ -313,6 +324,14 @@ impl StorageNode {
             slot.begin_transfer(request, validator)
         })
         .await
+    }
+}
+
+async fn probe_disks_periodically(node: Weak<StorageNode>) {
+    while let Some(node) = node.upgrade() {
+        node.store.start_probes();
+        drop(node);
+        tokio::time::sleep(DISK_PROBE_INTERVAL).await;
     }
 }
 

@@ -23,12 +23,19 @@ pub enum DiskState {
     Healthy,
     /// It works, but takes several times longer per operation than a hard disk should.
     Slow,
-    /// An operation does not end. The disk's slots are down, not lost.
+    /// An operation does not end, or a probe fails. The disk's slots are down, not lost.
     Stalled,
     /// A synced write failed. The disk's slots are lost.
     Failed,
     /// The directory no longer has the disk that it had, or cannot be opened. Its slots are down.
     Missing,
+}
+
+impl DiskState {
+    /// Returns whether the slots of such a disk count.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Healthy | Self::Slow)
+    }
 }
 
 impl fmt::Display for DiskState {

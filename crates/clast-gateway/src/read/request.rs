@@ -168,7 +168,7 @@ impl RecordSource<'_> {
                 Ok(bytes)
             }
             Ok(_)
-            | Err(CallError::Remote(SlotError::OutOfRange { .. }))
+            | Err(CallError::Remote(SlotError::OutOfRange { .. } | SlotError::Unreadable))
             | Err(CallError::OutcomeUnknown(TransportError::Protocol(_))) => {
                 Err(RequestError::Damaged)
             }

@@ -6,6 +6,18 @@ use std::time::Duration;
 pub use clast_planner::DiskState;
 use serde::{Deserialize, Serialize};
 
+use super::{NodeReport, SlotError};
+
+/// How long a node waits for its disks in a [`ProbeDisks`].
+pub const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A [`Probe`](super::Probe) that first reads from every disk. Its `down_slots` also has the files of
+/// each disk that did not answer in time, which is no reason to repair them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProbeDisks;
+define_method!(ProbeDisks => Result<NodeReport, SlotError>,
+    id: 394, lane: Control, caller: Gateway, cancellable: false);
+
 /// The purpose of a disk operation, which decides its priority and its share of the disk's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,9 +59,11 @@ pub struct IoReport {
 }
 
 /// What a disk's queue has observed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct DiskHealth {
     pub state: DiskState,
+    /// Why the disk does not serve its slots, or an empty string.
+    pub cause: String,
     /// The number of I/O errors since this boot.
     pub error_count: u64,
     /// The mean disk time of recent operations.

@@ -9,6 +9,7 @@ mod directory;
 pub(crate) mod disk;
 mod error;
 pub mod header;
+mod probe;
 mod queue;
 mod read;
 mod scanner;
@@ -252,7 +253,7 @@ impl Store {
         };
         let capacity = sum(DataDirectory::capacity_bytes);
         // Gateways subtract one reserve per node, so those of further disks must not count as free.
-        let max_free = sum(DataDirectory::get_usable_bytes) + compute_enforced_reserve(capacity);
+        let max_free = sum(DataDirectory::get_placeable_bytes) + compute_enforced_reserve(capacity);
         SpaceUsage {
             capacity,
             free: sum(DataDirectory::free_bytes).min(max_free),

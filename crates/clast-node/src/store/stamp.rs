@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DirectoryError, disk};
 
-const FILE_NAME: &str = "identity.toml";
+pub(super) const FILE_NAME: &str = "identity.toml";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Stamp {

@@ -63,6 +63,7 @@ impl Observations {
             );
         }
         report.warnings.extend(self.describe_unavailable_nodes());
+        report.warnings.extend(self.describe_unavailable_slots());
         report.is_safe = report.reasons.is_empty();
         report
     }
@@ -115,6 +116,16 @@ impl Observations {
             );
             Some(UnavailableNodes.with_message(message))
         })
+    }
+
+    fn describe_unavailable_slots(&self) -> Option<StopFinding> {
+        let holders = (self.topology.nodes()).filter(
+            |node| matches!(self.probes.get(&node.id), Some(Ok(files)) if !files.is_empty()),
+        );
+        let names = format_names(holders.map(|node| &node.name))?;
+        Some(UnavailableNodes.with_message(format!(
+            "Slots that are lost or on a disk that did not answer do not count. These nodes have some: {names}."
+        )))
     }
 
     /// Marks the slots as lost that their holders cannot serve, and those that may move to a stopped

@@ -1,7 +1,7 @@
 //! Whether some nodes and gateways can be stopped now.
 //!
-//! The failure detector lags by seconds, in which a script can stop many nodes. So a process counts
-//! only if it proves, during the check, that it is serving.
+//! The failure detector lags by seconds, in which a script can stop many nodes. So a process or
+//! a disk counts only if it proves, during the check, that it is serving.
 
 mod assessment;
 #[cfg(test)]
@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::Probe;
+use clast_node::protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_planner::{Membership, Node};
-use clast_rpc::Payload;
+use clast_rpc::{CallError, Payload, TransportError};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -25,7 +25,7 @@ use crate::Gateway;
 use crate::context::{Context, get_peer};
 use crate::health::wait_for_renewal;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = DISK_PROBE_TIMEOUT.saturating_add(Duration::from_secs(1));
 
 /// Asks whether some processes can be stopped together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ pub enum StopFindingKind {
     LastGateway,
     /// Too few nodes would remain to place a volume.
     WritesStop,
-    /// Other nodes do not count.
+    /// Other nodes, or some of their slots, do not count.
     UnavailableNodes,
 }
 
@@ -166,11 +166,19 @@ async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
     if !node.is_up() {
         return Err("down");
     }
-    match context
-        .rpc
-        .call(&get_peer(node), &Probe, Payload::empty(), PROBE_TIMEOUT)
+    let (rpc, peer) = (&context.rpc, &get_peer(node));
+    let result = match rpc
+        .call(peer, &ProbeDisks, Payload::empty(), PROBE_TIMEOUT)
         .await
     {
+        // A node of the previous release cannot probe its disks, and its upgrade needs this check.
+        Err(CallError::NotSent(TransportError::Rejected(_))) => {
+            rpc.call(peer, &Probe, Payload::empty(), PROBE_TIMEOUT)
+                .await
+        }
+        result => result,
+    };
+    match result {
         Ok((report, _)) if report.ready => Ok(report
             .lost_slots
             .into_iter()

@@ -1,7 +1,8 @@
 //! The queue through which all I/O of one data directory passes. See docs/disks.md.
 //!
-//! Its lock is never held during I/O. It has no timer: waiting requests and probes notice a stall.
+//! Its lock is never held during I/O. It has no timer: waiting requests and reports notice a stall.
 
+mod probe;
 mod request;
 mod scheduler;
 mod statistics;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::probe::ProbeState;
 pub use self::request::{Extent, MAX_OPERATION_LENGTH, ReadSource};
 use self::request::{Request, Work};
 use self::scheduler::{QueueId, Scheduler};
@@ -45,6 +47,12 @@ fn get_queue_timeout(queue: QueueId) -> Duration {
 #[derive(Clone)]
 pub struct DiskQueue(Arc<Shared>);
 
+impl PartialEq for DiskQueue {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 struct Shared {
     path: PathBuf,
     stall_timeout: Duration,
@@ -56,6 +64,9 @@ struct Shared {
 struct State {
     scheduler: Scheduler<Request, ThreadId>,
     statistics: Statistics,
+    probe: ProbeState,
+    /// The error that failed the disk.
+    failure_cause: String,
     last_request_id: u64,
     is_stalled: bool,
     worker_count: usize,
@@ -98,6 +109,8 @@ impl DiskQueue {
             state: Mutex::new(State {
                 scheduler: Scheduler::default(),
                 statistics: Statistics::new(Instant::now()),
+                probe: ProbeState::default(),
+                failure_cause: String::new(),
                 last_request_id: 0,
                 is_stalled: false,
                 worker_count: 0,
@@ -277,6 +290,7 @@ impl DiskQueue {
         {
             self.record_error();
             if self.mark_failed() {
+                self.0.state.lock().failure_cause = error.to_string();
                 tracing::error!(path = %self.0.path.display(), %error,
                     "data directory failed; its slots are lost");
             }
@@ -294,18 +308,27 @@ impl DiskQueue {
 
     pub fn get_health(&self) -> DiskHealth {
         let is_stalled = self.is_stalled();
-        let statistics = &self.0.state.lock().statistics;
-        let state = if self.is_failed() {
-            DiskState::Failed
+        let State {
+            statistics,
+            probe,
+            failure_cause,
+            ..
+        } = &*self.0.state.lock();
+        let (state, cause) = if self.is_failed() {
+            (DiskState::Failed, failure_cause.clone())
         } else if is_stalled {
-            DiskState::Stalled
+            let cause = format!("an operation had no answer for {:?}", self.0.stall_timeout);
+            (DiskState::Stalled, cause)
+        } else if let Some(cause) = probe.describe_failure(Instant::now()) {
+            (DiskState::Stalled, cause)
         } else if statistics.is_slow {
-            DiskState::Slow
+            (DiskState::Slow, String::new())
         } else {
-            DiskState::Healthy
+            (DiskState::Healthy, String::new())
         };
         DiskHealth {
             state,
+            cause,
             error_count: statistics.error_count,
             service_time: statistics.service_time,
             queue_delay: statistics.queue_delay,

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, poll};
+use rustix::io::Errno;
 use tempfile::TempDir;
 
 use super::scheduler::MAX_RUNNING_COUNT;
@@ -171,4 +172,43 @@ async fn a_panic_reaches_the_caller_and_spares_the_queue() {
     assert!(operation.catch_unwind().await.is_err());
     assert_eq!(queue.run_control(|| 7).await, Ok(7));
     assert_eq!(queue.0.state.lock().scheduler.find_oldest_progress(), None);
+}
+
+#[tokio::test]
+async fn a_probe_does_not_wait_for_a_full_queue() {
+    let (_directory, queue) = create_queue(2 * TIMEOUT);
+    let _senders = block_all_workers(&queue).await;
+    (0..MAX_QUEUED_COUNT).for_each(|_| queue.spawn_control(|| ()));
+    let probe = queue.start_probe(Box::new(|_| Ok(())));
+    tokio::time::timeout(TIMEOUT, probe).await.unwrap();
+    assert_eq!(queue.get_health().state, DiskState::Healthy);
+}
+
+#[tokio::test]
+async fn a_probe_that_started_earlier_is_no_evidence() {
+    let (_directory, queue) = create_queue(TIMEOUT);
+    let ((sender, receiver), (start_sender, started)) = (mpsc::channel(), oneshot::channel());
+    let earlier = queue.start_probe(Box::new(move |_| {
+        start_sender.send(()).unwrap();
+        receiver.recv().unwrap()
+    }));
+    started.await.unwrap();
+    let later = queue.start_probe(Box::new(|_| Err(Errno::IO.into())));
+    sender.send(Ok(())).unwrap();
+    earlier.await;
+    wait_until(|| queue.get_health().state == DiskState::Stalled).await;
+    assert_eq!(later.now_or_never(), None);
+
+    queue.start_probe(Box::new(|_| Ok(()))).await;
+    assert_eq!(queue.get_health().state, DiskState::Healthy);
+}
+
+#[tokio::test]
+async fn evidence_expires_while_probes_cannot_reach_the_disk() {
+    let (_directory, queue) = create_queue(TIMEOUT);
+    drop(queue.start_probe(Box::new(|_| Err(Errno::MFILE.into()))));
+    wait_until(|| queue.0.state.lock().worker_count == 0).await;
+    assert_eq!(queue.get_health().state, DiskState::Healthy);
+    let probe = &queue.0.state.lock().probe;
+    assert!(probe.describe_failure(Instant::now() + TIMEOUT).is_some());
 }

@@ -12,18 +12,20 @@ use super::{DiskQueue, State};
 use crate::protocol::{IoClass, IoReport};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A probe must find a worker while the scheduler has the most operations running.
+const MAX_WORKER_COUNT: usize = MAX_RUNNING_COUNT + 1;
 
 impl DiskQueue {
     /// Wakes or starts one worker if an operation can start. That worker does the same, so a fast
     /// device needs few threads.
     pub(super) fn wake_worker(&self, state: &mut State) {
-        if state.is_worker_waking || state.select_queue().is_none() {
+        if state.is_worker_waking || !(state.can_start_probe() || state.select_queue().is_some()) {
             return;
         }
         if let Some(worker) = state.idle_workers.pop() {
             state.is_worker_waking = true;
             worker.unpark();
-        } else if state.worker_count < MAX_RUNNING_COUNT {
+        } else if state.worker_count < MAX_WORKER_COUNT {
             let queue = self.clone();
             let builder = thread::Builder::new().name("clast-disk".to_owned());
             match builder.spawn(move || queue.run_worker()) {
@@ -43,6 +45,8 @@ impl DiskQueue {
         loop {
             if state.is_stalled && state.scheduler.find_oldest_progress().is_none() {
                 self.end_stall(&mut state);
+            } else if state.can_start_probe() {
+                self.run_probe(&mut state);
             } else if let Some(queue) = state.select_queue() {
                 self.run_next_operation(&mut state, queue);
             } else if !wait_for_work(&mut state) {
