@@ -30,7 +30,10 @@ pub enum TransportError {
     /// The call's timeout expired.
     #[error("timed out")]
     Timeout,
-    /// No TCP connection could be opened.
+    /// No process listens at the peer's address.
+    #[error("cannot connect: {0}")]
+    ConnectionRefused(String),
+    /// No TCP connection could be opened, for another reason.
     #[error("cannot connect: {0}")]
     Connect(String),
     /// Authentication or version negotiation failed.

@@ -80,7 +80,10 @@ impl Objects {
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<ReadError>> {
-        let shared_chunks = self.find_sharable_chunks(source, range.clone()).await;
+        let shared_chunks = self
+            .find_sharable_chunks(source, range.clone())
+            .await
+            .map_err(|error| ReceiveError::Body(ReadError::Unavailable(error.to_string())))?;
         let body = self
             .reader
             .read_range(source.stripes.clone(), range.clone(), access_key)
@@ -99,14 +102,17 @@ impl Objects {
         &self,
         source: &Manifest,
         range: Range<u64>,
-    ) -> Option<Vec<ChunkRef>> {
-        let stripes = &source.stripes;
-        let chunks = stripes
-            .is_plain()
-            .then(|| Vec::from_iter(stripes.iter_chunks()))?;
-        let chunks = find_aligned_chunks(&chunks, range, self.context.profile.chunk_size())?;
+    ) -> Result<Option<Vec<ChunkRef>>, ObjectError> {
+        if !source.stripes.is_plain() {
+            return Ok(None);
+        }
+        let chunks = Vec::from_iter(source.stripes.iter_chunks());
+        let chunk_size = self.context.profile.chunk_size();
+        let Some(chunks) = find_aligned_chunks(&chunks, range, chunk_size) else {
+            return Ok(None);
+        };
         let degraded = self.find_degraded_chunks(chunks.clone(), Evidence::None);
-        degraded.await.ok()?.is_empty().then_some(chunks)
+        Ok(degraded.await?.is_empty().then_some(chunks))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ChunkRef, FileName};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::redundancy::Evidence;
@@ -57,18 +57,26 @@ impl Objects {
     }
 
     /// Reads `chunks` without the cache, and returns the cause if one is unreadable.
+    ///
+    /// A read also fails on busy disks. That is an error, because it says nothing about the chunk.
     pub(super) async fn find_read_error(
         &self,
         chunks: Vec<ChunkRef>,
         access_key: &str,
     ) -> Result<Option<String>, ObjectError> {
         let reads = stream::iter(chunks)
-            .map(|chunk| self.reader.check_chunk(chunk, access_key))
+            .map(|chunk| {
+                self.reader
+                    .check_chunk(chunk, access_key)
+                    .map_err(move |error| (chunk, error))
+            })
             .buffer_unordered(MAX_CONCURRENT_READS);
         match reads.try_collect::<()>().await {
             Ok(()) => Ok(None),
-            Err(ReadError::Unavailable(cause)) => Ok(Some(cause)),
-            Err(error) => Err(error.into()),
+            Err((chunk, ReadError::Unavailable(cause))) if self.is_undecodable(chunk).await? => {
+                Ok(Some(cause))
+            }
+            Err((_, error)) => Err(error.into()),
         }
     }
 

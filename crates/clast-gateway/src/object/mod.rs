@@ -11,6 +11,7 @@ mod copy;
 mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod holders;
 mod inspection;
 mod mac;
 mod maintenance;

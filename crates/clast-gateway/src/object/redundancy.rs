@@ -1,32 +1,35 @@
-//! Finds the *degraded* chunks, which some slot of their volume lacks, so that P1 does not hold.
+//! Decides whether chunks satisfy P1. There are three results.
+//!
+//! | Result | Evidence | Consequence |
+//! |---|---|---|
+//! | Complete | Every holder has confirmed its record | The write may be acknowledged |
+//! | Degraded | Some holder lacks its record, or is down | The chunk is written again |
+//! | Unknown | Neither | [`UnknownRedundancy`], so that the client retries |
 //!
 //! The view lags behind failures and knows nothing of undetected bit rot, so it can only show that a
-//! chunk is degraded. That a chunk is not degraded must come from each of its holders.
+//! chunk is degraded. That a chunk is complete must come from each of its holders.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use clast_codec::{AuditSeed, Profile};
+use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView};
-use clast_node::protocol::{Audit, IoClass, RecordSpan};
-use clast_planner::{ChunkAddress, NodeId, SlotFileId, SlotIndex, Volume};
-use clast_rpc::Payload;
-use futures::future::{join, join_all};
-use futures::{StreamExt, stream};
-use parking_lot::Mutex;
+use clast_node::protocol::NodeReport;
+use clast_planner::{ChunkAddress, NodeId, Volume};
+use futures::future::{join, join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 
+use super::holders::{UnknownRedundancy, find_valid_records, probe_holder};
 use super::{ObjectError, Objects};
-use crate::context::{Context, DamageReport, get_peer};
-use crate::read::get_record_range;
-use crate::write::probe_nodes;
+use crate::context::wait_for_view;
+use crate::read::{get_record_range, is_released};
 
 /// Holders that confirmed their records this recently are not probed.
 const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
 
 /// The most adjacent records that a holder verifies for one request: 4 MiB in the default profile.
 const MAX_RUN_LENGTH: usize = 32;
-const RUN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The runs that one request has verified at once.
 const MAX_CONCURRENT_RUNS: usize = 16;
 /// The same limit for all requests of a gateway.
@@ -43,7 +46,9 @@ pub(super) enum Evidence {
 }
 
 impl Objects {
-    /// Returns the addresses of the degraded ones among `chunks`.
+    /// Returns the addresses of the degraded ones among `chunks`. All others are complete.
+    ///
+    /// Fails if the result for any chunk stays unknown.
     pub(super) async fn find_degraded_chunks(
         &self,
         chunks: Vec<ChunkRef>,
@@ -74,22 +79,42 @@ impl Objects {
         };
         // The probes share a round trip with the refresh, which rarely shows other holders.
         let known_holders = collect_holders(&view);
-        let nodes = Vec::from_iter(known_holders.iter().copied());
-        let probes = probe_nodes(context, view.topology(), &nodes);
-        let (mut reports, view) = join(probes, context.cluster.refresh()).await;
-        let view = view?;
-        let new_holders = Vec::from_iter(&collect_holders(&view) - &known_holders);
-        reports.extend(probe_nodes(context, view.topology(), &new_holders).await);
+        let probes = self.collect_reports(&view, &known_holders);
+        let (reports, view) = join(probes, context.cluster.refresh()).await;
+        let (mut reports, view) = (reports?, view?);
+        let new_holders = &collect_holders(&view) - &known_holders;
+        reports.extend(self.collect_reports(&view, &new_holders).await?);
         let has_all_slots = |volume: &Volume| {
             volume.iter_slots().all(|(index, slot)| {
                 let file = volume.get_slot_file(index);
-                (reports.get(&slot.node)).is_some_and(|report| !report.lost_slots.contains(&file))
+                (reports.get(&slot.node)).is_some_and(|report| {
+                    !report.lost_slots.contains(&file) && !report.down_slots.contains(&file)
+                })
             })
         };
         Ok((chunks.iter())
             .filter(|chunk| !get_complete_volume(profile, &view, chunk).is_some_and(has_all_slots))
             .map(|chunk| chunk.address)
             .collect())
+    }
+
+    /// Returns the reports of those `holders` that serve their slots.
+    async fn collect_reports(
+        &self,
+        view: &ClusterView,
+        holders: &BTreeSet<NodeId>,
+    ) -> Result<BTreeMap<NodeId, NodeReport>, UnknownRedundancy> {
+        let mut probes = Vec::new();
+        for node in holders
+            .iter()
+            .filter_map(|&id| view.topology().get_node(id))
+        {
+            probes.push(async move {
+                let report = probe_holder(&self.context, node).await?;
+                Ok(report.map(|report| (node.id, report)))
+            });
+        }
+        Ok(try_join_all(probes).await?.into_iter().flatten().collect())
     }
 
     async fn verify_records(
@@ -99,11 +124,9 @@ impl Objects {
         let profile = self.context.profile;
         let view = self.context.cluster.refresh().await?;
         let mut degraded = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.address));
-        // After a recovery, an address beyond its write epoch may not be a record boundary.
         chunks.retain(|chunk| {
             get_complete_volume(profile, &view, chunk)
-                .and_then(|volume| volume.get_committed_range(chunk.address.write_epoch))
-                .is_some_and(|committed| committed.contains(&chunk.address.offset))
+                .is_some_and(|volume| is_committed(volume, chunk))
         });
         chunks.sort_by_key(|chunk| chunk.address);
         chunks.dedup();
@@ -111,24 +134,79 @@ impl Objects {
             left.address.volume == right.address.volume
                 && get_record_range(profile, left).end == right.address.offset
         };
-        let verifier = &RecordVerifier {
-            context: &self.context,
-            view: &view,
-            failed_files: Mutex::default(),
-        };
         let runs = (chunks.chunk_by(are_adjacent)).flat_map(|run| run.chunks(MAX_RUN_LENGTH));
-        let checks = Vec::from_iter(runs.map(|run| async move {
-            let _permit = self.check_permits.acquire().await;
-            verifier.find_complete_chunks(run).await
-        }));
+        let checks = Vec::from_iter(runs.map(|run| self.find_complete_chunks(run)));
         let mut results = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_RUNS);
-        while let Some(complete_chunks) = results.next().await {
-            for chunk in complete_chunks.unwrap_or_default() {
+        while let Some(complete_chunks) = results.try_next().await? {
+            for chunk in complete_chunks {
                 degraded.remove(&chunk.address);
             }
         }
         Ok(degraded)
     }
+
+    /// Returns those of the adjacent chunks in `run` that every holder has.
+    async fn find_complete_chunks(
+        &self,
+        run: &[ChunkRef],
+    ) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
+        let context = &*self.context;
+        let is_degraded = |view: &ClusterView| {
+            (run.iter()).all(|chunk| get_complete_volume(context.profile, view, chunk).is_none())
+        };
+        let _permit = tokio::select! {
+            biased;
+            () = wait_for_view(context, |view| is_degraded(view).then_some(())) => {
+                return Ok(Vec::new());
+            }
+            permit = self.check_permits.acquire() => permit,
+        };
+        // A slot may have moved during the wait.
+        let view = context.cluster.get_view();
+        let Some(volume) = view.get_volume(run[0].address.volume) else {
+            return Ok(Vec::new());
+        };
+        let mut checks = FuturesUnordered::new();
+        for (slot, _) in volume.iter_slots() {
+            checks.push(find_valid_records(context, volume, slot, run));
+        }
+        let mut complete_chunks = run.to_vec();
+        while !complete_chunks.is_empty()
+            && let Some(valid_chunks) = checks.try_next().await?
+        {
+            complete_chunks.retain(|chunk| valid_chunks.contains(chunk));
+        }
+        Ok(complete_chunks)
+    }
+
+    /// Returns whether so many slots are known to lack `chunk` that the others cannot decode it.
+    pub(super) async fn is_undecodable(&self, chunk: ChunkRef) -> Result<bool, ObjectError> {
+        let (context, profile) = (&*self.context, self.context.profile);
+        let view = context.cluster.refresh().await?;
+        let volume = (view.get_volume(chunk.address.volume))
+            .filter(|volume| is_committed(volume, &chunk) && !is_released(&view, &chunk));
+        let Some(volume) = volume else {
+            return Ok(true);
+        };
+        let mut checks = Vec::new();
+        for (index, slot) in volume.iter_slots() {
+            if !slot.damaged.overlaps(&get_record_range(profile, &chunk)) {
+                checks.push(async move {
+                    let answer = find_valid_records(context, volume, index, &[chunk]).await;
+                    let is_absent = answer.is_ok_and(|chunks| !chunks.contains(&chunk));
+                    (!is_absent).then_some(index.as_usize())
+                });
+            }
+        }
+        let rows = Vec::from_iter(join_all(checks).await.into_iter().flatten());
+        Ok(volume.matrix.select_rows(rows).compute_rank() < profile.symbol_count())
+    }
+}
+
+/// After a recovery, an address beyond its write epoch may not be a record boundary.
+fn is_committed(volume: &Volume, chunk: &ChunkRef) -> bool {
+    let committed = volume.get_committed_range(chunk.address.write_epoch);
+    committed.is_some_and(|range| range.contains(&chunk.address.offset))
 }
 
 /// Returns the volume of `chunk`, unless `view` shows that one of its slots lacks the chunk.
@@ -142,85 +220,4 @@ fn get_complete_volume<'view>(
     let has_all_slots = (volume.slots.iter())
         .all(|slot| slot.is_available(view.topology()) && !slot.damaged.overlaps(&range));
     (has_all_slots && !volume.released.overlaps(&range)).then_some(volume)
-}
-
-/// Has holders read their records and verify the checksums. As with an append, the gateway accepts
-/// their answer: a proof would be larger than a short run, and the scrub detects a lie.
-struct RecordVerifier<'a> {
-    context: &'a Context,
-    view: &'a ClusterView,
-    /// These are not asked again, so that a paused holder costs one timeout.
-    failed_files: Mutex<BTreeSet<SlotFileId>>,
-}
-
-impl RecordVerifier<'_> {
-    /// Returns the chunks of `run` that every holder has, or `None` if one gives no answer.
-    async fn find_complete_chunks(&self, run: &[ChunkRef]) -> Option<Vec<ChunkRef>> {
-        let volume = self.view.get_volume(run[0].address.volume)?;
-        let mut checks = Vec::new();
-        for (slot, _) in volume.iter_slots() {
-            checks.push(self.find_valid_records(volume, slot, run));
-        }
-        let mut complete_chunks = run.to_vec();
-        for valid_chunks in join_all(checks).await {
-            let valid_chunks = valid_chunks?;
-            complete_chunks.retain(|chunk| valid_chunks.contains(chunk));
-        }
-        Some(complete_chunks)
-    }
-
-    /// Returns the chunks of `run` that `slot` has, and reports the others for repair.
-    async fn find_valid_records(
-        &self,
-        volume: &Volume,
-        slot: SlotIndex,
-        run: &[ChunkRef],
-    ) -> Option<Vec<ChunkRef>> {
-        let (profile, file) = (self.context.profile, volume.get_slot_file(slot));
-        if self.failed_files.lock().contains(&file) {
-            return None;
-        }
-        let range = run[0].address.offset..get_record_range(profile, run.last()?).end;
-        let Some(valid_chunks) = self.list_records(volume, slot, range).await else {
-            self.failed_files.lock().insert(file);
-            return None;
-        };
-        for chunk in run.iter().filter(|chunk| !valid_chunks.contains(chunk)) {
-            self.context.report_damage(DamageReport {
-                file,
-                range: get_record_range(profile, chunk),
-                is_read_error: true,
-            });
-        }
-        Some(valid_chunks)
-    }
-
-    async fn list_records(
-        &self,
-        volume: &Volume,
-        slot: SlotIndex,
-        range: Range<u64>,
-    ) -> Option<Vec<ChunkRef>> {
-        let holder = volume.slots[slot.as_usize()].node;
-        let peer = get_peer(self.view.topology().get_node(holder)?);
-        let request = Audit {
-            slot_file: volume.get_slot_file(slot),
-            row: volume.matrix.row(slot.as_usize()).to_vec(),
-            span: RecordSpan {
-                range: range.clone(),
-                length_limit: range.end - range.start,
-                write_epochs: volume.write_epochs.clone(),
-            },
-            seed: AuditSeed::generate(),
-            omits_proof: true,
-            class: IoClass::Append,
-        };
-        let call = (self.context.rpc).call(&peer, &request, Payload::empty(), RUN_TIMEOUT);
-        let (report, _) = call.await.ok()?;
-        let chunks = report.records.iter().map(|record| ChunkRef {
-            address: record.address,
-            hash: record.chunk_hash,
-        });
-        (report.end == range.end).then(|| chunks.collect())
-    }
 }

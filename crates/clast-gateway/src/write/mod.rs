@@ -34,7 +34,6 @@ pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError
 use self::md5::Md5Scheduler;
 use self::memory::{ChunkData, MemoryBudget, Reservation};
 use self::pool::VolumePool;
-pub(crate) use self::probe::probe_nodes;
 use self::smoothing::IngestSmoother;
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::Context;

@@ -160,7 +160,12 @@ async fn open_link(
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect_stream(peer.address))
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()))
-        .map_err(|error| TransportError::Connect(format!("{peer}: {error}")))?;
+        .map_err(|error| match error.kind() {
+            std::io::ErrorKind::ConnectionRefused => {
+                TransportError::ConnectionRefused(format!("{peer}: {error}"))
+            }
+            _ => TransportError::Connect(format!("{peer}: {error}")),
+        })?;
     let tls = endpoint.bundle.tls_endpoint();
     tls.initiate_handshake(stream, endpoint.config, peer.name.as_deref())
         .await

@@ -135,7 +135,10 @@ async fn shutdown_leaves_running_calls_unknown_and_later_calls_unsent() {
     fixture.wait_for_handler_count(0).await;
     let later = fixture.send_request(Request::Echo, b"").await;
     assert!(
-        matches!(later, Err(CallError::NotSent(TransportError::Connect(_)))),
+        matches!(
+            later,
+            Err(CallError::NotSent(TransportError::ConnectionRefused(_)))
+        ),
         "{later:?}"
     );
 }

@@ -15,6 +15,8 @@ mod membership;
 mod metadata_disks;
 mod reads;
 mod recovery;
+#[cfg(feature = "fault-injection")]
+mod redundancy;
 mod repair;
 mod restarts;
 mod simulation;

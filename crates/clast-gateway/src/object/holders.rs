@@ -1,0 +1,190 @@
+//! Asks one holder what it has. Its answer is *present*, *absent* or *unknown* (I11).
+//!
+//! Records are absent only on evidence: the holder says so, its port refuses connections, or the
+//! view lists it as down. Silence and overload are no evidence, so the request is repeated until one of
+//! those appears or [`ANSWER_TIMEOUT`] expires.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use clast_codec::{AuditSeed, Profile};
+use clast_metadata::{ChunkRef, ClusterView};
+use clast_node::protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
+use clast_planner::{Node, SlotIndex, Volume};
+use clast_rpc::{CallError, Payload, TransportError};
+use tokio::time::{Instant, sleep};
+
+use super::ObjectError;
+use crate::context::{Context, DamageReport, get_peer, wait_for_view};
+use crate::read::get_record_range;
+
+/// Twice the time that the failure detector needs for a hung node, and below the 30 s after which
+/// some clients give up.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// A holder that is listed as up neither confirmed nor denied that it has its records.
+#[derive(Debug, thiserror::Error)]
+#[error("the redundancy of the stored chunks is unknown, because {node} did not answer: {cause}")]
+pub(super) struct UnknownRedundancy {
+    node: String,
+    cause: CallError<SlotError>,
+}
+
+impl From<UnknownRedundancy> for ObjectError {
+    fn from(error: UnknownRedundancy) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Returns whether `error` shows that the holder cannot supply the requested records.
+fn proves_absence(error: &CallError<SlotError>) -> bool {
+    match error {
+        CallError::Remote(error) => {
+            !matches!(error, SlotError::Overloaded { .. } | SlotError::Timeout)
+        }
+        CallError::NotSent(error) | CallError::OutcomeUnknown(error) => {
+            matches!(
+                error,
+                TransportError::ConnectionRefused(_) | TransportError::Protocol(_)
+            )
+        }
+    }
+}
+
+/// Repeats `send_request`, which takes a timeout, until `node` answers. Returns `None` if an error
+/// proves absence, or as soon as a view satisfies `is_down`.
+async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotError>>>>(
+    context: &Context,
+    node: &Node,
+    is_down: impl Fn(&ClusterView) -> bool,
+    send_request: impl Fn(Duration) -> F,
+) -> Result<Option<T>, UnknownRedundancy> {
+    let attempts = async {
+        let (deadline, mut retry_delay) = (Instant::now() + ANSWER_TIMEOUT, INITIAL_RETRY_DELAY);
+        loop {
+            match send_request(deadline - Instant::now()).await {
+                Ok((response, _)) => return Ok(Some(response)),
+                Err(cause) if proves_absence(&cause) => {
+                    tracing::debug!(node = node.name, %cause, "a holder lacks its records");
+                    return Ok(None);
+                }
+                Err(cause) if Instant::now() + retry_delay >= deadline => {
+                    let node = node.name.clone();
+                    return Err(UnknownRedundancy { node, cause });
+                }
+                Err(_) => sleep(retry_delay).await,
+            }
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = wait_for_view(context, |view| is_down(view).then_some(())) => Ok(None),
+        result = attempts => result,
+    }
+}
+
+/// Returns the report of `node`, or `None` if it serves no slot.
+pub(super) async fn probe_holder(
+    context: &Context,
+    node: &Node,
+) -> Result<Option<NodeReport>, UnknownRedundancy> {
+    let peer = get_peer(node);
+    let is_down = |view: &ClusterView| !view.topology().is_readable(node.id);
+    let send_probe = |timeout| context.rpc.call(&peer, &Probe, Payload::empty(), timeout);
+    let report = query_holder(context, node, is_down, send_probe).await?;
+    Ok(report.filter(|report| report.ready))
+}
+
+/// Returns those of the adjacent chunks in `run` that `slot` has, and reports the others for repair.
+///
+/// The holder reads the records and verifies their checksums. As with an append, the gateway accepts
+/// its answer: a proof would be larger than a short run, and the scrub detects a lie.
+pub(super) async fn find_valid_records(
+    context: &Context,
+    volume: &Volume,
+    slot: SlotIndex,
+    run: &[ChunkRef],
+) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
+    let (mut range, mut valid_chunks) = (get_run_range(context.profile, run), Vec::new());
+    // A report ends early on a busy disk, and where the tag key changes.
+    while !range.is_empty() {
+        let report = audit_range(context, volume, slot, range.clone()).await?;
+        let Some(report) = report.filter(|report| report.end <= range.end) else {
+            return Ok(Vec::new());
+        };
+        let record_ends = (run.iter()).map(|chunk| get_record_range(context.profile, chunk).end);
+        match record_ends.take_while(|&end| end <= report.end).last() {
+            Some(end) if end > range.start => range.start = end,
+            _ => return Ok(Vec::new()),
+        }
+        valid_chunks.extend(report.records.iter().map(|record| ChunkRef {
+            address: record.address,
+            hash: record.chunk_hash,
+        }));
+    }
+    for chunk in run.iter().filter(|chunk| !valid_chunks.contains(chunk)) {
+        context.report_damage(DamageReport {
+            file: volume.get_slot_file(slot),
+            range: get_record_range(context.profile, chunk),
+            is_read_error: true,
+        });
+    }
+    Ok(valid_chunks)
+}
+
+fn get_run_range(profile: Profile, run: &[ChunkRef]) -> Range<u64> {
+    run[0].address.offset..get_record_range(profile, &run[run.len() - 1]).end
+}
+
+async fn audit_range(
+    context: &Context,
+    volume: &Volume,
+    slot: SlotIndex,
+    range: Range<u64>,
+) -> Result<Option<AuditReport>, UnknownRedundancy> {
+    let (view, entry) = (context.cluster.get_view(), &volume.slots[slot.as_usize()]);
+    let Some(node) = view.topology().get_node(entry.node) else {
+        return Ok(None);
+    };
+    let request = Audit {
+        slot_file: volume.get_slot_file(slot),
+        row: volume.matrix.row(slot.as_usize()).to_vec(),
+        span: RecordSpan {
+            length_limit: range.end - range.start,
+            range,
+            write_epochs: volume.write_epochs.clone(),
+        },
+        seed: AuditSeed::generate(),
+        omits_proof: true,
+        class: IoClass::Append,
+    };
+    let peer = get_peer(node);
+    let is_down = |view: &ClusterView| !entry.is_available(view.topology());
+    let send_audit = |timeout| context.rpc.call(&peer, &request, Payload::empty(), timeout);
+    query_holder(context, node, is_down, send_audit).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_and_silence_prove_no_absence() {
+        let queue_delay = Duration::from_secs(5);
+        for (error, expected) in [
+            (
+                CallError::Remote(SlotError::Overloaded { queue_delay }),
+                false,
+            ),
+            (CallError::NotSent(TransportError::Timeout), false),
+            (CallError::OutcomeUnknown(TransportError::Timeout), false),
+            (CallError::Remote(SlotError::NotFound), true),
+            (CallError::Remote(SlotError::DiskStalled), true),
+        ] {
+            assert_eq!(proves_absence(&error), expected, "{error}");
+        }
+    }
+}
