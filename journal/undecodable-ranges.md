@@ -57,6 +57,8 @@ These were found by reading the code.
 
 ## Ranges to which nothing refers
 
+This decision lost data, and [unreferenced-marks.md](unreferenced-marks.md) reverses it.
+
 A mark that hides such a range would destroy nothing, but the volume would stay sealed, its retained files would stay on disk,
 and every reader of damaged ranges would need the exception. The range is released instead, and only as a whole: while any file
 refers to a part of it, the cluster has unreadable data anyway. References move from parts to pending keys to manifests, so

@@ -16,6 +16,7 @@ from support.s3 import read_object
 
 @pytest.mark.parametrize("version", FIXTURE_VERSIONS)
 def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_path, version):
+    """One volume of each fixture has a released range, which is marked after the activation."""
     extract_fixture(version, tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())["file_digests"]
     cluster = Cluster(clast_binary, tmp_path / "cluster", {"CLAST_MAY_BOOTSTRAP": "true"})
@@ -32,9 +33,8 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
             return {key: sha256(read_object(client, "archive", key)).hexdigest() for key in keys}
         return None
 
-    def has_unreconciled_volumes() -> bool:
-        notices = cluster.get_report("status")["notices"]
-        return any(notice["kind"] == "unreconciled_volumes" for notice in notices)
+    def has_notice(kind: str) -> bool:
+        return any(notice["kind"] == kind for notice in cluster.get_report("status")["notices"])
 
     try:
         report = recover_cluster(cluster, ["node-0", "node-1", "node-2"], "--accept-data-loss")
@@ -42,6 +42,7 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
         assert report["unreconciled_volumes"] == report["losses"]["unreadable_volumes"] != []
         cluster.run_dev_command("up")
         wait_until(lambda: read_digests() == expected, "every file is listed and readable")
-        wait_until(lambda: not has_unreconciled_volumes(), "every volume is reconciled")
+        wait_until(lambda: not has_notice("unreconciled_volumes"), "every volume is reconciled")
+        wait_until(lambda: has_notice("unreferenced_ranges"), "the released range is marked")
     finally:
         cluster.run_dev_command("down")

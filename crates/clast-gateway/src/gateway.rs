@@ -159,7 +159,7 @@ impl UnregisteredGateway {
         let writer = Writer::new(context.clone());
         let objects = Objects::new(context.clone(), writer, reader.clone());
         crate::recovery::spawn_reconciler(&context, reader.clone(), objects.clone());
-        crate::repair::spawn_range_releaser(&context, objects.clone());
+        crate::repair::spawn_range_examiner(&context, objects.clone());
         Ok(Arc::new(Gateway {
             activity: ActivityLog::spawn(&context, reader.clone()),
             context,

@@ -37,3 +37,4 @@ pub use buckets::{CreateBucketError, SetAnonymousRead};
 pub use config::GatewayConfig;
 pub use export::ExportError;
 pub use gateway::{Gateway, StartError, UnregisteredGateway};
+pub use release::ReleaseError;

@@ -24,7 +24,11 @@ impl Versioned for VolumeClass {
 
 impl Versioned for Volume {
     fn get_required_format(&self) -> FormatVersion {
-        self.id.get_class().get_required_format()
+        let field_format = match self.unreconciled || !self.unreferenced.is_empty() {
+            true => FormatVersion::UNREFERENCED_MARKS,
+            false => FormatVersion::V1,
+        };
+        field_format.max(self.id.get_class().get_required_format())
     }
 }
 

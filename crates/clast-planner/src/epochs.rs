@@ -69,10 +69,10 @@ impl<M> Volume<M> {
     /// files may have records beyond `committed_length`, or manifest copies that no shard has. Such
     /// a volume is not reopened, none of its ranges is released, and none of its files is deleted.
     ///
-    /// The mark is a reserved write epoch instead of a field, because a recovery must be able to set
-    /// it in format 1, and because the header of a file that a repair creates then records it.
+    /// Its write epoch is a reserved one, so that the header of a file that a repair creates records
+    /// the state. In formats 1 and 2, that write epoch is the only record of it.
     pub fn is_unreconciled(&self) -> bool {
-        self.owner.is_none() && self.current_write_epoch().is_reserved()
+        self.unreconciled || (self.owner.is_none() && self.current_write_epoch().is_reserved())
     }
 }
 

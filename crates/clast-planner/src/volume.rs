@@ -97,6 +97,13 @@ pub struct Volume<M = Arc<Matrix>> {
     pub slots: Vec<Slot>,
     /// Ranges that no manifest does or ever can refer to.
     pub released: RangeSet,
+    /// Unreleased ranges in which a search found no reference. They do not count toward the verdict,
+    /// but they are read, repaired and kept until an operator releases them (I10).
+    #[serde(default, skip_serializing_if = "RangeSet::is_empty")]
+    pub unreferenced: RangeSet,
+    /// Read through [`Self::is_unreconciled`], because entries of formats 1 and 2 lack this field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unreconciled: bool,
     /// The repair under way. Empty while the volume is open.
     pub transfers: Vec<Transfer>,
     /// The superseded files that may hold records which their slots lack.
@@ -119,6 +126,8 @@ impl<M> Volume<M> {
             matrix,
             slots,
             released: RangeSet::default(),
+            unreferenced: RangeSet::default(),
+            unreconciled: false,
             transfers: Vec::new(),
             retained_files: Vec::new(),
             salvaged_files: Vec::new(),
@@ -136,6 +145,8 @@ impl<M> Volume<M> {
             matrix,
             slots: self.slots,
             released: self.released,
+            unreferenced: self.unreferenced,
+            unreconciled: self.unreconciled,
             transfers: self.transfers,
             retained_files: self.retained_files,
             salvaged_files: self.salvaged_files,
@@ -177,6 +188,23 @@ impl<M> Volume<M> {
     pub fn get_stored_length(&self) -> u64 {
         self.committed_length
             .saturating_sub(self.released.total_length())
+    }
+
+    /// Returns the stored length without the ranges that are marked as unreferenced.
+    pub fn get_referenced_length(&self) -> u64 {
+        (self.get_stored_length()).saturating_sub(self.unreferenced.total_length())
+    }
+
+    /// Marks the committed, unreleased part of `ranges` as unreferenced.
+    pub fn mark_unreferenced(&mut self, ranges: &RangeSet) {
+        let ranges = ranges.difference(&self.released);
+        self.unreferenced.extend(ranges.iter());
+        self.unreferenced.remove(self.committed_length..u64::MAX);
+    }
+
+    /// Returns the damaged ranges of `slot` that are not marked as unreferenced.
+    pub fn get_referenced_damage(&self, slot: &Slot) -> RangeSet {
+        slot.damaged.difference(&self.unreferenced)
     }
 
     /// Names the current file of `slot`.

@@ -31,6 +31,8 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// The format of Clast 0.3.
     pub const V2: Self = Self(2);
+    /// Volume entries have the fields `unreconciled` and `unreferenced`.
+    pub const UNREFERENCED_MARKS: Self = Self(3);
     /// Manifests and parts with interleaved stripes, and the setting `max_stripe_depth`.
     pub const INTERLEAVED_STRIPES: Self = Self(5);
     /// Staging volumes, and parts that refer to them.
@@ -40,7 +42,7 @@ impl FormatVersion {
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::UNREFERENCED_MARKS;
 }
 
 impl fmt::Display for FormatVersion {

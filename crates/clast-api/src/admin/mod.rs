@@ -91,6 +91,9 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,
         ("GET", ["volumes", id, "files"]) => membership::list_volume_files(request, id).await,
         ("POST", ["volumes", id, "finalize"]) => volumes::finalize_volume(request, id).await,
+        ("POST", ["volumes", id, "release-unreferenced"]) => {
+            volumes::release_unreferenced_ranges(request, id).await
+        }
         (method, segments) => Err(s3_error!(
             NoSuchResource,
             "the admin API has no resource {:?} for method {method}",

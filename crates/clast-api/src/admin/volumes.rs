@@ -1,5 +1,6 @@
-//! Volume reports, and the finalization of an unreconciled volume.
+//! Volume reports, the finalization of an unreconciled volume, and the release of marked ranges.
 
+use clast_gateway::ReleaseError;
 use clast_gateway::recovery::FinalizationError;
 use clast_gateway::status::VolumeReport;
 use clast_planner::VolumeId;
@@ -13,6 +14,17 @@ impl ToErrorCode for FinalizationError {
         match self {
             Self::Unconfirmed(_) => S3ErrorCode::InvalidRequest,
             Self::UnlistedNode(_) | Self::UnreadRange(_) => S3ErrorCode::ServiceUnavailable,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
+
+impl ToErrorCode for ReleaseError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::UnreconciledVolumes(_) => S3ErrorCode::InvalidRequest,
+            Self::VolumeChanged(_) => S3ErrorCode::ServiceUnavailable,
+            Self::Object(error) => error.to_error_code(),
             Self::Metadata(error) => error.to_error_code(),
         }
     }
@@ -35,6 +47,16 @@ pub(super) async fn finalize_volume(
 ) -> S3Result<HttpResponse> {
     let volume = VolumeId(parse_volume_id(id)?);
     let result = (request.gateway).finalize_volume(volume, request.parse_command()?);
+    result.await.map_s3_error()?;
+    describe_volume(request, id).await
+}
+
+pub(super) async fn release_unreferenced_ranges(
+    request: &AdminRequest<'_>,
+    id: &str,
+) -> S3Result<HttpResponse> {
+    let volume = VolumeId(require_volume(request, id).await?.id);
+    let result = request.gateway.release_unreferenced_ranges(volume);
     result.await.map_s3_error()?;
     describe_volume(request, id).await
 }

@@ -122,7 +122,12 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
         report.unrepaired_slot_count += volume
             .slots
             .iter()
-            .filter(|slot| !slot.damaged.difference(&undecodable).is_empty())
+            .filter(|slot| {
+                !volume
+                    .get_referenced_damage(slot)
+                    .difference(&undecodable)
+                    .is_empty()
+            })
             .count();
         report.active_transfer_count +=
             list_active_transfers(context.profile, view.topology(), volume).len();

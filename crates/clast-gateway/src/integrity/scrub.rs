@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError, ScrubProgress, ScrubRequest};
+use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{Timestamp, Volume, VolumeId};
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -143,7 +144,9 @@ async fn scrub_batch(
     progress: &mut ScrubProgress,
 ) -> Result<(), MetadataError> {
     let mut end = volume.committed_length;
-    if let Some(range) = volume.released.find_gaps(offset..end).first() {
+    let mut holes = find_unreferenced_holes(context.profile, volume);
+    holes.extend(volume.released.iter());
+    if let Some(range) = holes.find_gaps(offset..end).first() {
         let skipped_slots = &progress.skipped_slots;
         let observe_slot = |slot| ObservedSlot {
             context,

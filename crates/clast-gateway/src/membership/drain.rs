@@ -68,7 +68,7 @@ pub enum MembershipError {
     Evacuation(#[from] EvacuationError),
     /// A removed node can never return its fragments.
     #[error(
-        "refused, because {0} may hold fragments that volume {1} needs to decode a range; keep it running until the repair finishes, or upload the files that `clast integrity unreadable` lists again"
+        "refused, because {0} may hold fragments that volume {1} needs to decode a range; keep it running until the repair finishes, or upload the files that `clast integrity unreadable` lists again and run `clast volume release-unreferenced {1}`"
     )]
     FragmentsNeeded(String, VolumeId),
     /// The remaining nodes cannot hold a new volume.

@@ -209,7 +209,8 @@ fn is_committed(volume: &Volume, chunk: &ChunkRef) -> bool {
     committed.is_some_and(|range| range.contains(&chunk.address.offset))
 }
 
-/// Returns the volume of `chunk`, unless `view` shows that one of its slots lacks the chunk.
+/// Returns the volume of `chunk`, unless `view` shows that one of its slots lacks the chunk, or that
+/// it is in a marked range, which an operator may release.
 fn get_complete_volume<'view>(
     profile: Profile,
     view: &'view ClusterView,
@@ -219,5 +220,6 @@ fn get_complete_volume<'view>(
     let range = get_record_range(profile, chunk);
     let has_all_slots = (volume.slots.iter())
         .all(|slot| slot.is_available(view.topology()) && !slot.damaged.overlaps(&range));
-    (has_all_slots && !volume.released.overlaps(&range)).then_some(volume)
+    (has_all_slots && !volume.released.overlaps(&range) && !volume.unreferenced.overlaps(&range))
+        .then_some(volume)
 }

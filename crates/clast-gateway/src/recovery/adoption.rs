@@ -1,6 +1,6 @@
 //! Completes the recovery of one volume with slot files that have returned, while the groups are open.
 //!
-//! The volume is reconciled, then scanned for manifest copies, and only then loses its mark, so
+//! The volume is reconciled, then scanned for manifest copies, and only then made an ordinary one, so
 //! another gateway can repeat every step after a crash.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use super::{Losses, RecoveryReport};
 use crate::context::Context;
 use crate::object::{ObjectError, Objects};
 use crate::read::Reader;
-use crate::repair::prepare_release;
+use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 
 /// Makes the records in the files of `evidence` readable, with their keys.
 pub(super) async fn adopt_files(
@@ -42,9 +42,13 @@ pub(super) async fn adopt_files(
     {
         let view = context.cluster.get_view();
         let ranges = find_lost_releases(view.topology(), evidence, &reconciled, &losses);
-        return repeat_releases(context, objects, &reconciled.volume, ranges).await;
+        let volume = &reconciled.volume;
+        let unmarked = ranges.difference(&volume.unreferenced);
+        let ranges = find_unreferenced_ranges(context, volume.id, unmarked).await?;
+        replace_manifest_copies(context, objects, volume.id, &ranges).await?;
+        return Ok(mark_ranges(context, volume, ranges).await?);
     }
-    Ok(lift_mark(context, &reconciled.volume).await?)
+    Ok(finish_reconciliation(context, &reconciled.volume).await?)
 }
 
 /// Restores the keys and the tag key of a committed entry, and returns what is still missing.
@@ -77,7 +81,7 @@ pub(super) fn has_unread_range(reconciled: &Reconciled, losses: &Losses) -> bool
 }
 
 /// Returns the holes that no returning file can fill. If every node has listed its files, it adds
-/// those that only a release explains, except for manifest copies, which are never released.
+/// those that only a release explains, except for manifest copies.
 fn find_lost_releases(
     topology: &Topology,
     evidence: &Evidence,
@@ -94,26 +98,8 @@ fn find_lost_releases(
             ranges.remove(copy.start..copy.end);
         }
     }
-    ranges.extend(reconciled.holes.releasable.iter());
+    ranges.extend(reconciled.holes.unreferenced.iter());
     ranges
-}
-
-/// Releases the part of `ranges` to which no file refers. The volume keeps its mark.
-async fn repeat_releases(
-    context: &Context,
-    objects: &Objects,
-    scanned: &Volume,
-    mut ranges: RangeSet,
-) -> Result<(), ObjectError> {
-    if !ranges.is_empty() {
-        ranges = prepare_release(context, objects, scanned.id, ranges).await?;
-    }
-    if !ranges.is_empty() {
-        update_entry(context, scanned, &ranges, true).await?;
-        let byte_count = ranges.total_length();
-        tracing::info!(volume = %scanned.id, byte_count, "repeated the releases of a lost history");
-    }
-    Ok(())
 }
 
 /// Inserts the manifest copies in `volume` into the open shards, and the index rows of the keys that
@@ -148,7 +134,7 @@ async fn restore_keys(
     Ok((report.losses, key_id))
 }
 
-/// Commits the entry that `evidence` gives, still marked as unreconciled.
+/// Commits the entry that `evidence` gives, still unreconciled.
 pub(super) async fn commit_entry(
     context: &Context,
     evidence: &Evidence,
@@ -213,38 +199,23 @@ fn has_same_content(left: &Volume, right: &Volume) -> bool {
         == (&right.slots, &right.matrix, list_committed_runs(right))
 }
 
-/// Makes the volume that was `scanned` an ordinary one.
-pub(super) async fn lift_mark(context: &Context, scanned: &Volume) -> Result<(), MetadataError> {
-    let volume = update_entry(context, scanned, &RangeSet::default(), false).await?;
-    fence_holders(context, context.cluster.get_view().topology(), &volume).await;
-    tracing::info!(volume = %volume.id, length = volume.committed_length, "reconciled a volume");
-    Ok(())
-}
-
-/// Adds `released` to the entry and sets its mark. Keeps what repairs changed since it was `scanned`.
-async fn update_entry(
+/// Makes the volume that was `scanned` an ordinary one. Keeps what repairs have changed since.
+pub(super) async fn finish_reconciliation(
     context: &Context,
     scanned: &Volume,
-    released: &RangeSet,
-    is_unreconciled: bool,
-) -> Result<Volume, MetadataError> {
-    loop {
-        let mut volume = context.metadata.get_volume(scanned.id).await?;
+) -> Result<(), MetadataError> {
+    let metadata = &context.metadata;
+    let volume = loop {
+        let volume = metadata.get_volume(scanned.id).await?;
         if volume.write_epochs != scanned.write_epochs {
             return Err(Rejection::Conflict.into());
         }
-        volume.released.extend(released.iter());
-        for slot in &mut volume.slots {
-            slot.damaged = slot.damaged.difference(released);
-        }
-        volume.prune_retained_files();
-        match context
-            .metadata
-            .reconcile_volume(Some(volume.epoch), volume, is_unreconciled)
-            .await
-        {
+        match (metadata.reconcile_volume(Some(volume.epoch), volume, false)).await {
             Err(MetadataError::Rejected(Rejection::Conflict)) => {}
-            result => return result,
+            result => break result?,
         }
-    }
+    };
+    fence_holders(context, context.cluster.get_view().topology(), &volume).await;
+    tracing::info!(volume = %volume.id, length = volume.committed_length, "reconciled a volume");
+    Ok(())
 }

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 
 use super::manifests::UnindexedManifests;
 use super::objects::get_record_range;
+use super::reconcile::find_known_holes;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
@@ -56,7 +57,7 @@ pub(super) async fn scan_volumes(
     stream::iter(view.archive_volumes().map(Ok))
         .try_for_each_concurrent(concurrency, |volume| rebuild.scan_volume(volume))
         .await?;
-    rebuild.release_replaced_copies(&view, concurrency).await;
+    rebuild.resolve_replaced_copies(&view, concurrency).await;
     rebuild.retry_unindexed_manifests().await
 }
 
@@ -104,7 +105,7 @@ impl<'a> Rebuild<'a> {
     /// Scans one slot, and further slots for the ranges that any could not prove.
     pub(super) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
-        let mut scanned = RangeSet::default();
+        let mut scanned = find_known_holes(self.context.profile, volume);
         let mut evidence = ReleaseEvidence::default();
         let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster);
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
@@ -153,7 +154,7 @@ impl<'a> Rebuild<'a> {
                 .iter()
             {
                 holes.undecodable.insert(range.clone());
-                holes.releasable.insert(range);
+                holes.unreferenced.insert(range);
             }
             holes.absences = evidence.absences;
         }

@@ -9,7 +9,7 @@ use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use serde::{Deserialize, Serialize};
 
-use super::adoption::{commit_entry, has_unread_range, lift_mark, scan_entry};
+use super::adoption::{commit_entry, finish_reconciliation, has_unread_range, scan_entry};
 use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
 use crate::Gateway;
 
@@ -73,7 +73,7 @@ impl Gateway {
             if has_unread_range(&reconciled, &losses) {
                 return Err(FinalizationError::UnreadRange(id));
             }
-            lift_mark(context, &reconciled.volume).await?;
+            finish_reconciliation(context, &reconciled.volume).await?;
             tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
             context.cluster.refresh().await?;
         }

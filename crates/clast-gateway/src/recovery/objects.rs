@@ -17,7 +17,7 @@ pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range
     address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
 }
 
-/// Reports the objects that cannot be decoded, keeps what survives of them from being released,
+/// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
 /// and creates the buckets that are missing.
 pub(super) async fn check_objects(
     context: &Context,
@@ -97,7 +97,7 @@ struct ChunkChecker<'a> {
 }
 
 impl ChunkChecker<'_> {
-    /// Makes the undecodable `chunks` unreleasable, and returns their volumes.
+    /// Removes the undecodable `chunks` from the unreferenced holes, and returns their volumes.
     fn retain_undecodable_chunks(
         &mut self,
         chunks: impl Iterator<Item = ChunkRef>,
@@ -108,7 +108,7 @@ impl ChunkChecker<'_> {
                 volumes.insert(address.volume);
                 if let Some(holes) = self.holes.get_mut(&address.volume) {
                     holes
-                        .releasable
+                        .unreferenced
                         .remove(get_record_range(self.profile, address));
                 }
             }

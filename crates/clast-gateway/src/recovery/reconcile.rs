@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use clast_codec::{Matrix, Profile};
+use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{
     Generation, NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Volume,
     VolumeId, WriteEpoch,
@@ -69,10 +70,9 @@ pub(super) struct Reconciled {
 #[derive(Clone, Default)]
 pub(super) struct Holes {
     pub undecodable: RangeSet,
-    /// Those that no returning file can make decodable, as a release in the lost history leaves them.
-    pub irrecoverable: RangeSet,
-    /// The irrecoverable ranges and those that a scan adds, unless a manifest refers to them.
-    pub releasable: RangeSet,
+    /// Those that look like a release in the lost history, unless a manifest refers to them. They are
+    /// marked and not released, because damage can look the same (I10).
+    pub unreferenced: RangeSet,
     /// The ranges that slots lack although the entry does not list them as damaged.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
 }
@@ -110,26 +110,35 @@ impl Evidence {
             Vec::from_iter(extents.iter().map(|(&epoch, extent)| (epoch, extent.start)));
         volume.write_epochs.retain(|&(_, start)| start < length);
         match &self.entry {
-            Some(entry) => volume.released = entry.released.clone(),
+            Some(entry) => {
+                volume.released = entry.released.clone();
+                volume.unreferenced = entry.unreferenced.clone();
+            }
             None if length == 0 => return None,
             None => {}
         }
         volume.released.remove(entry_length..u64::MAX);
+        volume.unreferenced.remove(entry_length..u64::MAX);
         volume.slots = self.build_slots(&volume, &choices);
         volume.retained_files = self.list_retained_files(&volume, &extents);
 
         let undecodable = find_missing_ranges(&volume, &coverage.decodable);
-        let releasable = undecodable.intersection(&coverage.irrecoverable);
+        let mut irrecoverable = coverage.irrecoverable;
+        if let Some(entry) = &self.entry {
+            let known_holes = find_known_holes(self.profile, entry);
+            irrecoverable.extend(known_holes.intersection(&volume.unreferenced).iter());
+        }
+        let unreferenced = undecodable.intersection(&irrecoverable);
         Some(Reconciled {
             volume,
-            unexplained_holes: undecodable.intersection(&coverage.unexplained),
+            unexplained_holes: (undecodable.difference(&unreferenced))
+                .intersection(&coverage.unexplained),
             explained_holes: undecodable.intersection(&coverage.explained),
             is_decodable: !coverage.decodable.is_empty(),
-            is_provisional: coverage.possible_length > length || releasable != undecodable,
+            is_provisional: coverage.possible_length > length || unreferenced != undecodable,
             holes: Holes {
                 undecodable,
-                irrecoverable: releasable.clone(),
-                releasable,
+                unreferenced,
                 absences: BTreeMap::new(),
             },
         })
@@ -335,6 +344,15 @@ impl Evidence {
             slot.state = SlotState::Lost;
         }
         Some(slot)
+    }
+}
+
+/// Returns the marked holes of `entry` that a recovery does not report again. An unreconciled volume
+/// has none, because its holes are still waiting for slot files.
+pub(super) fn find_known_holes(profile: Profile, entry: &Volume) -> RangeSet {
+    match entry.is_unreconciled() {
+        true => RangeSet::default(),
+        false => find_unreferenced_holes(profile, entry),
     }
 }
 

@@ -21,11 +21,11 @@ use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 type UnreadableCopies = HashMap<Hash, Vec<VolumeRange>>;
 
 impl Rebuild<'_> {
-    /// Turns each disputed, unreadable copy that has a readable duplicate from a loss into a release.
+    /// Turns each disputed, unreadable copy that has a readable duplicate from a loss into a hole.
     ///
     /// This audits the volumes again if there are such copies, because the hashes of all copies
     /// would not fit in memory during the first scan.
-    pub(super) async fn release_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
+    pub(super) async fn resolve_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
         let mut unreadable = UnreadableCopies::new();
         for ChunkRef { address, hash } in self.disputed_copies.lock().drain(..) {
             let range = self.get_volume_range(address);
@@ -77,7 +77,7 @@ impl Rebuild<'_> {
                         let (address, hash) = (record.address, record.chunk_hash);
                         scanned.insert(get_record_range(profile, address));
                         if record.kind == ChunkKind::ManifestCopy {
-                            self.release_duplicates(ChunkRef { address, hash }, unreadable)
+                            self.mark_duplicates(ChunkRef { address, hash }, unreadable)
                                 .await;
                         }
                     }
@@ -86,8 +86,8 @@ impl Rebuild<'_> {
         }
     }
 
-    /// Releases the `unreadable` duplicates of `copy`, if `copy` itself can be read.
-    async fn release_duplicates(&self, copy: ChunkRef, unreadable: &Mutex<UnreadableCopies>) {
+    /// Records the `unreadable` duplicates of `copy` as unreferenced, if `copy` itself can be read.
+    async fn mark_duplicates(&self, copy: ChunkRef, unreadable: &Mutex<UnreadableCopies>) {
         // A copy that has become readable since the scan is not its own duplicate. No key was
         // restored from it, so it must remain a reported range.
         let own_range = self.get_volume_range(copy.address);
@@ -101,7 +101,7 @@ impl Rebuild<'_> {
             let mut holes = self.holes.lock();
             let holes = holes.entry(range.volume).or_default();
             holes.undecodable.insert(range.start..range.end);
-            holes.releasable.insert(range.start..range.end);
+            holes.unreferenced.insert(range.start..range.end);
         }
     }
 }

@@ -8,7 +8,7 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_node::protocol::OpenSlot;
 use clast_planner::epochs::WRITE_EPOCHS_PER_EPOCH;
 use clast_planner::{Topology, Volume, VolumeId, WriteEpoch};
-use clast_rpc::Payload;
+use clast_rpc::{FormatVersion, Payload};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -45,7 +45,6 @@ pub(super) async fn restore_volumes(
     let (mut holes, mut max_key_id) = (HoleTable::new(), u32::MAX);
     let mut headers = Vec::from_iter(listing.headers);
     headers.sort_by_key(|(id, _)| Reverse(id.get_sequence_number()));
-    let mut undecodable_staging_ids = Vec::new();
     stream::iter(headers)
         .map(|(id, headers)| async move {
             let evidence =
@@ -58,35 +57,28 @@ pub(super) async fn restore_volumes(
             let is_staging = evidence.id.is_staging();
             if !is_staging {
                 record_outcome(report, file_count, &evidence, reconciled.as_ref());
-            } else if !reconciled.iter().any(|reconciled| reconciled.is_decodable) {
-                // This is what a deletion in the lost history leaves, and no file can need it.
-                undecodable_staging_ids.push(evidence.id);
-                return None;
             }
             let mut reconciled = reconciled?;
             let tag_key_id = limit_tag_key(view, &evidence, &mut reconciled, &mut max_key_id);
             let (entry, mut volume) = (evidence.entry.as_deref(), reconciled.volume);
-            // Only a gateway lifts the mark, after it has restored the volume's manifest copies.
+            // Only a gateway clears the state, after it has restored the volume's manifest copies.
             if !is_staging
                 && (reconciled.is_provisional || entry.is_some_and(Volume::is_unreconciled))
             {
                 report.unreconciled_volumes.insert(volume.id);
-                request_reserved_write_epoch(&mut volume, entry, recovery_epoch);
+                volume.unreconciled = true;
             }
             holes.insert(volume.id, reconciled.holes);
             Some((volume, tag_key_id))
         })
         .flat_map(|entry| stream::iter(entry.map(Ok)))
         .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |(volume, key_id)| async move {
-            let metadata = &context.metadata;
-            let commit = || metadata.restore_volume(recovery_epoch, volume.clone(), key_id);
-            retry_request(commit).await.map(drop)
+            let entry = view.get_volume(volume.id).map(Arc::as_ref);
+            commit_volume(context, recovery_epoch, entry, volume, key_id)
+                .await
+                .map(drop)
         })
         .await?;
-    if !undecodable_staging_ids.is_empty() {
-        let metadata = &context.metadata;
-        retry_request(|| metadata.delete_staging_volumes(undecodable_staging_ids.clone())).await?;
-    }
     Ok(holes)
 }
 
@@ -123,6 +115,35 @@ fn limit_tag_key(
         *max_key_id = key_id.min(*max_key_id);
         *max_key_id
     })
+}
+
+/// Replaces `entry` with `volume`, and returns the result, which is unreconciled if `volume` is.
+async fn commit_volume(
+    context: &Context,
+    recovery_epoch: u32,
+    entry: Option<&Volume>,
+    mut volume: Volume,
+    tag_key_id: Option<u32>,
+) -> Result<Volume, MetadataError> {
+    let is_unreconciled = volume.is_unreconciled();
+    loop {
+        let has_fields = context.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS;
+        volume.unreconciled = is_unreconciled && has_fields;
+        if !has_fields {
+            // A gateway marks these ranges after the activation.
+            volume.unreferenced = Default::default();
+            if is_unreconciled {
+                request_reserved_write_epoch(&mut volume, entry, recovery_epoch);
+            }
+        }
+        let metadata = &context.metadata;
+        let commit = || metadata.restore_volume(recovery_epoch, volume.clone(), tag_key_id);
+        volume = retry_request(commit).await?;
+        // In formats 1 and 2, a command that is applied twice passes the reserved write epoch.
+        if volume.is_unreconciled() || !is_unreconciled {
+            return Ok(volume);
+        }
+    }
 }
 
 /// Makes the write epoch that a restore of `volume` issues a reserved one.
@@ -176,7 +197,7 @@ fn record_outcome(
 }
 
 /// Commits what the scan and the check found, and fences the writers of the lost history on the
-/// holders (I9). An unreconciled volume is not truncated, and only its irrecoverable holes are released.
+/// holders (I9). Neither an unreconciled volume nor a staging volume is truncated.
 pub(super) async fn finalize_volumes(
     context: &Context,
     recovery_epoch: u32,
@@ -190,25 +211,23 @@ pub(super) async fn finalize_volumes(
     stream::iter(volumes)
         .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |(entry, holes)| async move {
             let mut volume = Volume::clone(entry);
-            let mut released = holes.releasable.clone();
-            if report.unreconciled_volumes.contains(&entry.id) {
-                released = released.intersection(&holes.irrecoverable);
-                if !entry.is_unreconciled() {
-                    request_reserved_write_epoch(&mut volume, None, recovery_epoch);
-                }
+            volume.unreconciled |=
+                !entry.is_unreconciled() && report.unreconciled_volumes.contains(&entry.id);
+            let mut unreferenced = holes.unreferenced.clone();
+            for loss in
+                (report.losses.unreadable_ranges.iter()).filter(|loss| loss.volume == entry.id)
+            {
+                unreferenced.remove(loss.start..loss.end);
             }
-            volume.released.extend(released.iter());
+            volume.mark_unreferenced(&unreferenced);
             mark_damaged_ranges(&mut volume, holes);
             volume.prune_retained_files();
             if volume != **entry {
-                let commit = || {
-                    context
-                        .metadata
-                        .restore_volume(recovery_epoch, volume.clone(), None)
-                };
-                volume = retry_request(commit).await?;
+                volume = commit_volume(context, recovery_epoch, Some(entry), volume, None).await?;
             }
-            if !volume.is_unreconciled() {
+            if !volume.is_unreconciled() && !volume.id.is_staging() {
+                // An entry of format 1 or 2 has not stored the marks.
+                volume.mark_unreferenced(&unreferenced);
                 fence_holders(context, view.topology(), &volume).await;
             }
             Ok(())
@@ -239,8 +258,9 @@ fn mark_damaged_ranges(volume: &mut Volume, holes: &Holes) {
 
 /// An append needs every holder, so one that takes the new write epoch is enough.
 pub(super) async fn fence_holders(context: &Context, topology: &Topology, volume: &Volume) {
-    let slots =
-        (volume.iter_slots()).filter(|(_, slot)| slot.is_intact() && slot.is_available(topology));
+    let slots = (volume.iter_slots()).filter(|(_, slot)| {
+        slot.is_available(topology) && volume.get_referenced_damage(slot).is_empty()
+    });
     join_all(slots.map(|(index, slot)| async move {
         let request = OpenSlot {
             slot_file: volume.get_slot_file(index),

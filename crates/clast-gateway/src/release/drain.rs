@@ -113,7 +113,7 @@ pub(super) fn find_record_ranges<M>(
 
 /// Asks each live holder of volume `id` once to free the released `ranges`. One that misses the request
 /// catches up from the volume table.
-pub(crate) async fn deallocate_ranges(
+pub(super) async fn deallocate_ranges(
     context: &Context,
     id: VolumeId,
     ranges: &RangeSet,

@@ -34,7 +34,7 @@ pub(super) async fn expire_uploads(
 }
 
 /// Lists the open uploads of `bucket`, one page at a time.
-pub(crate) fn list_open_uploads(
+pub(super) fn list_open_uploads(
     context: &Context,
     bucket: String,
 ) -> BoxStream<'_, Result<Upload, MetadataError>> {

@@ -3,11 +3,17 @@
 //! Every such chunk passes through the release queue of a catalog shard. The catalog queues the
 //! chunks that it has seen, `pending` adds those of requests that failed earlier, and `expiry`
 //! aborts idle multipart uploads. `drain` empties the queues. `staging` frees staging volumes instead.
+//!
+//! A range to which nothing only *seems* to refer is not freed (I10). `references` searches the catalog,
+//! `marks` records the result, and `unreferenced` frees marked ranges at an operator's request.
 
 mod drain;
 mod expiry;
+mod marks;
 mod pending;
+mod references;
 mod staging;
+mod unreferenced;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +21,12 @@ use std::time::Duration;
 use clast_metadata::MetadataError;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use self::drain::deallocate_ranges;
-pub(crate) use self::expiry::list_open_uploads;
+pub(crate) use self::marks::{describe_marked_volumes, mark_ranges};
 pub(crate) use self::pending::{AbandonedChunks, PendingChunk, queue_abandoned_chunks};
+pub(crate) use self::references::{
+    ReferenceSearch, find_unreferenced_ranges, replace_manifest_copies,
+};
+pub use self::unreferenced::ReleaseError;
 use crate::context::{Context, is_assigned};
 use crate::metrics::AddMetric;
 
@@ -38,6 +47,7 @@ pub(crate) fn spawn(context: &Arc<Context>) {
     drop(registry);
     context
         .spawn(staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes());
+    context.spawn(marks::run_mark_verifier(Arc::clone(context)));
     let scan_interval =
         (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
 

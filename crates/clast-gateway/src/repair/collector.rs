@@ -125,6 +125,13 @@ async fn collect_node(context: &Context, node: &Node) -> Result<Vec<VolumeId>, C
             continue;
         }
         let slot_file = summary.slot_file;
+        // After a recovery, the table can also lack a staging volume that was never deleted (I10).
+        if view.get_volume(slot_file.volume).is_none() {
+            let used_ids = (context.metadata).find_used_staging_volumes(vec![slot_file.volume]);
+            if !used_ids.await?.is_empty() {
+                continue;
+            }
+        }
         context
             .rpc
             .call(

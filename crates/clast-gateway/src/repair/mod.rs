@@ -16,7 +16,7 @@
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
-//! | `unreferenced`, `references` | Release undecodable ranges to which nothing refers |
+//! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
 //! | `salvage` | Keep those of them that have fragments of an undecodable range |
 
@@ -29,7 +29,6 @@ mod omission;
 mod pacer;
 mod planning;
 mod queue;
-mod references;
 mod reverification;
 mod salvage;
 mod scheduler;
@@ -38,7 +37,7 @@ mod stuck;
 mod sweep;
 mod throttle;
 mod transfer;
-mod unreferenced;
+mod undecodable;
 
 use std::sync::Arc;
 
@@ -47,7 +46,8 @@ use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
 use clast_rpc::FormatVersion;
 
-pub(crate) use self::unreferenced::{prepare_release, spawn_range_releaser};
+pub(crate) use self::sweep::get_sweep_pause;
+pub(crate) use self::undecodable::spawn_range_examiner;
 use crate::context::{Context, is_assigned, wait_for_view};
 
 /// Why the repair of a volume did not commit.

@@ -5,7 +5,7 @@
 
 use clast_metadata::ClusterView;
 use clast_node::protocol::{SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
-use clast_planner::repair::{find_undecodable_ranges, find_unrepairable_ranges};
+use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_ranges};
 use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
 use clast_rpc::{Payload, Peer};
 
@@ -26,7 +26,7 @@ pub(super) async fn salvage_file(
     let Some(volume) = view.get_volume(id.volume) else {
         return Ok(false);
     };
-    let mut undecodable = find_undecodable_ranges(profile, topology, volume);
+    let mut undecodable = find_all_undecodable_ranges(profile, topology, volume);
     undecodable.remove(summary.length..u64::MAX);
     if undecodable.is_empty() || summary.lost || id.slot.as_usize() >= profile.slot_count() {
         return Ok(false);

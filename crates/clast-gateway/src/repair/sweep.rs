@@ -22,7 +22,7 @@ const PAUSE_PER_VOLUME: Duration = Duration::from_millis(2);
 const BATCH_LENGTH: usize = 64;
 
 /// Returns the pause between two passes over the volume table of `view`.
-pub(super) fn get_sweep_pause(view: &ClusterView) -> Duration {
+pub(crate) fn get_sweep_pause(view: &ClusterView) -> Duration {
     MIN_PAUSE + PAUSE_PER_VOLUME * view.volume_count() as u32
 }
 

@@ -49,7 +49,7 @@ pub(super) fn assess_durability<'a>(
     };
     let mut ranks = HashMap::new();
     for volume in volumes {
-        let data_length = (volume.committed_length).saturating_sub(volume.released.total_length());
+        let data_length = volume.get_referenced_length();
         if data_length == 0 {
             continue;
         }
@@ -60,11 +60,11 @@ pub(super) fn assess_durability<'a>(
         let available = list_available_slots(topology, volume);
         report.missing_bytes += (volume.slots.len() - available.len()) as u64 * data_length;
         report.missing_bytes += (available.iter())
-            .map(|(_, slot)| slot.damaged.total_length())
+            .map(|(_, slot)| volume.get_referenced_damage(slot).total_length())
             .sum::<u64>();
 
         let (mut loss_margin, mut is_readable) = (tolerance, true);
-        for usable in iter_usable_sets(&available, &RangeSet::default()) {
+        for usable in iter_usable_sets(&available, &volume.unreferenced) {
             let margin = compute_chunk_margin(profile, &usable);
             loss_margin = loss_margin.min(margin);
             if margin < 0 && is_readable {

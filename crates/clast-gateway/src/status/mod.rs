@@ -146,15 +146,18 @@ fn describe_cluster(
     // The list is truncated, so the volumes that it omits are assumed to lack redundancy.
     let intact_stuck_volumes = stuck_volumes.iter().filter(|stuck| {
         view.get_volume(VolumeId(stuck.id))
-            .is_none_or(|volume| volume.is_healthy(topology) || volume.get_stored_length() == 0)
+            .is_none_or(|volume| volume.is_healthy(topology) || volume.get_referenced_length() == 0)
     });
     let unrepairable_volume_count = stuck_volume_count
         .saturating_sub(intact_stuck_volumes.count())
         .min(unhealthy_volumes.len());
     let findings = describe_findings(&view).findings.into_iter();
-    let damaged_volumes = unhealthy_volumes
-        .iter()
-        .filter(|volume| volume.slots.iter().any(|slot| !slot.damaged.is_empty()));
+    let damaged_volumes = unhealthy_volumes.iter().filter(|volume| {
+        volume
+            .slots
+            .iter()
+            .any(|slot| !volume.get_referenced_damage(slot).is_empty())
+    });
     let durability =
         durability::assess_durability(context.profile, topology, view.volumes().map(AsRef::as_ref));
     let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes)

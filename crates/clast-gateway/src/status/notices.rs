@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::activation::describe_pending_activation;
 use crate::context::Context;
 use crate::recovery::describe_unreconciled_volumes;
+use crate::release::describe_marked_volumes;
 use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
@@ -17,6 +18,7 @@ const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
     ("waveform_review", describe_unreviewed_marks),
     ("waveform_recovery", describe_undecided_marks),
     ("unreconciled_volumes", describe_unreconciled_volumes),
+    ("unreferenced_ranges", describe_marked_volumes),
 ];
 
 /// Advice for the operator that does not change the verdict.

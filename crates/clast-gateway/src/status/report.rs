@@ -181,13 +181,16 @@ pub struct VolumeReport {
     pub is_unreconciled: bool,
     /// The ranges that no file refers to, and that holders deallocate.
     pub released: Vec<Range<u64>>,
+    /// The ranges to which no file seems to refer. They are kept until an operator releases them.
+    #[serde(default)]
+    pub unreferenced: Vec<Range<u64>>,
     /// The name of the gateway that appends to the volume, or `None` if it is sealed.
     pub owner: Option<String>,
     /// The slots in group order.
     pub slots: Vec<SlotReport>,
     /// The repairs and moves under way.
     pub transfers: Vec<TransferReport>,
-    /// The ranges that the usable slots cannot decode.
+    /// The ranges outside `unreferenced` that the usable slots cannot decode.
     #[serde(default)]
     pub undecodable: Vec<Range<u64>>,
     /// The superseded slot files that may hold fragments which the slots lack.

@@ -44,6 +44,7 @@ pub(super) fn describe_volume(
         epoch: volume.epoch.0,
         committed_length: volume.committed_length,
         released: volume.released.iter().collect(),
+        unreferenced: volume.unreferenced.iter().collect(),
         is_unreconciled: volume.is_unreconciled(),
         owner: owner.map(|record| record.name.clone()),
         transfers: describe_transfers(topology, volume),

@@ -74,6 +74,18 @@ impl Testbed {
             .await
     }
 
+    /// Frees the marked ranges, as an operator does once every node has returned.
+    async fn release_unreferenced_ranges(&self) -> anyhow::Result<()> {
+        let volumes: Vec<Volume> = self.fetch_report("volumes").await?;
+        if volumes.iter().any(|volume| !volume.unreferenced.is_empty()) {
+            let arguments = ["volume", "release-unreferenced", "--all"];
+            let output = self.run_command(&arguments, RECOVERY_TIMEOUT).await?;
+            let message = String::from_utf8_lossy(&output.stderr);
+            ensure!(output.status.success(), "the release failed: {message}");
+        }
+        Ok(())
+    }
+
     async fn check_health(&mut self) -> anyhow::Result<()> {
         // Read first, so that `check_processes` sees the losses of every node that counts as ready.
         let mut logs = BTreeMap::new();
@@ -143,6 +155,7 @@ impl Testbed {
                 verdict.explanation
             );
         }
+        self.release_unreferenced_ranges().await?;
         for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
             volume
                 .check_placement(self.profile)

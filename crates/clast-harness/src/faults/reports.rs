@@ -89,6 +89,8 @@ pub(super) struct Volume {
     pub id: u64,
     pub committed_length: u64,
     pub released: Vec<Range<u64>>,
+    #[serde(default)]
+    pub unreferenced: Vec<Range<u64>>,
     pub owner: Option<String>,
     pub slots: Vec<Slot>,
 }

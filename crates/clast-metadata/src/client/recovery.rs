@@ -84,7 +84,8 @@ impl<T: Transport> MetadataClient<T> {
     /// ID or generation in a slot means that it is unknown. The caller has certified the matrix.
     /// `tag_key_id` is the key of its records, if any were audited.
     ///
-    /// The new write epoch follows the current one of `volume`, which can so make it a reserved one.
+    /// An unreconciled entry stays unreconciled, except in formats 1 and 2. There the new write epoch
+    /// follows the current one of `volume`, which can so make it a reserved one.
     pub async fn restore_volume(
         &self,
         recovery_epoch: u32,

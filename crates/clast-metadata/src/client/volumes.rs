@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use clast_codec::Matrix;
 use clast_planner::{
-    GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Topology, Volume,
-    VolumeClass, VolumeEpoch, VolumeId, WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Volume, VolumeClass,
+    VolumeEpoch, VolumeId, WriteEpoch,
 };
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use crate::cluster::slots::{AddSalvagedFile, MarkRangeDamaged, MarkSlotsLost};
-use crate::cluster::undecodable::ReleaseUndecodableRanges;
+use crate::cluster::unreferenced::{ReleaseUndecodableRanges, SetUnreferencedMarks};
 use crate::cluster::volume_store::VolumeFence;
 use crate::cluster::volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -105,28 +105,35 @@ impl<T: Transport> MetadataClient<T> {
         .await
     }
 
-    /// Like [`Self::release_ranges`], for `ranges` that a write in progress may use if they become
-    /// complete again. Also fails with a conflict if the epoch of `volume` has changed, or the entry of
-    /// a holder that is unreadable or has a down slot in `topology`.
-    pub async fn release_undecodable_ranges(
+    /// Sets or clears the `unreferenced` mark of `ranges`. Clearing a mark seals the volume.
+    ///
+    /// Fails with a conflict if the volume has left the write epoch of `volume`.
+    pub async fn set_unreferenced_marks(
         &self,
-        topology: &Topology,
         volume: &Volume,
         ranges: RangeSet,
+        is_marked: bool,
     ) -> Result<()> {
-        let node_revisions = (volume.iter_nodes())
-            .filter_map(|node| topology.get_node(node))
-            .filter(|node| !node.is_readable() || !node.disks.down_slots.is_empty())
-            .map(|node| (node.id, node.revision))
-            .collect();
+        self.propose_to_cluster(SetUnreferencedMarks {
+            volume: volume.id,
+            write_epoch: volume.current_write_epoch(),
+            ranges,
+            is_marked,
+        })
+        .await
+    }
+
+    /// Like [`Self::release_ranges`], for the marked ranges of `volume`. Also fails with a conflict if
+    /// the epoch of `volume` has changed.
+    pub async fn release_unreferenced_ranges(&self, volume: &Volume) -> Result<()> {
         self.propose_to_cluster(ReleaseUndecodableRanges {
             release: ReleaseRanges {
                 volume: volume.id,
-                ranges,
+                ranges: volume.unreferenced.clone(),
                 write_epoch: Some(volume.current_write_epoch()),
             },
             epoch: volume.epoch,
-            node_revisions,
+            node_revisions: BTreeMap::new(),
         })
         .await
     }

@@ -21,7 +21,7 @@ pub(crate) mod slots;
 pub(crate) mod staging;
 pub(crate) mod stuck_volumes;
 pub(crate) mod types;
-pub(crate) mod undecodable;
+pub(crate) mod unreferenced;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
 pub(crate) mod waveform_marks;
@@ -50,7 +50,7 @@ use shutdown::AnnounceShutdown;
 use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use staging::DeleteStagingVolumes;
 use stuck_volumes::ReportStuckVolumes;
-use undecodable::ReleaseUndecodableRanges;
+use unreferenced::{ReleaseUndecodableRanges, SetUnreferencedMarks};
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
     SetTemplateMatrix,
@@ -87,6 +87,7 @@ crate::request::define_machine! {
         AdvanceLengths,
         ReleaseRanges,
         ReleaseUndecodableRanges,
+        SetUnreferencedMarks,
         MarkSlotsLost,
         MarkRangeDamaged,
         AddSalvagedFile,

@@ -80,7 +80,9 @@ impl Command for ReconcileVolume {
             last if last.is_reserved() && self.is_unreconciled => last,
             last => issue_write_epoch(last, self.is_unreconciled)?,
         };
-        let volume = complete_slots(transaction, profile, self.volume)?;
+        let mut volume = complete_slots(transaction, profile, self.volume)?;
+        volume.unreconciled = self.is_unreconciled
+            && transaction.get_format_version() >= FormatVersion::UNREFERENCED_MARKS;
         replace_volume(transaction, volume, write_epoch, recovery_epoch)
     }
 }

@@ -27,7 +27,7 @@ use super::schema::{
 };
 use super::security::restore_rotation;
 use super::volume_store::{release_matrix, retain_matrix, store_volume};
-use super::volumes::{check_matrix_shape, start_write_epoch};
+use super::volumes::{check_matrix_shape, issue_write_epoch, start_write_epoch};
 use crate::error::{Outcome, ensure_argument};
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
 use crate::request::{Command, Query};
@@ -167,21 +167,24 @@ impl Command for RestoreVolume {
         self.volume.get_required_format()
     }
 
-    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
+    fn apply(mut self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
         check_recovery_epoch(transaction, self.recovery_epoch)?;
         let last = find_last_write_epoch(transaction, &self.volume, self.recovery_epoch)?;
-        let write_epoch = (last.0.checked_add(1))
-            .ok_or_else(|| Rejection::InvalidArgument("write epochs are exhausted".to_owned()))?;
+        let write_epoch = if transaction.get_format_version() >= FormatVersion::UNREFERENCED_MARKS {
+            // Only `ReconcileVolume` clears the field.
+            let stored = VOLUMES.get(transaction, self.volume.id)?;
+            self.volume.unreconciled |= stored.is_some_and(|stored| stored.is_unreconciled());
+            issue_write_epoch(last, self.volume.unreconciled)?
+        } else {
+            let describe_failure =
+                || Rejection::InvalidArgument("write epochs are exhausted".to_owned());
+            WriteEpoch(last.0.checked_add(1).ok_or_else(describe_failure)?)
+        };
         let volume = complete_slots(transaction, profile, self.volume)?;
         if let Some(key_id) = self.tag_key_id {
             restore_rotation(transaction, volume.id, key_id)?;
         }
-        replace_volume(
-            transaction,
-            volume,
-            WriteEpoch(write_epoch),
-            self.recovery_epoch,
-        )
+        replace_volume(transaction, volume, write_epoch, self.recovery_epoch)
     }
 }
 

@@ -271,6 +271,7 @@ impl Command for ReleaseRanges {
                 for slot in &mut volume.slots {
                     slot.damaged.remove(range.clone());
                 }
+                volume.unreferenced.remove(range.clone());
                 volume.released.insert(range);
             }
             Ok(())

@@ -61,6 +61,20 @@ async fn release_from_before_a_recovery_is_rejected() {
 }
 
 #[tokio::test]
+async fn restore_does_not_make_an_unreconciled_volume_ordinary() {
+    let fixture = Fixture::start().await;
+    let ordinary = fixture.create_volume(2048).await;
+    let unreconciled = Volume {
+        unreconciled: true,
+        ..ordinary.clone()
+    };
+    for (epoch, volume) in [(1, unreconciled), (2, ordinary)] {
+        let restored = restore_volume(&fixture, epoch, volume).await;
+        assert!(restored.unreconciled && restored.current_write_epoch().is_reserved());
+    }
+}
+
+#[tokio::test]
 async fn unreconciled_volume_is_neither_reopened_nor_released() {
     let fixture = Fixture::start().await;
     let (client, open) = (&fixture.client, fixture.create_volume(2048).await);

@@ -74,48 +74,32 @@ async fn a_transfer_that_omits_a_range_cannot_change_the_row() {
 }
 
 #[tokio::test]
-async fn an_undecodable_range_is_not_released_after_a_holder_returned_or_a_repair_committed() {
+async fn only_a_range_that_stayed_marked_since_the_search_is_released() {
     let fixture = Fixture::start().await;
-    let (client, id) = (&fixture.client, fixture.create_volume(2048).await.id);
-    let set_liveness = async |liveness| {
-        let view = fixture.load_view().await;
-        let holder = view.get_volume(id).unwrap().slots[1].node;
-        let update = NodeUpdate {
-            liveness: Some(liveness),
-            ..NodeUpdate::new(view.topology().get_node(holder).unwrap())
-        };
-        assert_eq!(client.update_nodes(vec![update]).await, Ok(vec![true]));
-        fixture.load_view().await
+    let (client, mut volume) = (&fixture.client, fixture.create_volume(2048).await);
+    let ranges = RangeSet::from(vec![(0, 512)]);
+    volume.unreferenced = ranges.clone();
+    let expect_conflict = async |volume: &Volume| {
+        let result = client.release_unreferenced_ranges(volume).await;
+        assert_eq!(expect_rejection(result), Rejection::Conflict);
     };
-    let release_range = async |view: &ClusterView| {
-        let (volume, ranges) = (view.get_volume(id).unwrap(), vec![(0, 512)].into());
-        client
-            .release_undecodable_ranges(view.topology(), volume, ranges)
-            .await
-    };
-    let down = Liveness::Down {
-        since: Timestamp(5),
-    };
-    let first_outage = set_liveness(down).await;
-    set_liveness(Liveness::Up).await;
-    let second_outage = set_liveness(down).await;
-    assert_eq!(
-        expect_rejection(release_range(&first_outage).await),
-        Rejection::Conflict
-    );
+    expect_conflict(&volume).await;
 
-    let volume = second_outage.get_volume(id).unwrap();
-    replace_slot(&fixture, volume, 4, volume.matrix.row(0), &[])
+    let set_marks = async |is_marked| {
+        let result = client.set_unreferenced_marks(&volume, ranges.clone(), is_marked);
+        result.await.unwrap();
+        fixture.reload_volume(&volume).await
+    };
+    let marked = set_marks(true).await;
+    assert!(marked.unreferenced == ranges && marked.released.is_empty());
+    assert!(set_marks(false).await.unreferenced.is_empty());
+    let marked_again = set_marks(true).await;
+    expect_conflict(&marked).await;
+
+    client
+        .release_unreferenced_ranges(&marked_again)
         .await
         .unwrap();
-    assert_eq!(
-        expect_rejection(release_range(&second_outage).await),
-        Rejection::Conflict
-    );
-
-    release_range(&*fixture.load_view().await).await.unwrap();
-    assert_eq!(
-        fixture.reload_volume(volume).await.released,
-        vec![(0, 512)].into()
-    );
+    let released = set_marks(true).await;
+    assert!(released.released == ranges && released.unreferenced.is_empty());
 }

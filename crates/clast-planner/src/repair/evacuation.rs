@@ -9,7 +9,7 @@ use clast_codec::Profile;
 use rand::Rng;
 
 use super::{
-    UnrepairableRange, check_repairable, choose_newcomers, find_undecodable_ranges, get_site,
+    UnrepairableRange, check_repairable, choose_newcomers, find_all_undecodable_ranges, get_site,
 };
 use crate::placement::can_store;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
@@ -64,7 +64,7 @@ pub fn holds_needed_fragments(
         .iter()
         .any(|file| file.node == node.id)
     {
-        return !find_undecodable_ranges(profile, topology, volume).is_empty();
+        return !find_all_undecodable_ranges(profile, topology, volume).is_empty();
     }
     let has_down_file = (volume.iter_files())
         .any(|(file, holder)| holder == node.id && node.is_disk_down(file.generation));
@@ -79,7 +79,7 @@ pub fn holds_needed_fragments(
     let slot = volume.slots.iter().find(|slot| slot.node == node.id);
     retained_files.next().is_some()
         || slot.is_some_and(|slot| {
-            !find_undecodable_ranges(profile, topology, volume)
+            !find_all_undecodable_ranges(profile, topology, volume)
                 .difference(&slot.damaged)
                 .is_empty()
         })

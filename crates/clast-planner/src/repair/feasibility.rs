@@ -90,9 +90,24 @@ pub fn find_rank_deficient_ranges(
     })
 }
 
-/// Returns the ranges that the usable slots cannot decode.
-pub fn find_undecodable_ranges(profile: Profile, topology: &Topology, volume: &Volume) -> RangeSet {
+/// Returns the ranges that the usable slots cannot decode, including those marked as unreferenced.
+/// Whatever could destroy a fragment must consider all of these (I10).
+pub fn find_all_undecodable_ranges(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+) -> RangeSet {
     find_rank_deficient_ranges(profile, volume, |_, slot| is_usable(topology, slot))
+}
+
+/// Returns the ranges that the usable slots cannot decode, and that are not marked as unreferenced.
+pub fn find_undecodable_ranges(profile: Profile, topology: &Topology, volume: &Volume) -> RangeSet {
+    find_all_undecodable_ranges(profile, topology, volume).difference(&volume.unreferenced)
+}
+
+/// Returns the marked ranges that their recorded damage makes undecodable, whichever holders are up.
+pub fn find_unreferenced_holes(profile: Profile, volume: &Volume) -> RangeSet {
+    find_rank_deficient_ranges(profile, volume, |_, _| true).intersection(&volume.unreferenced)
 }
 
 /// Returns the ranges in which the usable slots do not span `row`.

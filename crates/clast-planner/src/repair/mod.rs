@@ -30,8 +30,9 @@ pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
 pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
 pub use exclusions::Exclusions;
 pub use feasibility::{
-    check_repairable, find_ranges_beyond_tolerance, find_rank_deficient_ranges,
-    find_undecodable_ranges, find_unrepairable_ranges, is_usable, list_active_transfers,
+    check_repairable, find_all_undecodable_ranges, find_ranges_beyond_tolerance,
+    find_rank_deficient_ranges, find_undecodable_ranges, find_unreferenced_holes,
+    find_unrepairable_ranges, is_usable, list_active_transfers,
 };
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};

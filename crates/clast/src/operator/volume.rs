@@ -7,9 +7,11 @@ use clap::Subcommand;
 use clast_gateway::membership::FileName;
 use clast_gateway::recovery::FinalizationRequest;
 use clast_gateway::status::{SlotStatus, VolumeReport};
-use futures::stream;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::output::{Report, ReportArguments, escape_controls};
+
+const MAX_CONCURRENT_RELEASE_COUNT: usize = 32;
 
 #[derive(Subcommand)]
 pub enum VolumeCommand {
@@ -39,6 +41,17 @@ pub enum VolumeCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Permanently free the ranges that are marked as unreferenced
+    ReleaseUnreferenced {
+        /// Volume ID
+        #[arg(required_unless_present = "all")]
+        id: Option<u64>,
+        /// Select every volume that has such ranges
+        #[arg(long, conflicts_with = "id")]
+        all: bool,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
 }
 
 impl VolumeCommand {
@@ -57,6 +70,9 @@ impl VolumeCommand {
                 let volume: VolumeReport = client.post_command(&path, &request).await?;
                 report.output.print_report(&volume)
             }
+            Self::ReleaseUnreferenced { id, report, .. } => {
+                release_unreferenced_ranges(id, &report).await
+            }
             Self::Show { id, report } => {
                 report
                     .show_report::<VolumeReport>(&format!("volumes/{id}"))
@@ -64,6 +80,27 @@ impl VolumeCommand {
             }
         }
     }
+}
+
+/// Releases the marked ranges of volume `id`, or of all volumes, and prints the resulting reports.
+async fn release_unreferenced_ranges(
+    id: Option<u64>,
+    report: &ReportArguments,
+) -> anyhow::Result<()> {
+    let client = &report.connection.create_client()?;
+    let release_volume = |id: u64| async move {
+        let path = format!("volumes/{id}/release-unreferenced");
+        client.post_command::<VolumeReport>(&path, &()).await
+    };
+    if let Some(id) = id {
+        return report.output.print_report(&release_volume(id).await?);
+    }
+    let mut volumes: Vec<VolumeReport> = client.get_report("volumes", &[]).await?;
+    volumes.retain(|volume| !volume.unreferenced.is_empty());
+    let releases = stream::iter(volumes).map(|volume| release_volume(volume.id));
+    let releases = releases.buffered(MAX_CONCURRENT_RELEASE_COUNT);
+    let volumes: Vec<VolumeReport> = releases.try_collect().await?;
+    report.output.print_report(&volumes)
 }
 
 async fn list_files(id: u64, report: &ReportArguments) -> anyhow::Result<()> {
@@ -142,6 +179,13 @@ impl Report for VolumeReport {
                 output,
                 "\nUndecodable ranges: {:?}. `clast integrity unreadable` lists their files.",
                 self.undecodable
+            )?;
+        }
+        if !self.unreferenced.is_empty() {
+            writeln!(
+                output,
+                "\nUnreferenced ranges: {:?}. `clast volume release-unreferenced {}` frees them.",
+                self.unreferenced, self.id
             )?;
         }
         for file in &self.retained_files {

@@ -3,6 +3,7 @@
 mod bucket_names;
 mod histories;
 mod returning_holders;
+mod unreferenced;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -123,14 +123,14 @@ fn unreachable_holder_stays_active_only_if_the_volume_has_not_grown() {
 }
 
 #[test]
-fn hole_is_releasable_only_if_absent_files_cannot_fill_it() {
+fn hole_is_unreferenced_only_if_absent_files_cannot_fill_it() {
     let mut evidence = create_evidence(&[(1, 0..150), (1, 200..300)]);
-    for (file_count, releasable) in [(9, vec![(150, 200)]), (6, vec![(150, 200)]), (4, vec![])] {
+    for (file_count, unreferenced) in [(9, vec![(150, 200)]), (6, vec![(150, 200)]), (4, vec![])] {
         evidence.files.truncate(file_count);
         let reconciled = evidence.reconcile_volume().unwrap();
         assert!(reconciled.holes.undecodable.covers(&(150..200)));
-        assert_eq!(reconciled.is_provisional, releasable.is_empty());
-        assert_eq!(list_bounds(&reconciled.holes.releasable), releasable);
+        assert_eq!(reconciled.is_provisional, unreferenced.is_empty());
+        assert_eq!(list_bounds(&reconciled.holes.unreferenced), unreferenced);
         assert!(reconciled.volume.released.is_empty());
     }
 }
@@ -185,7 +185,7 @@ fn superseded_files_that_fill_a_hole_are_retained_whether_reachable_or_not() {
         evidence.files.truncate(file_count);
         let Reconciled { volume, holes, .. } = evidence.reconcile_volume().unwrap();
         assert_eq!(list_bounds(&holes.undecodable), undecodable);
-        assert!(holes.releasable.is_empty());
+        assert!(holes.unreferenced.is_empty());
         assert_eq!(volume.retained_files.len(), 4);
         assert_eq!(list_bounds(&volume.retained_files[0].ranges), [(40, 60)]);
         evidence.entry = Some(Arc::new(volume));
@@ -193,7 +193,7 @@ fn superseded_files_that_fill_a_hole_are_retained_whether_reachable_or_not() {
 }
 
 #[test]
-fn hole_is_releasable_once_the_files_of_unknown_holders_have_returned() {
+fn hole_is_unreferenced_once_the_files_of_unknown_holders_have_returned() {
     let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
     let placeholders = (4..9).map(|slot| RetainedFile {
         slot: SlotIndex(slot),
@@ -202,11 +202,11 @@ fn hole_is_releasable_once_the_files_of_unknown_holders_have_returned() {
         ranges: vec![(40, 60)].into(),
     });
     Arc::make_mut(evidence.entry.as_mut().unwrap()).retained_files = placeholders.collect();
-    for (file_count, releasable) in [(9, vec![(40, 60)]), (4, vec![])] {
+    for (file_count, unreferenced) in [(9, vec![(40, 60)]), (4, vec![])] {
         evidence.files.truncate(file_count);
         let reconciled = evidence.reconcile_volume().unwrap();
-        assert_eq!(reconciled.is_provisional, releasable.is_empty());
-        assert_eq!(list_bounds(&reconciled.holes.releasable), releasable);
+        assert_eq!(reconciled.is_provisional, unreferenced.is_empty());
+        assert_eq!(list_bounds(&reconciled.holes.unreferenced), unreferenced);
     }
 }
 
@@ -251,7 +251,7 @@ fn hole_is_explained_only_if_more_files_than_the_tolerance_extend_beyond_it() {
 }
 
 #[test]
-fn uncommitted_tail_of_an_earlier_run_is_releasable_once_every_file_is_reachable() {
+fn uncommitted_tail_of_an_earlier_run_is_unreferenced_once_every_file_is_reachable() {
     let mut evidence = create_evidence(&[(1, 0..100)]);
     for file in &mut evidence.files[..4] {
         file.runs[0].1.end = 150;
@@ -268,5 +268,5 @@ fn uncommitted_tail_of_an_earlier_run_is_releasable_once_every_file_is_reachable
     evidence.entry = Some(Arc::new(entry));
     let reconciled = evidence.reconcile_volume().unwrap();
     assert!(!reconciled.is_provisional);
-    assert_eq!(list_bounds(&reconciled.holes.irrecoverable), [(100, 150)]);
+    assert_eq!(list_bounds(&reconciled.holes.unreferenced), [(100, 150)]);
 }

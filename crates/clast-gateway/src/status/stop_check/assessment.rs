@@ -166,18 +166,19 @@ impl Observations {
         let stopped_nodes = stopped_nodes.map(|node| node.id).collect();
         let (mut margins, mut undecodable_ids) = (Vec::new(), Vec::new());
         // An empty volume that can take appends may have data by the time of the stop.
-        for volume in volumes
-            .filter(|volume| volume.get_stored_length() > 0 || volume.is_healthy(&self.topology))
-        {
-            let undecodable = find_rank_deficient_ranges(profile, volume, |_, slot| {
+        for volume in volumes.filter(|volume| {
+            volume.get_referenced_length() > 0 || volume.is_healthy(&self.topology)
+        }) {
+            let mut undecodable = find_rank_deficient_ranges(profile, volume, |_, slot| {
                 slot.state == SlotState::Active
             });
-            if !undecodable.is_empty() {
+            if !undecodable.difference(&volume.unreferenced).is_empty() {
                 undecodable_ids.push(volume.id.to_string());
                 if undecodable.total_length() == volume.get_stored_length() {
                     continue;
                 }
             }
+            undecodable.extend(volume.unreferenced.iter());
             let volume = self.apply_probes(volume, &stopped_nodes);
             margins.push((
                 compute_loss_margin(profile, remaining, &volume, &undecodable),

@@ -142,7 +142,7 @@ async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the
 }
 
 #[tokio::test]
-async fn an_undecodable_range_is_released_once_nothing_refers_to_it() {
+async fn an_undecodable_range_to_which_nothing_refers_is_marked_and_released_only_on_request() {
     let (fixture, original) = start_cluster("systematic").await;
     let records = fixture.get_records(&original);
     let copy = records.last().unwrap();
@@ -151,17 +151,14 @@ async fn an_undecodable_range_is_released_once_nothing_refers_to_it() {
     fixture.make_record_undecodable(&original, "destroy").await;
 
     let copy_range = copy.identity().address.offset..original.committed_length;
-    wait_until(
-        "only the manifest copy of object 1 is released",
-        async || {
-            fixture
-                .reload_volume(&original)
-                .await
-                .released
-                .iter()
-                .eq([&copy_range])
-        },
-    )
+    wait_until("only the manifest copy of object 1 is marked", async || {
+        fixture
+            .reload_volume(&original)
+            .await
+            .unreferenced
+            .iter()
+            .eq([&copy_range])
+    })
     .await;
     let mut other_volumes = fixture.list_volumes().await;
     other_volumes.retain(|volume| volume.id != original.id);
@@ -183,13 +180,25 @@ async fn an_undecodable_range_is_released_once_nothing_refers_to_it() {
         .await
         .unwrap();
     fixture.wait_until_safe().await;
-    assert!(
-        fixture
-            .reload_volume(&original)
-            .await
-            .retained_files
-            .is_empty()
+    let (marked, id) = (
+        fixture.reload_volume(&original).await,
+        original.id.to_string(),
     );
+    // The first record has a committed replacement, so it is released without a request.
+    assert!(marked.unreferenced.contains(&copy_range));
+    assert!(!marked.released.contains(&copy_range) && !marked.retained_files.is_empty());
+    assert_eq!(fixture.run_scrub().damaged_slot_count, 0);
+    for arguments in [&["status"][..], &["volume", "show", &id]] {
+        let output = fixture.cluster.run_command(arguments);
+        assert!(output.contains("volume release-unreferenced"), "{output}");
+    }
+    let former_holder = &original.slots[0].node;
+    fixture.assert_command_fails(&["cluster", "remove", former_holder], "may hold fragments");
+
+    (fixture.cluster).run_command(&["volume", "release-unreferenced", &id]);
+    let volume = fixture.reload_volume(&original).await;
+    assert!(volume.released.contains(&copy_range));
+    assert!(volume.unreferenced.is_empty() && volume.retained_files.is_empty());
     assert_eq!(fixture.run_scrub().damaged_slot_count, 0);
     fixture.verify_objects().await;
 }

@@ -157,6 +157,28 @@ async fn volumes_stay_repairable_after_a_second_recovery_without_their_holders()
     verify_objects(&cluster, BUCKET, 0..40).await;
 }
 
+/// Returns clients with the bundle of `gateway-0`, and the address of their seed `node`.
+pub fn connect_as_gateway(
+    cluster: &TestCluster,
+    node: &str,
+) -> (clast_rpc::Client, Peer, MetadataClient) {
+    let read_setting = |name: &str, key: &str| {
+        let path = cluster.directory().join(format!("config/{name}.toml"));
+        let config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+        config[key].as_str().unwrap().to_owned()
+    };
+    let bundle = Bundle::load(read_setting("gateway-0", "bundle").as_ref()).unwrap();
+    let peer = Peer::new(node, read_setting(node, "listen").parse().unwrap());
+    let rpc = clast_rpc::Client::new(&bundle, TransportConfig::default());
+    let metadata = MetadataClient::new(RaftClient::new(
+        rpc.clone(),
+        &bundle,
+        vec![peer.address],
+        None,
+    ));
+    (rpc, peer, metadata)
+}
+
 /// The test itself acts as the gateway, because a real one cannot be paused at a chosen request.
 #[tokio::test]
 async fn requests_of_a_gateway_that_was_paused_across_a_recovery_are_refused() {
@@ -167,23 +189,7 @@ async fn requests_of_a_gateway_that_was_paused_across_a_recovery_are_refused() {
     let id = VolumeId(stat["volumes"][0].as_u64().unwrap());
     let holder = cluster.get_holders(BUCKET, "0").await.remove(0);
     cluster.run_dev("kill", &["gateway-0"]);
-    let read_setting = |name: &str, key: &str| {
-        let path = cluster.directory().join(format!("config/{name}.toml"));
-        let config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
-        config[key].as_str().unwrap().to_owned()
-    };
-    let bundle = Bundle::load(read_setting("gateway-0", "bundle").as_ref()).unwrap();
-    let peer = Peer::new(
-        holder.as_str(),
-        read_setting(&holder, "listen").parse().unwrap(),
-    );
-    let rpc = clast_rpc::Client::new(&bundle, TransportConfig::default());
-    let metadata = MetadataClient::new(RaftClient::new(
-        rpc.clone(),
-        &bundle,
-        vec![peer.address],
-        None,
-    ));
+    let (rpc, peer, metadata) = connect_as_gateway(&cluster, &holder);
     metadata.raft().pin_histories();
     let slot_file = metadata
         .get_volume(id)

@@ -12,7 +12,7 @@ use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 const COPY_RECORD_LENGTH: usize = 512;
 const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
 
-async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
+pub async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
     cluster.run_dev("start", nodes);
     wait_for_nodes(cluster).await;
     run_recovery(cluster, &["--apply", "--accept-data-loss"])
@@ -24,7 +24,7 @@ async fn are_volumes_reconciled(cluster: &TestCluster) -> bool {
 }
 
 /// Waits until `bucket` lists exactly the objects `indices` and every volume is whole again.
-async fn wait_until_adopted(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
+pub async fn wait_until_adopted(cluster: &TestCluster, bucket: &str, indices: Range<u64>) {
     let client = cluster.create_client(0);
     wait_until(
         "every key is listed and every volume is reconciled",
@@ -58,7 +58,7 @@ async fn unreadable_volumes_return_with_their_keys_after_a_recovery_from_a_stale
     wait_until_adopted(&cluster, BUCKET, 0..34).await;
 }
 
-async fn wait_for_verdict(cluster: &TestCluster, safety: &str) {
+pub async fn wait_for_verdict(cluster: &TestCluster, safety: &str) {
     wait_until(&format!("the verdict is {safety}"), async || {
         cluster.get_report::<Value>("status", &[]).await["verdict"]["safety"] == safety
     })
@@ -146,6 +146,7 @@ async fn finalizing_the_volumes_of_destroyed_holders_makes_the_cluster_safe() {
         assert!(!volume.is_unreconciled);
     }
     wait_for_verdict(&cluster, "safe").await;
+    cluster.run_command(&["volume", "release-unreferenced", "--all"]);
     cluster.run_command(&["bucket", "create", BUCKET]);
     put_objects(&cluster, BUCKET, 0..4).await;
     wait_until_adopted(&cluster, BUCKET, 0..4).await;
@@ -325,10 +326,11 @@ async fn manifest_copy_that_was_stored_again_and_released_is_not_a_loss() {
         write_record(&volume, slot, &[0xFF; COPY_RECORD_LENGTH]);
     }
     cluster.try_command(&["scrub", "--wait"]);
-    wait_until("the copy is released", async || {
-        !fetch_volume().await.released.is_empty()
+    wait_until("the copy is marked", async || {
+        !fetch_volume().await.unreferenced.is_empty()
     })
     .await;
+    cluster.run_command(&["volume", "release-unreferenced", &id.to_string()]);
     cluster.wait_until_repaired().await;
     let volume = fetch_volume().await;
 

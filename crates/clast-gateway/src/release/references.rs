@@ -10,13 +10,57 @@ use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejecti
 use clast_planner::{RangeSet, VolumeId};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::expiry::list_open_uploads;
 use crate::context::Context;
 use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
-use crate::object::MAX_PART_NUMBER;
-use crate::release::list_open_uploads;
+use crate::object::{MAX_PART_NUMBER, ObjectError, Objects};
+use crate::read::get_record_range;
+
+/// Returns those of `ranges` to no part of which a key or an open upload refers.
+pub(crate) async fn find_unreferenced_ranges(
+    context: &Context,
+    volume: VolumeId,
+    ranges: RangeSet,
+) -> Result<RangeSet, MetadataError> {
+    let mut search = ReferenceSearch {
+        context,
+        volume,
+        ranges,
+        referring_keys: BTreeSet::new(),
+    };
+    search.remove_referenced_ranges().await?;
+    Ok(search.ranges)
+}
+
+/// Stores the manifest copies that the catalog records in `ranges` again. A search ignores those.
+pub(crate) async fn replace_manifest_copies(
+    context: &Context,
+    objects: &Objects,
+    volume: VolumeId,
+    ranges: &RangeSet,
+) -> Result<(), ObjectError> {
+    let metadata = &context.metadata;
+    for shard in 0..metadata.raft().get_catalog_shard_count() {
+        for mut range in ranges.iter() {
+            while !range.is_empty() {
+                let copies = metadata
+                    .list_volume_copies(shard, volume, range.clone())
+                    .await?;
+                range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
+                let replace_copy =
+                    |(offset, name)| objects.replace_manifest_copy(name, volume, offset);
+                stream::iter(copies)
+                    .map(Ok)
+                    .try_for_each_concurrent(MAX_CONCURRENT_LOOKUP_COUNT, replace_copy)
+                    .await?;
+            }
+        }
+    }
+    Ok(())
+}
 
 /// The state of one search.
-pub(super) struct ReferenceSearch<'a> {
+pub(crate) struct ReferenceSearch<'a> {
     pub context: &'a Context,
     pub volume: VolumeId,
     /// The ranges in no part of which a reference has been found.
@@ -27,7 +71,7 @@ pub(super) struct ReferenceSearch<'a> {
 }
 
 impl ReferenceSearch<'_> {
-    /// Reduces `ranges` to those that are certainly unreferenced.
+    /// Reduces `ranges` to those to which nothing in the catalog refers.
     pub async fn remove_referenced_ranges(&mut self) -> Result<(), MetadataError> {
         let metadata = &self.context.metadata;
         let known_keys = Vec::from_iter(mem::take(&mut self.referring_keys));
@@ -102,16 +146,13 @@ impl ReferenceSearch<'_> {
         Ok(())
     }
 
-    /// Removes each range that contains one of `chunks`, and returns whether there was any.
+    /// Removes each range that overlaps one of `chunks`, and returns whether there was any.
     fn remove_ranges(&mut self, chunks: impl Iterator<Item = ChunkRef>) -> bool {
-        let addresses = chunks
-            .map(|chunk| chunk.address)
-            .filter(|address| address.volume == self.volume);
-        let offsets = BTreeSet::from_iter(addresses.map(|address| address.offset));
-        let unreferenced = self
-            .ranges
-            .iter()
-            .filter(|range| offsets.range(range.clone()).next().is_none());
+        let records = chunks
+            .filter(|chunk| chunk.address.volume == self.volume)
+            .map(|chunk| get_record_range(self.context.profile, &chunk));
+        let records = RangeSet::from_iter(records);
+        let unreferenced = self.ranges.iter().filter(|range| !records.overlaps(range));
         let unreferenced = RangeSet::from_iter(unreferenced);
         mem::replace(&mut self.ranges, unreferenced) != self.ranges
     }

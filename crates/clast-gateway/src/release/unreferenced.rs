@@ -1,0 +1,74 @@
+//! Frees the ranges that are marked `unreferenced`, which only an operator may request (I10).
+
+use std::time::Duration;
+
+use clast_metadata::{MetadataError, Rejection};
+use clast_planner::VolumeId;
+
+use super::drain::deallocate_ranges;
+use super::marks::verify_marks;
+use super::references::replace_manifest_copies;
+use crate::Gateway;
+use crate::object::ObjectError;
+use crate::status::format_names;
+
+/// A write checks its chunks before it reserves its key and again before its acknowledgement, and
+/// stores those of marked ranges again. It may use a stale view only within a second of its start or of
+/// its previous check. After this delay, a write in flight has reserved its key or will see the mark.
+const WRITE_CHECK_DELAY: Duration = Duration::from_secs(5);
+
+/// Why the marked ranges of a volume were not released.
+#[derive(Debug, thiserror::Error)]
+pub enum ReleaseError {
+    /// The catalog may lack keys, whose chunks can be in any volume.
+    #[error(
+        "refused, because keys that refer to the ranges may still return with these unreconciled volumes: {0}; start their holders, or run `clast volume finalize ID`"
+    )]
+    UnreconciledVolumes(String),
+    /// The search does not apply to the current entry.
+    #[error("volume {0} changed during the search for references; try again")]
+    VolumeChanged(VolumeId),
+    /// A manifest copy in the ranges could not be stored again.
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+    /// A Raft group did not answer.
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+}
+
+impl Gateway {
+    /// Releases the marked ranges of volume `id` in which a new search finds no reference, and clears
+    /// the mark of the others.
+    pub async fn release_unreferenced_ranges(&self, id: VolumeId) -> Result<(), ReleaseError> {
+        let (context, metadata) = (&self.context, &self.context.metadata);
+        let volume = loop {
+            self.require_reconciled_volumes().await?;
+            let volume = metadata.get_volume(id).await?;
+            if volume.unreferenced.is_empty() {
+                return Ok(());
+            }
+            tokio::time::sleep(WRITE_CHECK_DELAY).await;
+            if verify_marks(context, &volume).await? == volume.unreferenced {
+                break volume;
+            }
+        };
+        replace_manifest_copies(context, &self.objects, id, &volume.unreferenced).await?;
+        self.require_reconciled_volumes().await?;
+        match metadata.release_unreferenced_ranges(&volume).await {
+            Err(MetadataError::Rejected(Rejection::Conflict)) => {
+                return Err(ReleaseError::VolumeChanged(id));
+            }
+            result => result?,
+        }
+        let byte_count = volume.unreferenced.total_length();
+        tracing::warn!(volume = %id, byte_count, "released unreferenced ranges at an operator's request");
+        Ok(deallocate_ranges(context, id, &volume.unreferenced).await?)
+    }
+
+    async fn require_reconciled_volumes(&self) -> Result<(), ReleaseError> {
+        let view = self.context.cluster.refresh().await?;
+        let volumes = view.volumes().filter(|volume| volume.is_unreconciled());
+        let ids = Vec::from_iter(volumes.map(|volume| volume.id.to_string()));
+        format_names(&ids).map_or(Ok(()), |ids| Err(ReleaseError::UnreconciledVolumes(ids)))
+    }
+}

@@ -1,0 +1,114 @@
+//! No inference releases a range (I10): it is marked, and a wrong mark costs no file.
+
+use clast_gateway::status::VolumeReport;
+use clast_planner::{RangeSet, VolumeId};
+
+use super::histories::{RaftBackup, connect_as_gateway};
+use super::returning_holders::{accept_data_loss, wait_for_verdict};
+use super::*;
+use crate::slot_files::{get_slot_path, read_records};
+
+const OPTIONS: [&str; 4] = [
+    "--nodes=9",
+    "--catalog-shards=1",
+    "--repair-delay=1s",
+    "--volume-size=64MiB",
+];
+
+async fn fetch_volume(cluster: &TestCluster, id: u64) -> VolumeReport {
+    cluster.get_report(&format!("volumes/{id}"), &[]).await
+}
+
+async fn fetch_volume_id(cluster: &TestCluster, key: &str) -> u64 {
+    let query = [("bucket", BUCKET), ("key", key)];
+    let stat: Value = cluster.get_report("stat", &query).await;
+    stat["volumes"][0].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn volume_with_a_missed_release_stays_unreconciled_until_its_holders_return() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let (nodes, client) = (list_running_nodes(&cluster), cluster.create_client(0));
+    let upload = client.create_upload(BUCKET, "aborted").await.unwrap();
+    let part = client.upload_part(BUCKET, "aborted", &upload, 1, generate_content(99));
+    part.await.unwrap();
+    put_objects(&cluster, BUCKET, 4..6).await;
+    let backup = RaftBackup::create(&cluster, "node-0");
+    client
+        .abort_upload(BUCKET, "aborted", &upload)
+        .await
+        .unwrap();
+    let mut volumes = Vec::<VolumeReport>::new();
+    wait_until("every holder has deallocated the part", async || {
+        volumes = cluster.get_report("volumes", &[]).await;
+        volumes.retain(|volume| !volume.released.is_empty());
+        volumes.first().is_some_and(|volume| {
+            let offset = volume.released[0].start as usize;
+            (0..9).all(|slot| read_records(&get_slot_path(&cluster, volume, slot))[offset] == 0)
+        })
+    })
+    .await;
+    let VolumeReport { id, released, .. } = volumes.remove(0);
+
+    backup.restore_as_only_survivor(&cluster, "");
+    delete_replicas(&cluster, &nodes, "catalog");
+    let report = accept_data_loss(&cluster, &nodes[..3]).await;
+    assert!(
+        report["unreconciled_volumes"]
+            .as_array()
+            .unwrap()
+            .contains(&json!(id))
+    );
+    wait_until("the gateway has the recovered volume table", async || {
+        let status = client.get_report::<Value>("status", &[]).await;
+        status.is_ok_and(|status| status["verdict"]["safety"] == "unreadable")
+    })
+    .await;
+    assert!(fetch_volume(&cluster, id).await.is_unreconciled);
+    let release = ["volume", "release-unreferenced", &id.to_string()];
+    crate::cli::assert_failure(&cluster.try_command(&release), &["unreconciled volumes"]);
+
+    cluster.run_dev("start", &nodes[3..]);
+    wait_until("every volume is reconciled", async || {
+        let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+        volumes.iter().all(|volume| !volume.is_unreconciled)
+    })
+    .await;
+    wait_for_verdict(&cluster, "safe").await;
+    verify_objects(&cluster, BUCKET, 0..6).await;
+    let volume = fetch_volume(&cluster, id).await;
+    assert_eq!((&volume.unreferenced, volume.released), (&released, vec![]));
+
+    cluster.run_command(&release);
+    let volume = fetch_volume(&cluster, id).await;
+    assert_eq!((volume.unreferenced, volume.released), (vec![], released));
+    verify_objects(&cluster, BUCKET, 0..6).await;
+}
+
+#[tokio::test]
+async fn wrong_mark_is_cleared_and_never_released() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let id = fetch_volume_id(&cluster, "0").await;
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    let mark_volume = async || {
+        let volume = metadata.get_volume(VolumeId(id)).await.unwrap();
+        let ranges = RangeSet::from(vec![(0, volume.committed_length)]);
+        metadata
+            .set_unreferenced_marks(&volume, ranges, true)
+            .await
+            .unwrap();
+    };
+    mark_volume().await;
+    let content = cluster.create_client(0).get_object(BUCKET, "0").await;
+    assert!(content.unwrap() == generate_content(0));
+    wait_until("the mark is cleared", async || {
+        fetch_volume(&cluster, id).await.unreferenced.is_empty()
+    })
+    .await;
+
+    mark_volume().await;
+    cluster.run_command(&["volume", "release-unreferenced", "--all"]);
+    let volume = fetch_volume(&cluster, id).await;
+    assert!(volume.unreferenced.is_empty());
+    verify_objects(&cluster, BUCKET, 0..4).await;
+}
