@@ -12,7 +12,7 @@ use std::time::Duration;
 use clast_raft::SpaceUsage;
 use serde::{Deserialize, Serialize};
 
-use super::relocation::{clean_up_moves, move_store};
+use super::relocation::{PendingMove, move_store, report_partial_copies};
 use crate::store::disk;
 
 pub(super) const STORE_NAME: &str = "raft";
@@ -32,6 +32,24 @@ pub enum LocationError {
         .0.display()
     )]
     Unmounted(PathBuf),
+    #[error(
+        "found two metadata stores, {} and {}; keep the one that this node last used{}, move the \
+         other out of its directory, and start the node again",
+        first.display(),
+        second.display(),
+        recorded.as_ref().map(|path| format!(" (in {})", path.display())).unwrap_or_default()
+    )]
+    TwoStores {
+        first: PathBuf,
+        second: PathBuf,
+        recorded: Option<PathBuf>,
+    },
+    #[error(
+        "{} is inside the metadata store {}; choose a directory outside it",
+        directory.display(),
+        store.display()
+    )]
+    InsideStore { directory: PathBuf, store: PathBuf },
     #[error("cannot move the metadata store from {} to {}: {error}", from.display(), to.display())]
     Move {
         from: PathBuf,
@@ -45,7 +63,10 @@ impl LocationError {
     pub(super) fn is_disk_failure(&self) -> bool {
         use io::ErrorKind::{AlreadyExists, InvalidInput, NotADirectory, PermissionDenied};
         match self {
-            Self::Locked(_) | Self::Move { .. } => false,
+            Self::Locked(_)
+            | Self::TwoStores { .. }
+            | Self::InsideStore { .. }
+            | Self::Move { .. } => false,
             Self::Unusable(_, error) => !matches!(
                 error.kind(),
                 AlreadyExists | InvalidInput | NotADirectory | PermissionDenied
@@ -87,6 +108,7 @@ impl Location {
                 candidates.push(path.clone());
             }
         }
+        check_nesting(&candidates)?;
         if let Some(path) = &configured {
             create_metadata_directory(path, &records)?;
         }
@@ -94,13 +116,8 @@ impl Location {
             .filter(|path| !data_directories.contains(path) && path.is_dir())
             .map(|path| lock_directory(path))
             .collect::<Result<_, _>>()?;
-        clean_up_moves(&candidates);
-
-        let mut stores = candidates.into_iter().filter(|path| has_store(path));
-        let current = stores.next();
-        for path in stores {
-            tracing::warn!(directory = %path.join(STORE_NAME).display(), "ignoring a second metadata store");
-        }
+        let current = find_only_store(&candidates, &records)?;
+        report_partial_copies(&candidates);
         if let (None, Some(record)) = (&current, records.first()) {
             tracing::error!(directory = %record.directory.display(),
                 "the metadata store is gone from its directory; this node rejoins with an empty one");
@@ -149,8 +166,56 @@ impl Location {
     }
 }
 
-pub(super) fn has_store(parent: &Path) -> bool {
-    parent.join(STORE_NAME).is_dir()
+/// A directory that only has the name of a store, such as an empty one, is not a store.
+fn has_store(parent: &Path) -> bool {
+    clast_raft::is_host_directory(&parent.join(STORE_NAME))
+}
+
+/// Fails if one of `candidates` is inside a store, because a move would copy and delete it.
+fn check_nesting(candidates: &[PathBuf]) -> Result<(), LocationError> {
+    let moves = PendingMove::list_moves(candidates);
+    let sources = moves.iter().map(|pending| &pending.source_parent);
+    for parent in (candidates.iter().filter(|path| has_store(path))).chain(sources) {
+        let store = resolve_path(&parent.join(STORE_NAME));
+        if let Some(directory) = candidates.iter().find(|path| path.starts_with(&store)) {
+            let directory = directory.clone();
+            return Err(LocationError::InsideStore { directory, store });
+        }
+    }
+    Ok(())
+}
+
+/// Completes or undoes an interrupted move, and returns the one of `candidates` that has the store.
+/// Nothing proves which of two stores is current, so they are an error.
+fn find_only_store(
+    candidates: &[PathBuf],
+    records: &[Record],
+) -> Result<Option<PathBuf>, LocationError> {
+    let parents = Vec::from_iter(candidates.iter().filter(|path| has_store(path)));
+    let current = parents.first().copied();
+    let moves = PendingMove::list_moves(candidates);
+    let uncommitted_moves =
+        (moves.iter()).filter(|pending| !parents.iter().any(|path| pending.is_committed_in(path)));
+    let mut stores = (parents.iter().map(|parent| parent.join(STORE_NAME)))
+        .chain(uncommitted_moves.map(PendingMove::get_source_path));
+    if let Some(first) = stores.next()
+        && let Some(second) = stores.find(|path| resolve_path(path) != resolve_path(&first))
+    {
+        return Err(LocationError::TwoStores {
+            first,
+            second,
+            recorded: records.first().map(|record| record.directory.clone()),
+        });
+    }
+    for pending in &moves {
+        match current {
+            Some(parent) if pending.is_committed_in(parent) => pending.delete_source(parent),
+            _ => pending.undo_move(candidates),
+        }
+        .map_err(|error| LocationError::Unusable(pending.get_source_path(), error))?;
+    }
+    let restored = moves.first().map(|pending| &pending.source_parent);
+    Ok(current.or(restored).cloned())
 }
 
 /// Returns the canonical form of `path`, which need not exist.

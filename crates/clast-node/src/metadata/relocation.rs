@@ -1,47 +1,128 @@
 //! Moves a closed Raft store between file systems. A crash at any point leaves one complete store,
 //! and the source needs no free space. Every function blocks.
+//!
+//! Each move has a random suffix, which proves that two directories belong to it (invariant I10).
+//! The source is renamed to `raft.moved-SUFFIX` and copied to `raft.partial-SUFFIX`. The copy gets
+//! a marker file with the source's name, and is renamed to `raft`. A source is deleted only if a
+//! store has its marker, and a partial copy only if its source exists.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::location::{STORE_NAME, has_store};
+use super::location::STORE_NAME;
 use crate::store::disk::sync_directory;
 
-/// The copy, until the source has been renamed.
-pub(super) const PARTIAL_NAME: &str = "raft.partial";
-/// The source, until the copy has been renamed.
-pub(super) const MOVED_NAME: &str = "raft.moved";
+pub(super) const PARTIAL_PREFIX: &str = "raft.partial";
+pub(super) const MOVED_PREFIX: &str = "raft.moved";
 const COPY_BUFFER_SIZE: usize = 256 << 10;
+
+/// A move whose source has been renamed, and not yet deleted.
+pub(super) struct PendingMove {
+    pub source_parent: PathBuf,
+    suffix: String,
+}
+
+impl PendingMove {
+    /// Lists the moves that have their source in one of `parents`.
+    pub fn list_moves(parents: &[PathBuf]) -> Vec<Self> {
+        let moves = parents.iter().flat_map(|parent| {
+            list_suffixes(parent, MOVED_PREFIX).map(|suffix| Self {
+                source_parent: parent.clone(),
+                suffix,
+            })
+        });
+        moves.collect()
+    }
+
+    pub fn begin_move(source_parent: &Path) -> io::Result<Self> {
+        let pending = Self {
+            source_parent: source_parent.to_owned(),
+            suffix: format!("-{:016x}", rand::random::<u64>()),
+        };
+        rename_entry(source_parent, STORE_NAME, &pending.get_source_name())?;
+        Ok(pending)
+    }
+
+    pub fn get_source_path(&self) -> PathBuf {
+        self.source_parent.join(self.get_source_name())
+    }
+
+    pub fn copy_source(&self, target_parent: &Path) -> io::Result<()> {
+        let copy = target_parent.join(self.get_copy_name());
+        copy_directory(&self.get_source_path(), &copy)?;
+        File::create_new(copy.join(self.get_source_name()))?.sync_all()?;
+        sync_directory(&copy)
+    }
+
+    pub fn commit_copy(&self, target_parent: &Path) -> io::Result<()> {
+        let copy = target_parent.join(self.get_copy_name());
+        fs::rename(copy, target_parent.join(STORE_NAME))
+    }
+
+    /// Whether the store in `parent` is the complete copy that this move made.
+    pub fn is_committed_in(&self, parent: &Path) -> bool {
+        self.get_marker_path(parent).exists()
+    }
+
+    /// Makes the commit in `target_parent` durable, and then deletes the source.
+    pub fn delete_source(&self, target_parent: &Path) -> io::Result<()> {
+        sync_directory(target_parent)?;
+        fs::remove_dir_all(self.get_source_path())?;
+        sync_directory(&self.source_parent)?;
+        fs::remove_file(self.get_marker_path(target_parent))
+    }
+
+    /// Deletes the uncommitted copy if one of `parents` has it, and makes the source a store again.
+    pub fn undo_move(&self, parents: &[PathBuf]) -> io::Result<()> {
+        for parent in parents {
+            // `report_partial_copies` names a copy that remains.
+            let _ = fs::remove_dir_all(parent.join(self.get_copy_name()));
+        }
+        rename_entry(&self.source_parent, &self.get_source_name(), STORE_NAME)
+    }
+
+    fn get_source_name(&self) -> String {
+        format!("{MOVED_PREFIX}{}", self.suffix)
+    }
+
+    fn get_copy_name(&self) -> String {
+        format!("{PARTIAL_PREFIX}{}", self.suffix)
+    }
+
+    fn get_marker_path(&self, parent: &Path) -> PathBuf {
+        parent.join(STORE_NAME).join(self.get_source_name())
+    }
+}
 
 /// Moves the store in the directory `source` to the directory `target`.
 pub(super) fn move_store(source: &Path, target: &Path) -> io::Result<()> {
     tracing::warn!(from = %source.display(), to = %target.display(), "moving the metadata store");
-    let copy = target.join(PARTIAL_NAME);
-    copy_directory(&source.join(STORE_NAME), &copy)
-        .inspect_err(|_| drop(fs::remove_dir_all(&copy)))?;
-    rename_entry(source, STORE_NAME, MOVED_NAME)?;
-    rename_entry(target, PARTIAL_NAME, STORE_NAME)?;
-    fs::remove_dir_all(source.join(MOVED_NAME))
+    let pending = PendingMove::begin_move(source)?;
+    (pending.copy_source(target))
+        .and_then(|()| pending.commit_copy(target))
+        // The next start repeats a rollback that fails.
+        .inspect_err(|_| drop(pending.undo_move(&[target.to_owned()])))?;
+    pending.delete_source(target)
 }
 
-/// Undoes or completes an interrupted move among `parents`.
-pub(super) fn clean_up_moves(parents: &[PathBuf]) {
-    let is_in_place = parents.iter().any(|parent| has_store(parent));
+/// Logs the partial copies in `parents`. Each may be all that is left of its source.
+pub(super) fn report_partial_copies(parents: &[PathBuf]) {
     for parent in parents {
-        let moved = match is_in_place {
-            true => fs::remove_dir_all(parent.join(MOVED_NAME)),
-            false => rename_entry(parent, MOVED_NAME, STORE_NAME),
-        };
-        for result in [moved, fs::remove_dir_all(parent.join(PARTIAL_NAME))] {
-            if let Err(error) = result
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                tracing::warn!(directory = %parent.display(), %error, "cannot clean up a move of the metadata store");
-            }
+        for suffix in list_suffixes(parent, PARTIAL_PREFIX) {
+            let directory = parent.join(format!("{PARTIAL_PREFIX}{suffix}"));
+            tracing::warn!(directory = %directory.display(),
+                "keeping an unused copy from an interrupted move of the metadata store");
         }
     }
+}
+
+/// Lists what follows `prefix` in the names of the entries of `parent`.
+fn list_suffixes(parent: &Path, prefix: &str) -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(parent).into_iter().flatten();
+    (entries.map_while(Result::ok))
+        .filter_map(move |entry| Some(entry.file_name().to_str()?.strip_prefix(prefix)?.to_owned()))
 }
 
 fn rename_entry(parent: &Path, name: &str, new_name: &str) -> io::Result<()> {

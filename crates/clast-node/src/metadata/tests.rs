@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use tempfile::TempDir;
 
 use super::location::{Location, LocationError, RECORD_FILE_NAME, STORE_NAME};
-use super::relocation::{MOVED_NAME, PARTIAL_NAME};
+use super::relocation::{MOVED_PREFIX, PARTIAL_PREFIX, PendingMove};
 
 /// A node with the data directories `first` and `second`.
 struct Node(TempDir);
@@ -41,11 +41,18 @@ impl Node {
         let location = self.open_location(configured).unwrap();
         assert_eq!(location.parent, self.get_path(parent));
         assert!(fs::read(location.parent.join("raft/replicas/journal")).unwrap() == expected);
+        assert_eq!(self.count_copies(), 1);
+    }
+
+    fn count_copies(&self) -> usize {
         let parents = self.0.path().read_dir().unwrap().flatten();
-        let copies = parents.flat_map(|parent| {
-            [STORE_NAME, MOVED_NAME, PARTIAL_NAME].map(|name| parent.path().join(name))
-        });
-        assert_eq!(copies.filter(|path| path.exists()).count(), 1);
+        (parents.flat_map(|parent| parent.path().read_dir().unwrap().flatten()))
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with(STORE_NAME))
+            .count()
+    }
+
+    fn read_store(&self, path: &str) -> Vec<u8> {
+        fs::read(self.get_path(path).join("replicas/journal")).unwrap()
     }
 }
 
@@ -65,16 +72,90 @@ fn the_store_follows_the_option_when_it_is_added_changed_and_removed() {
 
 #[test]
 fn a_move_is_completed_after_a_crash_at_any_step() {
-    for (source, target) in [
-        ((STORE_NAME, "whole"), (PARTIAL_NAME, "who")),
-        ((MOVED_NAME, "whole"), (PARTIAL_NAME, "whole")),
-        ((MOVED_NAME, "who"), (STORE_NAME, "whole")),
-    ] {
-        let node = Node::new();
-        node.create_store("first", source.0, source.1.as_bytes());
-        node.create_store("ssd", target.0, target.1.as_bytes());
-        node.assert_store(Some("ssd"), "ssd", b"whole");
+    for step_count in 0..4 {
+        for (configured, expected_parent) in [(Some("second"), "second"), (Some("ssd"), "ssd")] {
+            let node = Node::new();
+            node.create_store("first", STORE_NAME, b"whole");
+            let pending = PendingMove::begin_move(&node.get_path("first")).unwrap();
+            if step_count >= 1 {
+                pending.copy_source(&node.get_path("second")).unwrap();
+            }
+            if step_count >= 2 {
+                pending.commit_copy(&node.get_path("second")).unwrap();
+            }
+            if step_count >= 3 {
+                fs::remove_file(pending.get_source_path().join("replicas/journal")).unwrap();
+            }
+            node.assert_store(configured, expected_parent, b"whole");
+        }
     }
+}
+
+#[test]
+fn two_stores_are_named_and_kept() {
+    for name in [STORE_NAME, MOVED_PREFIX, "raft.moved-01"] {
+        let node = Node::new();
+        node.create_store("ssd", STORE_NAME, b"current");
+        node.assert_store(Some("ssd"), "ssd", b"current");
+        let current = format!("ssd/{name}");
+        fs::rename(node.get_path("ssd/raft"), node.get_path(&current)).unwrap();
+        node.create_store("first", STORE_NAME, b"old");
+        for configured in [None, None, Some("ssd"), Some("other")] {
+            let error = node.open_location(configured).err().unwrap();
+            assert!(!error.is_disk_failure());
+            for (path, expected) in [(&*current, "current"), ("first/raft", "old")] {
+                let absolute_path = node.get_path(path).display().to_string();
+                assert!(error.to_string().contains(&absolute_path), "{error}");
+                assert_eq!(node.read_store(path), expected.as_bytes());
+            }
+        }
+    }
+}
+
+#[test]
+fn an_empty_directory_or_a_symbolic_link_is_no_second_store() {
+    let node = Node::new();
+    node.create_store("first", STORE_NAME, b"whole");
+    fs::create_dir_all(node.get_path("ssd/raft")).unwrap();
+    node.assert_store(Some("ssd"), "ssd", b"whole");
+    std::os::unix::fs::symlink(node.get_path("ssd/raft"), node.get_path("first/raft")).unwrap();
+    node.open_location(Some("ssd")).unwrap();
+    assert_eq!(node.read_store("ssd/raft"), b"whole");
+}
+
+#[test]
+fn a_target_inside_the_source_is_refused() {
+    let node = Node::new();
+    node.create_store("first", STORE_NAME, b"whole");
+    for configured in ["first/raft", "first/raft/new"] {
+        let error = node.open_location(Some(configured)).err().unwrap();
+        assert!(matches!(error, LocationError::InsideStore { .. }) && !error.is_disk_failure());
+    }
+    assert!(!node.get_path("first/raft/new").exists());
+    node.assert_store(None, "first", b"whole");
+}
+
+#[test]
+fn a_failed_move_restores_its_source() {
+    let node = Node::new();
+    node.create_store("first", STORE_NAME, b"whole");
+    fs::create_dir_all(node.get_path("ssd/raft/lost+found")).unwrap();
+    let error = node.open_location(Some("ssd")).err().unwrap();
+    assert!(matches!(error, LocationError::Move { .. }));
+    assert_eq!(node.read_store("first/raft"), b"whole");
+    assert_eq!(node.count_copies(), 2);
+}
+
+#[test]
+fn a_copy_whose_source_is_absent_is_kept() {
+    let node = Node::new();
+    node.create_store("ssd", PARTIAL_PREFIX, b"whole");
+    node.open_location(Some("ssd")).unwrap();
+    node.create_store("ssd", STORE_NAME, b"new");
+    for configured in [None, Some("ssd")] {
+        node.open_location(configured).unwrap();
+    }
+    assert_eq!(node.read_store("ssd/raft.partial"), b"whole");
 }
 
 #[test]

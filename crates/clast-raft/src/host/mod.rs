@@ -30,6 +30,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, MutexGuard, SetOnce};
 use tokio_util::sync::CancellationToken;
 
+pub use self::startup::is_host_directory;
 use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};

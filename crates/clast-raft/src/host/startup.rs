@@ -13,10 +13,18 @@ use super::{Host, HostError, TOMBSTONES_FILE, bootstrap, disk, reopen};
 use crate::protocol::Tombstone;
 use crate::replica::Replica;
 use crate::storage::{
-    BALLAST_FILE, STALL_TIMEOUT, add_missing_checksum, create_directory, list_directory, read_file,
-    remove_file, run_blocking, write_file,
+    BALLAST_FILE, REPLICAS_DIRECTORY, STALL_TIMEOUT, add_missing_checksum, create_directory,
+    list_directory, read_file, remove_file, run_blocking, write_file,
 };
 use crate::{GroupId, HostConfig, StoreError};
+
+const OWNER_FILE: &str = "owner";
+
+/// Returns whether a host may have used `directory` as its [`HostConfig::directory`]. Blocks.
+pub fn is_host_directory(directory: &Path) -> bool {
+    let may_exist = |name| directory.join(name).try_exists().unwrap_or(true);
+    directory.is_dir() && (may_exist(OWNER_FILE) || may_exist(REPLICAS_DIRECTORY))
+}
 
 /// Claims the directory and returns its tombstones. Fails if the disk does not answer.
 pub(super) async fn open_directory(
@@ -56,7 +64,7 @@ pub(super) async fn start_replicas(host: Arc<Host>) {
 
 /// Records the owner of a new directory, and checks that of an existing one.
 async fn claim_directory(config: &HostConfig, bundle: &Bundle) -> Result<(), HostError> {
-    let path = config.directory.join("owner");
+    let path = config.directory.join(OWNER_FILE);
     let owner = (bundle.identity().cluster_id, bundle.identity().name.clone());
     match read_or_discard::<(ClusterId, String)>(&path).await? {
         Some(stored) if stored == owner => {}
