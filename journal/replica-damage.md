@@ -23,8 +23,19 @@ The source of fjall 3.1.14 and lsm-tree shows why:
 | Parse the journals first | Chosen too. It sees reordered batches, works on stores of 0.2.0, and keeps the evidence that fjall would truncate. It cannot see a missing journal, which the ring does |
 
 Neither tells a damaged end of the last journal from a torn write. A `watermark` file does. Syncing it would double the
-fsyncs of a commit, so it is only written. That makes it a lower bound after a power loss, and exact while the kernel's
-boot ID is the same.
+fsyncs of a commit, so it is only written. That makes it a lower bound after a power loss, and exact while the page cache
+that took the write exists.
+
+The first version compared boot IDs for that. But a file system that shuts down discards its dirty pages and is mounted again in the
+same boot, so a damaged voter could understate what it had acknowledged.
+
+| Proof that the watermark is exact | Verdict |
+|---|---|
+| Sync it with every commit | Doubles the fsyncs, for the sake of a cold start with many damaged voters |
+| Sync a bound that runs ahead of the log | No intact log would reach the bound, so the voter would never count |
+| The mount ID of `/proc/self/mountinfo` | It is reused after an unmount |
+| `STATX_MNT_ID_UNIQUE` | Chosen. It needs Linux 6.8, and changes with the mount namespace, which only costs availability |
+| Sync it with a `final` mark when the replica shuts down | Chosen too. It covers damage found at run time and clean restarts on any kernel, even across a reboot |
 
 ## What a damaged replica does
 

@@ -1,4 +1,4 @@
-//! Reopens a replica whose store is poisoned although its files are intact and its disk works.
+//! Reopens a replica after a failed write, if its files are intact and its disk works.
 //!
 //! The replica is not rebuilt, because the cause, such as a disk that was briefly full, can affect
 //! every voter at once. It rejoins with its log, as it does after a restart of the node.
@@ -22,10 +22,10 @@ const MIN_OPENING_SIZE: usize = 256 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns whether the store of `replica` is poisoned, and its disk works or is only full.
+/// Returns whether a write to the store of `replica` has failed, and its disk works or is only full.
 pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
     let store = replica.store.clone();
-    if !run_blocking(move || store.is_poisoned()).await {
+    if !run_blocking(move || store.needs_reopen()).await {
         return false;
     }
     let result = probe_disk(host, &replica.directory, PROBE_SIZE).await;

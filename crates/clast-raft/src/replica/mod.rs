@@ -30,7 +30,8 @@ use tokio_util::sync::CancellationToken;
 use crate::peers::Peers;
 use crate::protocol::{DiskReport, LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
-    LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, run_blocking,
+    LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, evict_file,
+    run_blocking,
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};
@@ -162,7 +163,11 @@ impl Replica {
             return Ok(());
         }
         let directory = self.directory.clone();
-        match run_blocking(move || ReplicaIdentity::read(&directory)).await {
+        let read_identity = move || {
+            evict_file(&directory.join(IDENTITY_FILE))?;
+            ReplicaIdentity::read(&directory)
+        };
+        match run_blocking(read_identity).await {
             Ok(Some(_)) => add_missing_checksum(&self.directory.join(IDENTITY_FILE)).await,
             Ok(None) | Err(_) => lifecycle.identity.write(&self.directory).await,
         }
@@ -201,9 +206,15 @@ impl Replica {
 
     /// Stops the replica for good.
     pub(crate) async fn shut_down(&self) {
-        let _lifecycle = self.lifecycle.lock().await;
+        let lifecycle = self.lifecycle.lock().await;
         self.closed.cancel();
         self.stop_instance().await;
+        drop(lifecycle);
+        let store = self.store.clone();
+        let finalization = run_blocking(move || store.finalize_watermark());
+        if let Ok(Err(error)) = tokio::time::timeout(CLOSE_TIMEOUT, finalization).await {
+            tracing::warn!(group = %self.group, %error, "cannot finalize the watermark");
+        }
     }
 
     /// Stops the replica, and waits for its other users to release the database.

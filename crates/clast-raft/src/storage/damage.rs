@@ -1,6 +1,7 @@
 //! Tells damage from other storage failures, and records the worst damage of a store.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use fjall::LsmError;
 use rustix::io::Errno;
@@ -85,10 +86,18 @@ impl Store {
         self.damage.borrow().is_some()
     }
 
-    /// Whether fjall refuses every write until it is reopened, because an earlier one failed. Blocks.
-    pub(crate) fn is_poisoned(&self) -> bool {
-        let result = self.database.persist(fjall::PersistMode::Buffer);
-        matches!(result, Err(fjall::Error::Poisoned))
+    /// Whether a write has failed, after which the store accepts none until it is reopened. Blocks.
+    pub(crate) fn needs_reopen(&self) -> bool {
+        self.has_failed_write.load(Ordering::Acquire)
+            || matches!(
+                self.database.persist(fjall::PersistMode::Buffer),
+                Err(fjall::Error::Poisoned)
+            )
+    }
+
+    /// fjall poisons itself only if its journal or one of its workers fails.
+    pub(super) fn record_failed_write(&self) {
+        self.has_failed_write.store(true, Ordering::Release);
     }
 
     pub(crate) async fn wait_for_damage(&self) {

@@ -92,8 +92,9 @@ pub(super) fn spawn_writer(store: Arc<Store>, tail: Arc<Mutex<Tail>>) -> io::Res
             while let Ok(first) = receiver.recv() {
                 let (writes, callbacks): (Vec<_>, Vec<_>) =
                     std::iter::once(first).chain(receiver.try_iter()).unzip();
-                let result =
-                    commit_writes(&store, &tail, &writes).map_err(|error| error.to_string());
+                let result = commit_writes(&store, &tail, &writes)
+                    .inspect_err(|_| store.record_failed_write())
+                    .map_err(|error| error.to_string());
                 for callback in callbacks {
                     callback.io_completed(result.clone().map_err(io::Error::other));
                 }

@@ -17,6 +17,7 @@ mod state;
 mod store;
 #[cfg(test)]
 mod tests;
+mod uncached;
 mod view;
 mod watermark;
 
@@ -34,6 +35,7 @@ pub(crate) use space::{BALLAST_FILE, REPLICAS_DIRECTORY, release_ballast, resize
 pub(crate) use state::StateStore;
 pub(crate) use store::Store;
 pub use store::StoreError;
+pub(crate) use uncached::evict_file;
 pub use view::{ReadView, Transaction};
 pub(crate) use watermark::read_acknowledged_log_id;
 

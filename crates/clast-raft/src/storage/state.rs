@@ -47,7 +47,11 @@ impl StateStore {
         operation: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> io::Result<T> {
         let state = self.clone();
-        Ok(run_blocking(move || operation(&state)).await?)
+        let result = run_blocking(move || operation(&state)).await;
+        if result.as_ref().is_err_and(StoreError::may_lack_space) {
+            self.store.record_failed_write();
+        }
+        Ok(result?)
     }
 
     /// Once damage has prevented an entry from being applied, the state stays as it is, so that the

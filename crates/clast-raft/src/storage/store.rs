@@ -8,6 +8,7 @@ use std::io;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::{decode, encode};
@@ -97,6 +98,7 @@ pub(crate) struct Store {
     current_view: watch::Sender<ReadView>,
     pub(super) pinned_range: watch::Sender<PinnedRange>,
     pub(super) damage: watch::Sender<Option<Damage>>,
+    pub(super) has_failed_write: AtomicBool,
     state_sequence: parking_lot::Mutex<BatchSequence>,
     log_sequence: parking_lot::Mutex<(BatchSequence, WatermarkFile)>,
     pub(super) log: Keyspace,
@@ -161,6 +163,7 @@ impl Store {
             current_view: watch::Sender::new(view),
             pinned_range: watch::Sender::default(),
             damage: watch::Sender::default(),
+            has_failed_write: AtomicBool::new(false),
             state_sequence: state_sequence.into(),
             log_sequence: (log_sequence, WatermarkFile::open(&directory, watermark)?).into(),
             directory,
@@ -197,9 +200,14 @@ impl Store {
 
     /// Makes every committed batch durable.
     pub(super) fn sync_log(&self) -> Result<(), StoreError> {
-        let (_, watermark_file) = &*self.log_sequence.lock();
+        let (_, watermark_file) = &mut *self.log_sequence.lock();
         self.database.persist(PersistMode::SyncData)?;
         watermark_file.write_value()
+    }
+
+    /// Makes the end of the acknowledged log known even after a reboot, until the next write.
+    pub(crate) fn finalize_watermark(&self) -> Result<(), StoreError> {
+        self.log_sequence.lock().1.finalize_value()
     }
 
     /// Returns the bytes in the table files of the log and the state.

@@ -7,11 +7,9 @@ use bytes::Buf;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{
-    READ_SIZE, Throttle, ThrottledFile, describe_corruption, ignore_missing_file, list_directory,
-    visit_buffers,
-};
+use super::{describe_corruption, ignore_missing_file, list_directory, visit_buffers};
 use crate::StoreError;
+use crate::storage::uncached::{READ_SIZE, Throttle, UncachedReader};
 use crate::storage::watermark::Watermark;
 
 /// Ends each batch.
@@ -40,22 +38,28 @@ enum Remainder {
     MisorderedBatch,
 }
 
-pub(super) fn verify_journals(
-    directory: &Path,
-    watermark: Option<&Watermark>,
-    throttle: Throttle,
-) -> Result<Option<TornWrite>, StoreError> {
+/// Lists the journals in `directory`, oldest first.
+pub(super) fn list_journals(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     let parse_id = |path: &Path| -> Option<u64> {
         let name = path.file_name()?.to_str()?;
         name.strip_suffix(".jnl")?.parse().ok()
     };
     let paths = list_directory(directory)?.into_iter();
-    let mut journals = (paths.filter_map(|path| Some((parse_id(&path)?, path)))).sorted();
+    let journals = paths.filter_map(|path| Some((parse_id(&path)?, path)));
+    Ok(journals.sorted().map(|(_, path)| path).collect())
+}
+
+pub(super) fn verify_journals(
+    directory: &Path,
+    watermark: Option<&Watermark>,
+    throttle: Throttle,
+) -> Result<Option<TornWrite>, StoreError> {
+    let mut journals = list_journals(directory)?.into_iter();
     // A store that has a watermark also numbers its batches, so it need not read preallocated space.
     let max_remainder_length = watermark.map_or(u64::MAX, |_| READ_SIZE as u64);
     let mut last_number = None;
-    while let Some((_, path)) = journals.next() {
-        let scan = ThrottledFile::open(&path, throttle)
+    while let Some(path) = journals.next() {
+        let scan = UncachedReader::open(&path, throttle)
             .and_then(|file| scan_journal(file, max_remainder_length, &mut last_number));
         // A running store deletes a journal that has been flushed.
         let Some((offset, remainder)) =

@@ -3,27 +3,28 @@
 //! fjall 3 trusts its version files and the headers of its journal batches, and truncates a journal
 //! at the first record that it cannot parse. Those files are therefore verified before it opens
 //! them. A running store is verified too, because it reads most of its files rarely or never.
+//! Every verification bypasses the page cache.
 
 mod journal;
 mod tables;
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use super::StoreError;
+use super::uncached::{Throttle, evict_file, read_uncached};
 use super::watermark::Watermark;
-
-const READ_SIZE: usize = 256 << 10;
-
-/// Is called with the length of each read. It may sleep, or cancel the verification with an error.
-pub(crate) type Throttle<'a> = &'a dyn Fn(usize) -> io::Result<()>;
 
 /// Verifies what fjall reads when it opens `directory`, and removes a torn write from the journal.
 pub(super) fn prepare_recovery(directory: &Path) -> Result<(), StoreError> {
     for keyspace in list_directory(&directory.join(tables::KEYSPACES_DIRECTORY))? {
         // A keyspace may be half deleted. fjall itself reports a missing file of any other.
         ignore_missing_file(tables::list_tables(&keyspace))?;
+    }
+    // fjall would replay batches that a failed sync left only in the page cache, and append after them.
+    for path in journal::list_journals(directory)? {
+        evict_file(&path)?;
     }
     let watermark = Watermark::read(directory);
     if let Some(torn_write) = journal::verify_journals(directory, watermark.as_ref(), &|_| Ok(()))?
@@ -44,7 +45,7 @@ pub(super) fn prepare_recovery(directory: &Path) -> Result<(), StoreError> {
 /// Verifies every file of the store in `directory`, which may be running. Blocks.
 pub(crate) fn verify_files(directory: &Path, throttle: Throttle) -> Result<(), StoreError> {
     let path = directory.join("version");
-    if std::fs::read(&path).map_err(StoreError::for_path(&path))? != journal::MAGIC {
+    if read_uncached(&path)? != journal::MAGIC {
         return Err(describe_corruption(&path, "has an unknown header"));
     }
     // Without a watermark, a batch that is being appended could be taken for damage.
@@ -79,23 +80,6 @@ fn ignore_missing_file<T>(result: Result<T, StoreError>) -> Result<Option<T>, St
 
 fn describe_corruption(path: &Path, description: &str) -> StoreError {
     StoreError::Corrupt(format!("{} {description}", path.display()))
-}
-
-struct ThrottledFile<'a>(File, Throttle<'a>);
-
-impl<'a> ThrottledFile<'a> {
-    fn open(path: &Path, throttle: Throttle<'a>) -> io::Result<BufReader<Self>> {
-        let file = Self(File::open(path)?, throttle);
-        Ok(BufReader::with_capacity(READ_SIZE, file))
-    }
-}
-
-impl Read for ThrottledFile<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.0.read(buffer)?;
-        self.1(length)?;
-        Ok(length)
-    }
 }
 
 /// Calls `visit` with each buffer of `reader`, up to its end.

@@ -5,8 +5,9 @@ use std::path::Path;
 use bytes::{Buf, TryGetError};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use super::{Throttle, ThrottledFile, describe_corruption, ignore_missing_file, visit_buffers};
+use super::{describe_corruption, ignore_missing_file, visit_buffers};
 use crate::StoreError;
+use crate::storage::uncached::{Throttle, UncachedReader, read_uncached};
 
 pub(super) const KEYSPACES_DIRECTORY: &str = "keyspaces";
 
@@ -20,7 +21,7 @@ pub(super) fn verify_tables(keyspace: &Path, throttle: Throttle) -> Result<(), S
     for table in list_tables(keyspace)? {
         let path = keyspace.join(format!("tables/{}", table.id));
         let mut hasher = Xxh3Default::new();
-        let result = ThrottledFile::open(&path, throttle)
+        let result = UncachedReader::open(&path, throttle)
             .and_then(|file| visit_buffers(file, |buffer| hasher.update(buffer)));
         match result.map_err(StoreError::for_path(&path)) {
             Ok(()) if hasher.digest128() == table.checksum => {}
@@ -36,9 +37,8 @@ pub(super) fn verify_tables(keyspace: &Path, throttle: Throttle) -> Result<(), S
 /// Verifies the current version file and lists its tables. A keyspace that is being created or
 /// deleted has none.
 pub(super) fn list_tables(keyspace: &Path) -> Result<Vec<Table>, StoreError> {
-    let read_bytes = |path: &Path| std::fs::read(path).map_err(StoreError::for_path(path));
     let pointer_path = keyspace.join("current");
-    let read_pointer = || ignore_missing_file(read_bytes(&pointer_path));
+    let read_pointer = || ignore_missing_file(read_uncached(&pointer_path));
     while keyspace.is_dir()
         && let Some(pointer) = read_pointer()?
     {
@@ -47,7 +47,7 @@ pub(super) fn list_tables(keyspace: &Path) -> Result<Vec<Table>, StoreError> {
             return Err(describe_corruption(&pointer_path, "is truncated"));
         };
         let path = keyspace.join(format!("v{id}"));
-        let version = match read_bytes(&path) {
+        let version = match read_uncached(&path) {
             // A flush or compaction has replaced the version.
             Err(error) if error.is_missing_file() && read_pointer()? != Some(pointer) => continue,
             result => result?,
