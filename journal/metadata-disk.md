@@ -36,3 +36,15 @@ Deleting slot files to make room was rejected: every node could do so at once, w
 
 Refusing to start when `--metadata-directory` changes would be safe, but makes the operator copy files on every node. Starting empty
 would lose the quorum if all nodes were changed together. The node moves the store itself.
+
+The first version deleted a renamed source whenever any candidate directory had a store, and only logged a second store. If the
+target had an old copy, the last rename failed, and the next start took that copy for the result of the move and deleted the
+current store. Choosing the store with the longer log was rejected: a store has several groups, which can disagree, and opening it
+changes it. Two stores are now an error. A random suffix in the names, and a marker in the copy, prove which directories belong
+to one move, so a crash at any step still needs no operator. The source is marked by a rename, because its disk may be full.
+
+## Recovery without the disk
+
+A node whose store had failed refused the survey, so that it would not look like a voter with an empty disk. That also hid its
+slots. It now answers with an error for each group, which counts as no answer when a quorum is assessed, and it keeps the fence
+in the `history` files of its data directories.

@@ -79,9 +79,8 @@ impl Fences {
         table.values().map(|(_, ticket)| ticket.clone()).collect()
     }
 
-    /// Adopts the authentic, newer `tickets`. They take effect even if they cannot be stored.
-    pub(crate) async fn merge_tickets(&self, tickets: Vec<FenceTicket>) -> Result<(), StoreError> {
-        self.insert_tickets(tickets);
+    /// Brings the file up to date.
+    pub(crate) async fn store_tickets(&self) -> Result<(), StoreError> {
         let mut stored_tickets = self.stored_tickets.lock().await;
         let tickets = self.list_tickets();
         if let Some(path) = &self.path
@@ -93,14 +92,16 @@ impl Fences {
         Ok(())
     }
 
-    /// Merges the `tickets` of an inspection. The next inspection retries a failed write.
+    /// Adopts and stores the `tickets` of an inspection. The next inspection retries a failed write.
     pub(crate) async fn receive_tickets(&self, tickets: Vec<FenceTicket>) {
-        if let Err(error) = self.merge_tickets(tickets).await {
+        self.insert_tickets(tickets);
+        if let Err(error) = self.store_tickets().await {
             tracing::debug!(%error, "cannot write the fence file");
         }
     }
 
-    fn insert_tickets(&self, mut tickets: Vec<FenceTicket>) {
+    /// Adopts the authentic, newer `tickets` without storing them.
+    pub(crate) fn insert_tickets(&self, mut tickets: Vec<FenceTicket>) {
         let known_tickets = self.list_tickets();
         tickets.retain(|ticket| !known_tickets.contains(ticket));
         for ticket in tickets {

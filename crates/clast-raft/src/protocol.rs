@@ -292,6 +292,9 @@ pub(crate) struct HostReport {
     pub data_recovery_epoch: Option<u32>,
     pub fences: Vec<FenceTicket>,
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
+    /// Why the node cannot tell whether it has a replica of a group, or create one.
+    #[serde(default)]
+    pub storage_errors: BTreeMap<GroupId, String>,
     pub contacts: Vec<Member>,
 }
 

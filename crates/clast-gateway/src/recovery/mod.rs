@@ -297,7 +297,8 @@ impl Recovery {
         let (view, raft) = (context.cluster.get_view(), context.metadata.raft());
         let candidates = self.survey.list_nodes().into_iter().filter(|node| {
             let entry = view.topology().find_node(&node.name);
-            node.may_vote && entry.is_some_and(|entry| entry.is_writable())
+            self.survey.can_host_replica(&node.name, group)
+                && entry.is_some_and(|entry| entry.is_writable())
         });
         let expected_count = candidates.count().min(context.profile.voter_count());
         if raft.describe_groups().await.iter().any(|description| {

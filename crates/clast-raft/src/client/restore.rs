@@ -61,6 +61,8 @@ pub struct GroupAssessment {
     pub voters: Vec<String>,
     /// Those of `voters` that answered and have their data.
     pub survivors: Vec<String>,
+    /// The nodes that answered but cannot use their metadata disk, with the cause.
+    pub storage_errors: BTreeMap<String, String>,
     /// The node with the most advanced log, if any has one.
     pub source: Option<String>,
     /// The index of the last entry of that log.
@@ -156,6 +158,12 @@ impl ClusterSurvey {
         self.hosts.values().map(describe_host).collect()
     }
 
+    /// Whether the node `name` has answered, may vote, and has usable storage for `group`.
+    pub fn can_host_replica(&self, name: &str, group: GroupId) -> bool {
+        (self.hosts.get(name))
+            .is_some_and(|host| host.may_vote && !host.storage_errors.contains_key(&group))
+    }
+
     /// Returns a recovery epoch that no fence, replica or slot file shows.
     pub fn get_next_epoch(&self) -> Result<u32, RaftError> {
         let fences = &self.client.discovery.peers.fences;
@@ -179,7 +187,14 @@ impl ClusterSurvey {
 
     /// Decides whether `group` has a quorum, and names the source of a restore.
     pub fn assess_group(&self, group: GroupId) -> GroupAssessment {
+        let storage_errors: BTreeMap<_, _> = (self.hosts.iter())
+            .filter_map(|(name, host)| {
+                Some((name.clone(), host.storage_errors.get(&group)?.clone()))
+            })
+            .collect();
+        // Unlike a node with an empty disk, such a node does not answer in a cold start.
         let mut reports: Reports = (self.hosts.iter())
+            .filter(|(name, _)| !storage_errors.contains_key(*name))
             .map(|(name, host)| (name.clone(), host.replicas.get(&group).cloned()))
             .collect();
         let best = find_best_log(&reports).map(|(name, best)| (name.clone(), best.log.clone()));
@@ -210,6 +225,7 @@ impl ClusterSurvey {
             quorum,
             voters: list_names(voters.iter().map(|(_, voter)| voter)),
             survivors,
+            storage_errors,
             last_log_index: best.as_ref().and_then(|(_, log)| log.last_log_id.index()),
             source: best.map(|(name, _)| name),
         }
@@ -243,9 +259,18 @@ impl ClusterSurvey {
             first_voter: None,
         };
         let reports = self.fence_nodes(&fence).await?;
+        // A disk that has stalled since the survey may have the most advanced log.
+        if let Some((name, _)) = (self.hosts.iter()).find(|(name, host)| {
+            host.replicas.get(&group).is_some_and(has_data) && reports[*name].is_none()
+        }) {
+            let reason = format!("node {name} no longer reports its replica");
+            return Err(RaftError::Unavailable { group, reason });
+        }
         let source = match find_best_log(&reports) {
             Some((name, _)) => self.hosts.get(name),
-            None => self.hosts.values().find(|host| host.may_vote),
+            None => {
+                (self.hosts.values()).find(|host| self.can_host_replica(&host.member.name, group))
+            }
         };
         let source = source.ok_or_else(|| RaftError::Rejected("no node may vote".to_owned()))?;
         // A node of format 1 would take a second ticket for that of another recovery.

@@ -94,7 +94,7 @@ impl Host {
         format!("the disk of {} is full", self.config.directory.display())
     }
 
-    fn describe_stall(&self) -> String {
+    pub(super) fn describe_stall(&self) -> String {
         let directory = self.config.directory.display();
         format!("a write to {directory} has not ended within {STALL_TIMEOUT:?}")
     }

@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
+use tokio::time::timeout;
+
 use super::Host;
+use crate::GroupId;
 use crate::protocol::{FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
 use crate::replica::{Replica, ReplicaIdentity};
+use crate::storage::STALL_TIMEOUT;
 
 impl Host {
     /// Whether a recovery has superseded `replica`, which then never runs again.
@@ -13,18 +18,19 @@ impl Host {
         (self.peers.fences).is_superseded(replica.group, replica.bootstrap_id)
     }
 
+    /// Answers whatever the state of the metadata disk, because a recovery needs the node's slots.
     pub(super) async fn handle_describe(&self) -> Result<HostReport, Refusal> {
-        if self.shutdown.is_cancelled() {
-            return Err(Refusal::from_transient("the node is shutting down"));
-        }
-        (self.client.list_groups()).try_for_each(|group| self.check_storage(group))?;
-        let stored_replicas = self.replicas.read().clone();
-        let mut replicas = BTreeMap::new();
-        for (group, replica) in stored_replicas {
-            match replica.get_report().await {
-                Err(Refusal::UnknownReplica) => {}
-                report => drop(replicas.insert(group, report?)),
+        let groups = self.client.list_groups();
+        let reports = groups.map(async |group| (group, self.describe_replica(group).await));
+        let (mut replicas, mut storage_errors) = (BTreeMap::new(), BTreeMap::new());
+        for (group, result) in join_all(reports).await {
+            match result {
+                Ok(report) => replicas.extend(report.map(|report| (group, report))),
+                Err(refusal) => drop(storage_errors.insert(group, refusal.to_string())),
             }
+        }
+        if self.shutdown.is_cancelled() && !self.failure.initialized() {
+            return Err(Refusal::from_transient("the node is shutting down"));
         }
         Ok(HostReport {
             member: self.member.clone(),
@@ -33,19 +39,34 @@ impl Host {
             data_recovery_epoch: self.config.data.recovery_epoch,
             fences: self.peers.fences.list_tickets(),
             replicas,
+            storage_errors,
             contacts: self.peers.list_contacts(),
         })
     }
 
+    async fn describe_replica(&self, group: GroupId) -> Result<Option<ReplicaReport>, Refusal> {
+        self.check_storage(group)?;
+        let Some(replica) = self.get_stored_replica(group) else {
+            return Ok(None);
+        };
+        match timeout(STALL_TIMEOUT, replica.get_report()).await {
+            Ok(Err(Refusal::UnknownReplica)) => self.check_storage(group).map(|()| None),
+            Ok(result) => result.map(Some),
+            Err(_) => Err(Refusal::Unavailable(self.describe_stall())),
+        }
+    }
+
     /// Stores the fence, stops the replica that it supersedes, and reports its now final log.
+    ///
+    /// A node that reports no log need not write to its metadata disk. Its `history` files have the
+    /// fence if that disk returns with a replica.
     pub(super) async fn handle_fence_group(
         &self,
         request: FenceGroup,
     ) -> Result<Option<ReplicaReport>, Refusal> {
-        self.check_storage(request.group)?;
+        let is_usable = self.check_storage(request.group).is_ok();
         let fences = &self.peers.fences;
-        let merge = fences.merge_tickets(vec![request.ticket.clone()]);
-        merge.await.map_err(Refusal::from_transient)?;
+        fences.insert_tickets(vec![request.ticket.clone()]);
         if !fences.list_tickets().contains(&request.ticket) {
             return Err(Refusal::Rejected(format!(
                 "another recovery of group {} is running",
@@ -56,9 +77,10 @@ impl Host {
         if let Some(voter) = request.first_voter {
             self.client.discovery.add_voter(request.group, voter);
         }
-        let Some(replica) = self.get_stored_replica(request.group) else {
+        let Some(replica) = self.get_stored_replica(request.group).filter(|_| is_usable) else {
             return Ok(None);
         };
+        (fences.store_tickets().await).map_err(Refusal::from_transient)?;
         if self.is_superseded(&replica) {
             replica.stop().await;
         }

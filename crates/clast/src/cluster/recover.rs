@@ -1,5 +1,6 @@
 //! `clast cluster recover`.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -116,6 +117,17 @@ impl Report for RecoveryPlan {
                 voter_count => format!("{} of {voter_count}", assessment.survivors.len()),
             };
             writeln!(output, "{}\t{voters}\t{action}", group.name)?;
+        }
+        let groups = self.groups.iter();
+        let errors = BTreeMap::from_iter(groups.flat_map(|group| &group.assessment.storage_errors));
+        if !errors.is_empty() {
+            writeln!(
+                output,
+                "\nThese nodes serve their slots, but cannot use their metadata disks:"
+            )?;
+        }
+        for (node, cause) in errors {
+            writeln!(output, "{node}\t{}", escape_controls(cause))?;
         }
         writeln!(
             output,

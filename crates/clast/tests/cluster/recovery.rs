@@ -1,6 +1,7 @@
 //! `clast cluster recover`, after most voters of a group have lost their replicas.
 
 mod bucket_names;
+mod failed_metadata_disks;
 mod histories;
 mod returning_holders;
 mod unreferenced;
