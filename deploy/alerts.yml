@@ -4,20 +4,20 @@ groups:
   - name: clast-durability # P1 and P4
     rules:
       - alert: ClastDataUnreadable
-        expr: max(clast_cluster_unreadable_volumes) > 0
+        expr: max(clast_cluster_unacknowledged_volumes) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volumes have too few usable slots to decode"
-          action: Bring the nodes that are down back with their disks. Do not wipe or remove any node. `clast integrity unreadable` lists the files.
+          action: Bring the nodes that are down back with their disks. Do not wipe or remove any node. `clast integrity unreadable` lists the files, and `clast integrity acknowledge` accepts the loss of one.
       - alert: ClastDataAtRisk
-        expr: max(clast_cluster_safety{safety="at_risk"}) == 1
+        expr: max(clast_cluster_data_at_risk) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: A volume or a quorum has a margin below 2, or a volume cannot be repaired
           action: Suspend maintenance, and follow the advice of `clast status`.
       - alert: ClastLossMarginLow
-        expr: min(clast_cluster_loss_margin) <= min(clast_cluster_tolerance) / 5
+        expr: min(clast_cluster_readable_loss_margin) <= min(clast_cluster_tolerance) / 5
         for: 1m
         labels: { severity: critical }
         annotations:

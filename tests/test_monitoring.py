@@ -20,6 +20,7 @@ from support.monitoring import (
     wait_for_series,
 )
 from support.raw_http import send_request
+from support.records import MANIFEST_COPY, collect_new_records, corrupt_records
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
 BROWSER_OPTIONS = [
@@ -197,3 +198,47 @@ def test_node_losses_reach_the_page_the_alerts_and_the_status_command(
     wait_for_status_output(small_cluster, r"The state .* unknown.* 1\. Restore the metadata quorum")
     wait_for_series(prometheus_url, metadata_alert, 1)
     small_cluster.run_dev_command("start", *(f"node-{index}" for index in range(4, 9)))
+
+
+def test_a_lost_file_hides_neither_a_risk_nor_the_next_loss(page, small_cluster, prometheus_url):
+    cluster = small_cluster
+
+    def write_and_destroy_file(key):
+        with collect_new_records(cluster) as records:
+            cluster.create_client().put_object(Bucket="archive", Key=key, Body=key.encode() * 1000)
+        corrupt_records(cluster, [item for item in records if item.kind != MANIFEST_COPY], range(9))
+        cluster.get_report("scrub")
+        wait_until(lambda: key in list_losses(), f"{key} is listed as unreadable")
+
+    def list_losses():
+        files = cluster.get_report("integrity", "unreadable")
+        return {file["key"]: file.get("is_acknowledged") for file in files}
+
+    def acknowledge_loss(*options):
+        command = [cluster.binary, "integrity", "acknowledge", "s3://archive/first", *options]
+        subprocess.run([*command, "--cluster", cluster.directory / "cluster.json"], check=True)
+
+    def get_verdict():
+        verdict = cluster.get_report("status")["verdict"]
+        return verdict["safety"], verdict["risk"], verdict["loss"]
+
+    write_and_destroy_file("first")
+    cluster.run_dev_command("kill", "node-7", "node-8")
+    wait_for_series(prometheus_url, 'ALERTS{alertname=~"ClastData(AtRisk|Unreadable)"}', 2)
+    wait_for_text(page, "#verdict.unreadable", "Some data is unreadable, and more is at risk")
+    cluster.run_dev_command("start", "node-7", "node-8")
+    wait_until(lambda: get_verdict() == ("unreadable", "safe", "unacknowledged"), "no risk is left")
+
+    acknowledge_loss()
+    assert get_verdict() == ("safe", "safe", "acknowledged")
+    assert cluster.get_report("scrub", "--wait")["undecodable_volume_count"] == 1
+    wait_for_text(page, "#verdict.safe", "The remaining data is safe")
+    wait_for_series(prometheus_url, "clast_cluster_unacknowledged_volumes == 0", 1)
+    wait_for_series(prometheus_url, 'ALERTS{alertname=~"Clast(Data|Loss|Redundancy|Repair).*"}', 0)
+    acknowledge_loss("--undo")
+    assert get_verdict()[0] == "unreadable"
+
+    acknowledge_loss()
+    write_and_destroy_file("second")
+    assert list_losses() == {"first": True, "second": False}
+    wait_for_series(prometheus_url, 'ALERTS{alertname="ClastDataUnreadable"}', 1)

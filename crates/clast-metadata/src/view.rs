@@ -13,6 +13,7 @@ use imbl::{OrdMap, OrdSet};
 
 use crate::cluster::changes::{Change, ChangePage};
 use crate::cluster::findings::NodeFindings;
+use crate::cluster::losses::AcknowledgedLoss;
 use crate::cluster::scrub::{ScrubProgress, ScrubRequest};
 use crate::cluster::security::SecurityState;
 use crate::{
@@ -36,6 +37,7 @@ pub struct ClusterView {
     findings: OrdMap<NodeId, Arc<NodeFindings>>,
     scrub_request: ScrubRequest,
     scrub_progress: OrdMap<VolumeId, ScrubProgress>,
+    acknowledged_losses: OrdMap<VolumeId, AcknowledgedLoss>,
     buckets: OrdMap<String, Bucket>,
     access_keys: OrdMap<String, AccessKey>,
     security: Arc<SecurityState>,
@@ -176,6 +178,19 @@ impl ClusterView {
         self.scrub_progress.values()
     }
 
+    /// Returns the ranges of `volume` whose loss an operator has acknowledged.
+    pub fn get_acknowledged_loss(&self, volume: VolumeId) -> AcknowledgedLoss {
+        let loss = self.acknowledged_losses.get(&volume);
+        loss.cloned().unwrap_or_default()
+    }
+
+    /// Lists the volumes that have such a range.
+    pub fn list_acknowledged_volumes(&self) -> Vec<VolumeId> {
+        (self.acknowledged_losses.iter())
+            .filter_map(|(&id, loss)| (!loss.ranges.is_empty()).then_some(id))
+            .collect()
+    }
+
     /// Looks up a bucket.
     pub fn get_bucket(&self, name: &str) -> Option<&Bucket> {
         self.buckets.get(name)
@@ -273,6 +288,7 @@ impl ClusterView {
             Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
             Change::ScrubRequest(request) => self.scrub_request = request,
             Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
+            Change::AcknowledgedLoss(id, loss) => drop(self.acknowledged_losses.insert(id, loss)),
             Change::Security(state) => self.security = Arc::new(state),
             Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),
             Change::AccessKey(key) => drop(self.access_keys.insert(key.id.clone(), key)),

@@ -33,6 +33,8 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     /// Volume entries have the fields `unreconciled` and `unreferenced`.
     pub const UNREFERENCED_MARKS: Self = Self(3);
+    /// Acknowledged losses in the `cluster` group.
+    pub const LOSS_ACKNOWLEDGEMENTS: Self = Self(4);
     /// Manifests and parts with interleaved stripes, and the setting `max_stripe_depth`.
     pub const INTERLEAVED_STRIPES: Self = Self(5);
     /// Staging volumes, and parts that refer to them.
@@ -42,7 +44,7 @@ impl FormatVersion {
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::UNREFERENCED_MARKS;
+    pub const LATEST: Self = Self::LOSS_ACKNOWLEDGEMENTS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -1,13 +1,23 @@
-//! Scrub, findings and quarantine.
+//! Scrub, findings, losses and quarantine.
 
-use clast_gateway::integrity::{QuarantineRequest, UnreadableFile};
-use s3s::{HttpResponse, S3Result};
+use clast_gateway::integrity::{AcknowledgementError, QuarantineRequest, UnreadableFileCursor};
+use s3s::{HttpResponse, S3ErrorCode, S3Result};
 
 use super::membership::parse_start_after;
 use super::request::AdminRequest;
 use super::response::encode_report;
 use super::volumes::parse_volume_id;
-use crate::s3::error::MapS3Error;
+use crate::s3::error::{MapS3Error, ToErrorCode};
+
+impl ToErrorCode for AcknowledgementError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::NoSuchKey => S3ErrorCode::NoSuchKey,
+            Self::NotLost => S3ErrorCode::InvalidRequest,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
 
 pub(super) async fn describe_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     encode_report(&request.gateway.get_scrub_report().await.map_s3_error()?)
@@ -22,7 +32,7 @@ pub(super) async fn list_findings(request: &AdminRequest<'_>) -> S3Result<HttpRe
 }
 
 pub(super) async fn list_unreadable_files(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let start_after = UnreadableFile {
+    let start_after = UnreadableFileCursor {
         name: parse_start_after(request),
         volume: request
             .find_parameter("after-volume")
@@ -30,6 +40,11 @@ pub(super) async fn list_unreadable_files(request: &AdminRequest<'_>) -> S3Resul
     };
     let page = request.gateway.list_unreadable_files(start_after).await;
     encode_report(&page.map_s3_error()?)
+}
+
+pub(super) async fn set_acknowledgement(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let result = (request.gateway).set_acknowledgement(request.parse_command()?);
+    encode_report(&result.await.map_s3_error()?)
 }
 
 pub(super) async fn set_quarantine(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

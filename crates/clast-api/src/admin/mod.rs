@@ -81,6 +81,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["settings"]) => membership::update_settings(request).await,
         ("GET", ["format"]) => format::describe_format(request).await,
         ("POST", ["format", "activate"]) => format::force_activation(request).await,
+        ("POST", ["loss-acknowledgement"]) => integrity::set_acknowledgement(request).await,
         ("GET", ["findings"]) => integrity::list_findings(request).await,
         ("POST", ["quarantine"]) => integrity::set_quarantine(request).await,
         ("GET", ["scrub"]) => integrity::describe_scrub(request).await,

@@ -60,7 +60,10 @@ function renderSummary(status) {
   setChildren("actions", ...verdict.actions.map((action) => createElement("li", {}, action)));
   setChildren("notices", ...status.notices.map(({ message }) => createElement("div", {}, message)));
   setEntries("totals", [
-    ["Loss margin", `${durability.min_loss_margin} of ${profile.tolerance}`],
+    [
+      verdict.loss === "none" ? "Loss margin" : "Margin of readable data",
+      `${durability.min_readable_loss_margin} of ${profile.tolerance}`,
+    ],
     ["Nodes up", `${formatCount(status.nodes_up)} of ${formatCount(nodes.length)}`],
     ["Volumes", formatCount(status.volume_count)],
     ["Degraded volumes", formatCount(status.degraded_volume_count)],
@@ -158,6 +161,7 @@ function renderIntegrity(status) {
     ["Volumes overdue for scrub", formatCount(status.scrub.overdue_volume_count)],
     ["Volumes with damage", formatCount(status.damaged_volume_count)],
     ["Unreadable volumes", formatCount(status.durability.unreadable_volume_count)],
+    ["Of those, acknowledged", formatCount(status.durability.acknowledged_volume_count)],
     ["Quarantined nodes", quarantinedNames.join(", ") || "none"],
   ]);
   const findings = status.recent_findings.map(({ time, kind, node, volume }) => [

@@ -6,8 +6,10 @@
 //! | `findings` | Log, count and commit findings; impose and lift quarantine |
 //! | `scrub`, `scrub_schedule` | Inspect every slot once per interval, or on request |
 //! | `unreadable` | Name the files that have a chunk in an undecodable range |
+//! | `acknowledgement` | Record the losses that an operator knows of |
 //! | `report` | The documents of the admin API |
 
+mod acknowledgement;
 mod findings;
 mod inspection;
 mod report;
@@ -19,6 +21,8 @@ use std::sync::Arc;
 
 pub use clast_metadata::FindingKind;
 
+pub(crate) use self::acknowledgement::VolumeLoss;
+pub use self::acknowledgement::{AcknowledgementError, AcknowledgementRequest};
 pub(crate) use self::findings::{FindingCounters, ObservedSlot};
 pub(crate) use self::inspection::inspect_file;
 pub(crate) use self::report::describe_retained_files;
@@ -27,13 +31,14 @@ pub use self::report::{
     ScrubReport, describe_findings, describe_scrub,
 };
 pub(crate) use self::unreadable::MAX_CONCURRENT_LOOKUP_COUNT;
-pub use self::unreadable::{UnreadableFile, UnreadableFilePage};
+pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
 use crate::context::Context;
 
-/// Starts the scrub, which stops at shutdown.
+/// Starts the scrub and the expiry of acknowledgements, which stop at shutdown.
 pub(crate) fn spawn(context: &Arc<Context>) {
     context
         .finding_counters
         .register_metrics(&mut context.metrics.lock());
+    context.spawn(acknowledgement::expire_acknowledgements(context.clone()));
     context.spawn(scrub::run_scrubber(Arc::clone(context)));
 }

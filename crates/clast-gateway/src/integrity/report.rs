@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use clast_metadata::{ClusterView, Finding, FindingKind};
-use clast_planner::repair::{find_undecodable_ranges, list_active_transfers};
+use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, NodeId, Timestamp, Volume};
 use serde::{Deserialize, Serialize};
 
+use super::VolumeLoss;
 use super::scrub_schedule::ScrubSchedule;
 use crate::context::Context;
 
@@ -34,6 +35,9 @@ pub struct ScrubReport {
     /// The number of volumes with a range that the usable slots cannot decode now.
     #[serde(default)]
     pub undecodable_volume_count: usize,
+    /// The number of those volumes whose whole loss is acknowledged.
+    #[serde(default)]
+    pub acknowledged_volume_count: usize,
     /// The number of slots that are being repaired or moved now.
     pub active_transfer_count: usize,
     /// The sum of the checkpoints of all transfers.
@@ -117,7 +121,9 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
     for volume in view.volumes() {
         let progress = view.get_scrub_progress(volume.id);
         report.pending_volume_count += usize::from(schedule.is_pending(volume.id, progress));
-        let undecodable = find_undecodable_ranges(context.profile, view.topology(), volume);
+        let loss = VolumeLoss::new(context.profile, view, volume.id);
+        report.acknowledged_volume_count += usize::from(loss.is_acknowledged());
+        let undecodable = loss.undecodable;
         report.undecodable_volume_count += usize::from(!undecodable.is_empty());
         report.unrepaired_slot_count += volume
             .slots

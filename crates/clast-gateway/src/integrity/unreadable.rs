@@ -3,13 +3,13 @@
 //! That includes keys that a failed write has left pending. No listing shows them, but they keep their
 //! ranges from being released until they are uploaded again.
 
-use clast_metadata::{FileName, MAX_PAGE_LENGTH, Manifest, MetadataError};
+use clast_metadata::{FileName, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::VolumeId;
-use clast_planner::repair::find_undecodable_ranges;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
 
+use super::acknowledgement::{VolumeLoss, find_file_losses, find_manifest};
 use crate::Gateway;
 
 /// The number of manifests that one scan holds in memory.
@@ -23,6 +23,19 @@ pub struct UnreadableFile {
     pub name: FileName,
     /// The lowest ID of a volume that cannot decode one of the file's chunks.
     pub volume: u64,
+    /// Whether an operator has acknowledged the loss of all those chunks.
+    #[serde(default)]
+    pub is_acknowledged: bool,
+}
+
+/// A position in the list of unreadable files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnreadableFileCursor {
+    /// The last examined file of `volume`.
+    #[serde(flatten)]
+    pub name: FileName,
+    /// The volume ID.
+    pub volume: u64,
 }
 
 /// A part of the list of unreadable files, which is ordered by volume and name.
@@ -31,41 +44,26 @@ pub struct UnreadableFilePage {
     /// The files. There may be none although further pages follow.
     pub files: Vec<UnreadableFile>,
     /// The position after which the next page starts, or `None` at the end of the list.
-    pub next: Option<UnreadableFile>,
+    pub next: Option<UnreadableFileCursor>,
 }
 
 impl Gateway {
     /// Examines one page of the files of the next undecodable volume after the position `start_after`.
     pub async fn list_unreadable_files(
         &self,
-        start_after: UnreadableFile,
+        start_after: UnreadableFileCursor,
     ) -> Result<UnreadableFilePage, MetadataError> {
         let context = &self.context;
         let view = &context.cluster.refresh().await?;
-        let find_ranges = |id: VolumeId| {
-            let volume = view.get_volume(id);
-            volume
-                .map(|volume| find_undecodable_ranges(context.profile, view.topology(), volume))
-                .unwrap_or_default()
-        };
+        let find_ranges = |id: VolumeId| VolumeLoss::new(context.profile, view, id).undecodable;
         let examine_file = |name: FileName| async move {
-            let mut manifest = context.metadata.get_latest_manifest(name.clone()).await?;
-            if manifest.is_none() {
-                let state = context.metadata.get_key_state(name.clone()).await?;
-                manifest = state.map(|state| state.manifest);
-            }
-            let chunks = manifest.iter().flat_map(Manifest::iter_chunks);
-            let mut addresses = Vec::from_iter(chunks.map(|chunk| chunk.address));
-            addresses.sort_unstable_by_key(|address| address.volume);
-            let group = addresses
-                .chunk_by(|left, right| left.volume == right.volume)
-                .find(|group| {
-                    let ranges = find_ranges(group[0].volume);
-                    group.iter().any(|address| ranges.contains(address.offset))
-                });
-            Ok::<_, MetadataError>(group.map(|group| UnreadableFile {
+            let losses = (find_manifest(context, &name).await?)
+                .map(|manifest| find_file_losses(context.profile, view, &manifest))
+                .unwrap_or_default();
+            Ok::<_, MetadataError>(losses.keys().next().map(|id| UnreadableFile {
                 name,
-                volume: group[0].volume.0,
+                volume: id.0,
+                is_acknowledged: losses.values().all(VolumeLoss::is_acknowledged),
             }))
         };
         for id in view.volumes().map(|volume| volume.id) {
@@ -84,8 +82,8 @@ impl Gateway {
             names.dedup();
             names.truncate(MAX_PAGE_LENGTH);
             let next = match names.get(MAX_PAGE_LENGTH - 1).cloned() {
-                Some(name) => UnreadableFile { name, volume: id.0 },
-                None => UnreadableFile {
+                Some(name) => UnreadableFileCursor { name, volume: id.0 },
+                None => UnreadableFileCursor {
                     name: FileName::default(),
                     volume: id.0 + 1,
                 },

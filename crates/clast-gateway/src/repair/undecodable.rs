@@ -40,14 +40,23 @@ impl RangeExaminer {
             for volume in view.volumes() {
                 consume_budget().await;
                 let ranges = self.find_candidate_ranges(&view, &schedule, volume);
-                if ranges.is_empty() {
-                    continue;
-                }
-                let keys = previous_keys.remove(&volume.id).unwrap_or_default();
-                match self.examine_ranges(&view, volume, ranges, keys).await {
-                    Ok(keys) => drop(referring_keys.insert(volume.id, keys)),
-                    Err(error) => {
-                        tracing::debug!(volume = %volume.id, %error, "undecodable ranges will be examined again")
+                // What lies between acknowledged losses is examined apart, so that it awaits no holder.
+                let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
+                let parts = [
+                    ranges.difference(&acknowledged),
+                    ranges.intersection(&acknowledged),
+                ];
+                for (part_index, ranges) in parts.into_iter().enumerate() {
+                    if ranges.is_empty() {
+                        continue;
+                    }
+                    let search_id = (volume.id, part_index);
+                    let keys = previous_keys.remove(&search_id).unwrap_or_default();
+                    match self.examine_ranges(&view, volume, ranges, keys).await {
+                        Ok(keys) => drop(referring_keys.insert(search_id, keys)),
+                        Err(error) => {
+                            tracing::debug!(volume = %volume.id, %error, "undecodable ranges will be examined again")
+                        }
                     }
                 }
             }

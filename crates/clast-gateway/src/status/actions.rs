@@ -63,9 +63,9 @@ fn advise_on_unreadable_data(report: &StatusReport) -> impl Iterator<Item = Stri
         format_names(former_holders.map(|node| &node.name)).map(|names| {
             format!("Restart {names} with the same disks, which may have fragments that repair could not restore.")
         }),
-        (report.scrub.undecodable_volume_count > 0).then(|| {
+        (report.durability.count_unacknowledged_volumes() > 0).then(|| {
             "Run `clast integrity unreadable` to list the affected files. Uploading the original bytes \
-             again restores a file.".into()
+             again restores a file. If one is lost for good, run `clast integrity acknowledge s3://BUCKET/KEY`.".into()
         }),
     ]
     .into_iter()

@@ -1,11 +1,12 @@
 //! How many more losses each volume is proven to survive.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use clast_codec::Profile;
 use clast_planner::{RangeSet, Slot, Topology, Volume};
 use serde::{Deserialize, Serialize};
+
+use crate::integrity::VolumeLoss;
 
 const MAX_LISTED_VOLUME_COUNT: usize = 10;
 
@@ -13,18 +14,32 @@ const MAX_LISTED_VOLUME_COUNT: usize = 10;
 ///
 /// A volume's *loss margin* is the profile's tolerance minus the most slots that are unavailable or
 /// damaged for any one chunk. Below zero the certificate no longer applies, and the rank decides.
+/// Margins and missing bytes leave out the ranges whose loss is acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DurabilityReport {
     /// The lowest loss margin.
     pub min_loss_margin: i64,
+    /// The lowest loss margin of the chunks that can be decoded.
+    #[serde(default)]
+    pub min_readable_loss_margin: i64,
     /// The number of volumes with each loss margin.
     pub volume_counts_by_margin: BTreeMap<i64, usize>,
     /// Some volumes below the full margin, lowest margin first.
     pub weakest_volumes: Vec<VolumeMargin>,
     /// The number of volumes with a chunk that the usable slots cannot decode.
     pub unreadable_volume_count: usize,
+    /// The number of those volumes whose whole loss is acknowledged.
+    #[serde(default)]
+    pub acknowledged_volume_count: usize,
     /// The bytes of slot files that are unavailable or damaged.
     pub missing_bytes: u64,
+}
+
+impl DurabilityReport {
+    /// Counts the volumes with a loss that is not acknowledged.
+    pub fn count_unacknowledged_volumes(&self) -> usize {
+        self.unreadable_volume_count - self.acknowledged_volume_count
+    }
 }
 
 /// The loss margin of one volume.
@@ -41,13 +56,14 @@ pub(super) fn assess_durability<'a>(
     profile: Profile,
     topology: &Topology,
     volumes: impl Iterator<Item = &'a Volume>,
+    find_loss: impl Fn(&Volume) -> VolumeLoss,
 ) -> DurabilityReport {
     let tolerance = profile.tolerance() as i64;
     let mut report = DurabilityReport {
         min_loss_margin: tolerance,
+        min_readable_loss_margin: tolerance,
         ..Default::default()
     };
-    let mut ranks = HashMap::new();
     for volume in volumes {
         let data_length = volume.get_referenced_length();
         if data_length == 0 {
@@ -57,34 +73,33 @@ pub(super) fn assess_durability<'a>(
             *report.volume_counts_by_margin.entry(tolerance).or_default() += 1;
             continue;
         }
+        let loss = find_loss(volume);
+        report.unreadable_volume_count += usize::from(!loss.undecodable.is_empty());
+        report.acknowledged_volume_count += usize::from(loss.is_acknowledged());
+        let expected_length = data_length.saturating_sub(loss.acknowledged.total_length());
+        if expected_length == 0 {
+            continue;
+        }
         let available = list_available_slots(topology, volume);
-        report.missing_bytes += (volume.slots.len() - available.len()) as u64 * data_length;
+        report.missing_bytes += (volume.slots.len() - available.len()) as u64 * expected_length;
         report.missing_bytes += (available.iter())
-            .map(|(_, slot)| volume.get_referenced_damage(slot).total_length())
+            .map(|(_, slot)| {
+                volume
+                    .get_referenced_damage(slot)
+                    .difference(&loss.acknowledged)
+                    .total_length()
+            })
             .sum::<u64>();
 
-        let (mut loss_margin, mut is_readable) = (tolerance, true);
-        for usable in iter_usable_sets(&available, &volume.unreferenced) {
-            let margin = compute_chunk_margin(profile, &usable);
-            loss_margin = loss_margin.min(margin);
-            if margin < 0 && is_readable {
-                let rank = ranks
-                    .entry((Arc::as_ptr(&volume.matrix), usable))
-                    .or_insert_with_key(|(_, slots)| {
-                        volume
-                            .matrix
-                            .select_rows(slots.iter().copied())
-                            .compute_rank()
-                    });
-                is_readable = *rank == profile.symbol_count();
-            }
-        }
+        let compute_margin = |ranges| compute_remaining_margin(profile, topology, volume, ranges);
+        let loss_margin = compute_margin(&loss.acknowledged);
+        report.min_readable_loss_margin =
+            (report.min_readable_loss_margin).min(compute_margin(&loss.undecodable));
         report.min_loss_margin = report.min_loss_margin.min(loss_margin);
         *report
             .volume_counts_by_margin
             .entry(loss_margin)
             .or_default() += 1;
-        report.unreadable_volume_count += usize::from(!is_readable);
         if loss_margin < tolerance {
             let id = volume.id.0;
             report
@@ -95,6 +110,20 @@ pub(super) fn assess_durability<'a>(
     report.weakest_volumes.sort_unstable();
     report.weakest_volumes.truncate(MAX_LISTED_VOLUME_COUNT);
     report
+}
+
+/// Returns the loss margin of the referenced data outside `lost_ranges`, or the tolerance if there is none.
+pub(super) fn compute_remaining_margin(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    lost_ranges: &RangeSet,
+) -> i64 {
+    if lost_ranges.total_length() >= volume.get_referenced_length() {
+        return profile.tolerance() as i64;
+    }
+    let ignored_ranges = lost_ranges.iter().chain(volume.unreferenced.iter());
+    compute_loss_margin(profile, topology, volume, &ignored_ranges.collect())
 }
 
 /// Returns the loss margin of the chunks of `volume` outside `ignored_ranges`.
@@ -142,7 +171,10 @@ fn iter_usable_sets(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use clast_codec::draw_certified_matrix;
+    use clast_planner::repair::find_undecodable_ranges;
     use clast_planner::{Generation, Node, NodeId, SiteId, SlotState, VolumeId};
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
@@ -167,7 +199,11 @@ mod tests {
         for &(slot, start) in damage_starts {
             volume.slots[slot].damaged.insert(start..start + 10);
         }
-        let report = assess_durability(Profile::SMALL, &topology, [&volume].into_iter());
+        let find_loss = |volume: &Volume| VolumeLoss {
+            undecodable: find_undecodable_ranges(Profile::SMALL, &topology, volume),
+            ..VolumeLoss::default()
+        };
+        let report = assess_durability(Profile::SMALL, &topology, [&volume].into_iter(), find_loss);
         (
             report.min_loss_margin,
             report.unreadable_volume_count,

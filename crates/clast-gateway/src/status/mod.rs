@@ -19,7 +19,7 @@ use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::list_active_transfers;
-use clast_planner::{Membership, Node, NodeId, SiteId, Topology, VolumeId};
+use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
 
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
@@ -35,11 +35,11 @@ pub use self::report::{
 pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
 };
-pub use self::verdict::{Safety, Verdict};
+pub use self::verdict::{Loss, Safety, Verdict};
 use self::volume::describe_volume;
 use crate::context::Context;
 use crate::gateway::Gateway;
-use crate::integrity::{describe_findings, describe_scrub};
+use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
 use crate::membership::describe_stuck_volumes;
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
@@ -143,10 +143,14 @@ fn describe_cluster(
         .filter(|&count| count > 0)
         .collect();
     let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
+    let find_loss = |volume: &Volume| VolumeLoss::new(context.profile, &view, volume.id);
     // The list is truncated, so the volumes that it omits are assumed to lack redundancy.
     let intact_stuck_volumes = stuck_volumes.iter().filter(|stuck| {
-        view.get_volume(VolumeId(stuck.id))
-            .is_none_or(|volume| volume.is_healthy(topology) || volume.get_referenced_length() == 0)
+        view.get_volume(VolumeId(stuck.id)).is_none_or(|volume| {
+            let lost_ranges = find_loss(volume).undecodable;
+            durability::compute_remaining_margin(context.profile, topology, volume, &lost_ranges)
+                == context.profile.tolerance() as i64
+        })
     });
     let unrepairable_volume_count = stuck_volume_count
         .saturating_sub(intact_stuck_volumes.count())
@@ -158,10 +162,14 @@ fn describe_cluster(
             .iter()
             .any(|slot| !volume.get_referenced_damage(slot).is_empty())
     });
-    let durability =
-        durability::assess_durability(context.profile, topology, view.volumes().map(AsRef::as_ref));
+    let durability = durability::assess_durability(
+        context.profile,
+        topology,
+        view.volumes().map(AsRef::as_ref),
+        find_loss,
+    );
     let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes)
-        .filter(|_| durability.unreadable_volume_count + unrepairable_volume_count == 0);
+        .filter(|_| durability.count_unacknowledged_volumes() + unrepairable_volume_count == 0);
     let mut report = StatusReport {
         verdict: Verdict::default(),
         notices: notices::list_notices(context, &view),

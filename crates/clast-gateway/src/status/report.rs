@@ -193,6 +193,9 @@ pub struct VolumeReport {
     /// The ranges outside `unreferenced` that the usable slots cannot decode.
     #[serde(default)]
     pub undecodable: Vec<Range<u64>>,
+    /// The ranges whose loss an operator has acknowledged.
+    #[serde(default)]
+    pub acknowledged: Vec<Range<u64>>,
     /// The superseded slot files that may hold fragments which the slots lack.
     #[serde(default)]
     pub retained_files: Vec<RetainedFileReport>,

@@ -15,14 +15,33 @@ pub(super) const MIN_SAFE_MARGIN: i64 = 2;
 /// The conclusion of a [`StatusReport`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
-    /// The state of the weakest volume or Raft group.
+    /// The worse of `risk` and, while a loss is not acknowledged, [`Safety::Unreadable`].
     pub safety: Safety,
-    /// A few words for `safety`.
+    /// The state of the weakest readable chunk or Raft group. It is never [`Safety::Unreadable`].
+    #[serde(default)]
+    pub risk: Safety,
+    /// Whether any chunk is unreadable.
+    #[serde(default)]
+    pub loss: Loss,
+    /// A few words for `risk` and `loss`.
     pub headline: String,
-    /// The reason for `safety`.
+    /// The reasons for `risk` and `loss`.
     pub explanation: String,
     /// What to do, most urgent first.
     pub actions: Vec<String>,
+}
+
+/// Whether the usable slots fail to decode any chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// Every chunk can be decoded.
+    #[default]
+    None,
+    /// An operator has acknowledged every chunk that cannot.
+    Acknowledged,
+    /// Some undecodable chunk is not acknowledged.
+    Unacknowledged,
 }
 
 /// The state of the weakest volume or Raft group, in ascending order of severity.
@@ -79,21 +98,63 @@ impl Verdict {
             assess_quorums(report),
             assess_replicas(report),
         ];
-        let (levels, sentences): (Vec<_>, Vec<_>) = assessments.into_iter().flatten().unzip();
-        let safety = levels.into_iter().max().unwrap_or_default();
-        let headline = match safety {
-            Safety::Safe => "The data is safe",
-            Safety::Degraded => "The data is safe, with reduced redundancy",
-            Safety::AtRisk => "The data is at risk",
-            Safety::Unreadable => "Some data is unreadable",
-            Safety::Unknown => "The state of the data is unknown",
+        let (levels, mut sentences): (Vec<_>, Vec<_>) = assessments.into_iter().flatten().unzip();
+        let risk = levels.into_iter().max().unwrap_or_default();
+        let (loss, loss_sentence) = assess_loss(report);
+        let safety = match loss {
+            Loss::Unacknowledged => risk.max(Safety::Unreadable),
+            _ => risk,
         };
+        // The sentence about unavailable metadata qualifies all others.
+        let index = usize::from(risk == Safety::Unknown);
+        sentences.splice(index..index, loss_sentence);
         Self {
             safety,
-            headline: headline.into(),
+            risk,
+            loss,
+            headline: format_headline(risk, loss),
             explanation: sentences.join(" "),
             actions: list_actions(report, safety, repair_delay),
         }
+    }
+}
+
+fn format_headline(risk: Safety, loss: Loss) -> String {
+    let subject = match loss {
+        Loss::None => "The data",
+        _ => "The remaining data",
+    };
+    match (risk, loss) {
+        (Safety::Unknown, _) => "The state of the data is unknown".into(),
+        (Safety::AtRisk, Loss::Unacknowledged) => {
+            "Some data is unreadable, and more is at risk".into()
+        }
+        (Safety::Unreadable, _) | (_, Loss::Unacknowledged) => "Some data is unreadable".into(),
+        (Safety::AtRisk, _) => format!("{subject} is at risk"),
+        (Safety::Degraded, _) => format!("{subject} is safe, with reduced redundancy"),
+        (Safety::Safe, _) => format!("{subject} is safe"),
+    }
+}
+
+fn assess_loss(report: &StatusReport) -> (Loss, Option<String>) {
+    let (durability, total) = (&report.durability, report.volume_count);
+    match (
+        durability.count_unacknowledged_volumes(),
+        durability.acknowledged_volume_count,
+    ) {
+        (0, 0) => (Loss::None, None),
+        (0, count) => (
+            Loss::Acknowledged,
+            Some(format!(
+                "A loss of data in {count} of {total} volumes is acknowledged."
+            )),
+        ),
+        (count, _) => (
+            Loss::Unacknowledged,
+            Some(format!(
+                "Too few slots are usable in {count} of {total} volumes."
+            )),
+        ),
     }
 }
 
@@ -111,27 +172,26 @@ fn assess_availability(report: &StatusReport) -> Option<Assessment> {
 }
 
 fn assess_volumes(report: &StatusReport) -> Assessment {
-    let margin = report.durability.min_loss_margin;
-    match report.durability.unreadable_volume_count {
-        count @ 1.. => (
-            Safety::Unreadable,
-            format!(
-                "Too few slots are usable in {count} of {} volumes.",
-                report.volume_count
-            ),
-        ),
-        _ if margin == report.profile.tolerance() as i64 => (
+    let margin = report.durability.min_readable_loss_margin;
+    let unit = match report.durability.unreadable_volume_count {
+        0 => "volume",
+        _ => "remaining chunk",
+    };
+    if margin == report.profile.tolerance() as i64 {
+        (
             Safety::Safe,
-            format!("Every volume survives the loss of any {margin} of its nodes."),
-        ),
-        _ if margin > 0 => (
+            format!("Every {unit} survives the loss of any {margin} of its nodes."),
+        )
+    } else if margin > 0 {
+        (
             Safety::from_reduced_margin(margin),
-            format!("The weakest volume survives the loss of any {margin} more of its nodes."),
-        ),
-        _ => (
+            format!("The weakest {unit} survives the loss of any {margin} more of its nodes."),
+        )
+    } else {
+        (
             Safety::AtRisk,
-            "Every volume is readable, but one more node loss may change that.".into(),
-        ),
+            format!("Every {unit} is readable, but one more node loss may change that."),
+        )
     }
 }
 

@@ -48,6 +48,7 @@ pub(super) fn describe_volume(
         is_unreconciled: volume.is_unreconciled(),
         owner: owner.map(|record| record.name.clone()),
         transfers: describe_transfers(topology, volume),
+        acknowledged: Vec::from_iter(view.get_acknowledged_loss(volume.id).ranges.iter()),
         undecodable: find_undecodable_ranges(profile, topology, volume)
             .iter()
             .collect(),

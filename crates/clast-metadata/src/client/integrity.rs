@@ -1,11 +1,12 @@
-//! Calls about findings, quarantine and the scrub.
+//! Calls about findings, quarantine, losses and the scrub.
 
-use clast_planner::{NodeId, VolumeId};
+use clast_planner::{NodeId, RangeSet, VolumeId};
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::findings::{LiftQuarantine, RecordFinding};
+use crate::cluster::losses::ReplaceAcknowledgedLoss;
 use crate::cluster::scrub::{RecordScrubProgress, RequestScrub};
-use crate::{Finding, ScrubProgress, ScrubRequest};
+use crate::{AcknowledgedLoss, Finding, ScrubProgress, ScrubRequest};
 
 impl<T: Transport> MetadataClient<T> {
     /// Stores `finding`, and returns the nodes that it puts in quarantine. `revision` is that of a
@@ -19,6 +20,23 @@ impl<T: Transport> MetadataClient<T> {
     /// `revision` is that of a refreshed view.
     pub async fn lift_quarantine(&self, node: NodeId, revision: u64) -> Result<()> {
         self.propose_to_cluster(LiftQuarantine { node, revision })
+            .await
+    }
+
+    /// Makes `ranges` the acknowledged ranges of `volume`, if its entry is still `current`. Logs nothing
+    /// if they equal those of `current`.
+    pub async fn replace_acknowledged_loss(
+        &self,
+        volume: VolumeId,
+        current: &AcknowledgedLoss,
+        ranges: RangeSet,
+    ) -> Result<()> {
+        if ranges == current.ranges {
+            return Ok(());
+        }
+        let revision = current.revision + 1;
+        let loss = AcknowledgedLoss { ranges, revision };
+        self.propose_to_cluster(ReplaceAcknowledgedLoss { volume, loss })
             .await
     }
 

@@ -19,10 +19,11 @@ use clast_rpc::{Identity, encoding};
 use serde::{Deserialize, Serialize};
 
 use super::findings::NodeFindings;
+use super::losses::AcknowledgedLoss;
 use super::schema::{
-    ACCESS_KEYS, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS, MATRICES, NODES,
-    REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES, Sequence, StoredVolume,
-    TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
+    ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS,
+    MATRICES, NODES, REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES,
+    Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
@@ -60,6 +61,7 @@ pub(super) enum Entity {
     Bucket(String),
     AccessKey(String),
     Security,
+    AcknowledgedLoss(VolumeId),
 }
 
 /// The current value of an [`Entity`].
@@ -83,6 +85,7 @@ pub(crate) enum Change {
     Bucket(Bucket),
     AccessKey(AccessKey),
     Security(SecurityState),
+    AcknowledgedLoss(VolumeId, AcknowledgedLoss),
 }
 
 /// Moves `entity` to the end of the log.
@@ -129,6 +132,9 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         Entity::ScrubRequest => Change::ScrubRequest(SCRUB_REQUEST.get_referenced(view, ())?),
         Entity::ScrubProgress(id) => {
             Change::ScrubProgress(id, SCRUB_PROGRESS.get_referenced(view, id)?)
+        }
+        Entity::AcknowledgedLoss(id) => {
+            Change::AcknowledgedLoss(id, ACKNOWLEDGED_LOSSES.get_referenced(view, id)?)
         }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
         Entity::Security => Change::Security(SECURITY_STATE.get_referenced(view, ())?),

@@ -5,6 +5,7 @@ pub(crate) mod changes;
 pub(crate) mod disks;
 pub(crate) mod findings;
 pub(crate) mod gateways;
+pub(crate) mod losses;
 pub(crate) mod nodes;
 mod placement;
 pub(crate) mod reconciliation;
@@ -35,6 +36,7 @@ use clast_raft::{Candidate, MachineError, ReadView};
 use disks::{ListOwnDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
+use losses::ReplaceAcknowledgedLoss;
 use nodes::{GetNode, RegisterNode, UpdateNodes};
 use reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use recovery::{
@@ -107,6 +109,7 @@ crate::request::define_machine! {
         ResumeAccessKey,
         SuspendAccess,
         UpdateSecurity,
+        ReplaceAcknowledgedLoss,
     },
     ClusterQuery {
         GetRecoveryEpoch,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::Entity;
 use super::findings::NodeFindings;
+use super::losses::AcknowledgedLoss;
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::settings::ClusterSettings;
 use super::stuck_volumes::StuckVolumes;
@@ -71,6 +72,8 @@ pub(super) const FINDINGS: Table<NodeFindings> = Table::new(40);
 pub(super) const SCRUB_REQUEST: Table<ScrubRequest> = Table::new(41);
 /// By volume.
 pub(super) const SCRUB_PROGRESS: Table<ScrubProgress> = Table::new(42);
+/// By volume. A row without ranges stays, because its revision fences late commands.
+pub(super) const ACKNOWLEDGED_LOSSES: Table<AcknowledgedLoss> = Table::new(43);
 
 /// A volume that refers to its matrix by hash.
 pub(crate) type StoredVolume = Volume<Hash>;

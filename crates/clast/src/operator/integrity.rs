@@ -2,14 +2,18 @@
 
 use std::io::{self, Write};
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use clast_client::Client;
 use clast_gateway::integrity::{
-    FindingsReport, QuarantineRequest, UnreadableFile, UnreadableFilePage,
+    AcknowledgementRequest, FindingsReport, QuarantineRequest, UnreadableFile,
+    UnreadableFileCursor, UnreadableFilePage,
 };
+use clast_metadata::FileName;
 use futures::{Stream, stream};
 
 use crate::connection::ConnectionArguments;
+use crate::files::ObjectUrl;
 use crate::output::{Report, ReportArguments};
 
 #[derive(Subcommand)]
@@ -18,6 +22,8 @@ pub enum IntegrityCommand {
     Findings(ReportArguments),
     /// List the files that have a chunk which the usable slots cannot decode
     Unreadable(ReportArguments),
+    /// Acknowledge the loss of an unreadable file, so that it no longer alerts. Nothing is deleted
+    Acknowledge(AcknowledgeArguments),
     /// Quarantine a node, so that its slots are rebuilt on other nodes
     Quarantine(NodeArguments),
     /// End a node's quarantine, and clear the evidence that counts towards another
@@ -28,6 +34,18 @@ pub enum IntegrityCommand {
 pub struct NodeArguments {
     /// Node name
     name: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Args)]
+pub struct AcknowledgeArguments {
+    /// The lost file
+    #[arg(value_name = "s3://BUCKET/KEY")]
+    url: ObjectUrl,
+    /// Remove the acknowledgement, so that the loss alerts again
+    #[arg(long)]
+    undo: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -43,6 +61,7 @@ impl IntegrityCommand {
                     .print_pages(list_unreadable_files(&client))
                     .await
             }
+            Self::Acknowledge(arguments) => arguments.set_acknowledgement().await,
             Self::Quarantine(arguments) => arguments.set_quarantine(true).await,
             Self::Lift(arguments) => arguments.set_quarantine(false).await,
         }
@@ -54,9 +73,9 @@ pub(super) fn list_unreadable_files(
     client: &Client,
 ) -> impl Stream<Item = anyhow::Result<Vec<UnreadableFile>>> {
     stream::try_unfold(
-        Some(UnreadableFile::default()),
+        Some(UnreadableFileCursor::default()),
         move |position| async move {
-            let Some(UnreadableFile { name, volume }) = position else {
+            let Some(UnreadableFileCursor { name, volume }) = position else {
                 return Ok(None);
             };
             let query = [
@@ -73,6 +92,18 @@ pub(super) fn list_unreadable_files(
 impl Report for UnreadableFile {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         self.name.write_text(output)
+    }
+}
+
+impl AcknowledgeArguments {
+    async fn set_acknowledgement(self) -> anyhow::Result<()> {
+        let client = self.connection.create_client()?;
+        let request = AcknowledgementRequest {
+            name: FileName::new(&self.url.bucket, &self.url.key),
+            is_acknowledged: !self.undo,
+        };
+        (client.post_command("loss-acknowledgement", &request).await)
+            .with_context(|| format!("cannot change the acknowledgement of {}", self.url))
     }
 }
 

@@ -41,10 +41,12 @@ impl ScrubArguments {
             report = wait_for_scrub(&client, report).await?;
         }
         self.report.output.print_report(&report)?;
+        let unacknowledged_count =
+            report.undecodable_volume_count - report.acknowledged_volume_count;
         ensure!(
-            !self.wait || report.undecodable_volume_count == 0,
+            !self.wait || unacknowledged_count == 0,
             "{} volumes have a range that cannot be decoded; `clast integrity unreadable` lists the files",
-            report.undecodable_volume_count
+            unacknowledged_count
         );
         ensure!(
             !self.wait || report.unrepaired_slot_count == 0,
@@ -78,10 +80,12 @@ async fn has_pending_work(client: &Client, report: &ScrubReport) -> anyhow::Resu
     if report.pending_volume_count + report.unrepaired_slot_count > 0 {
         return Ok(true);
     }
-    let has_unreadable_file =
-        list_unreadable_files(client).try_any(async |files| !files.is_empty());
-    Ok(report.undecodable_volume_count > 0
-        && (report.active_transfer_count > 0 || !has_unreadable_file.await?))
+    let has_unreadable_file = list_unreadable_files(client)
+        .try_any(async |files| files.iter().any(|file| !file.is_acknowledged));
+    Ok(
+        report.undecodable_volume_count > report.acknowledged_volume_count
+            && (report.active_transfer_count > 0 || !has_unreadable_file.await?),
+    )
 }
 
 impl Report for ScrubReport {

@@ -41,7 +41,11 @@ impl Report for StatusReport {
             self.volume_count, self.degraded_volume_count
         )?;
         if let count @ 1.. = self.scrub.undecodable_volume_count {
-            writeln!(output, "Undecodable ranges\tin {count} of them")?;
+            writeln!(
+                output,
+                "Undecodable ranges\tin {count} of them, acknowledged in {}",
+                self.scrub.acknowledged_volume_count
+            )?;
         }
         let repair = &self.repair;
         writeln!(

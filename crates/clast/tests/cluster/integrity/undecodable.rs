@@ -5,7 +5,7 @@ use std::fs;
 
 use clast_client::Request;
 use clast_gateway::integrity::UnreadableFile;
-use clast_gateway::status::{Safety, StatusReport, VolumeReport};
+use clast_gateway::status::{Loss, Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
 use clast_node::record::{ChunkKind, parse_records};
 use http::Method;
@@ -70,6 +70,12 @@ impl Fixture {
         files.into_iter().map(|file| file.name.key).collect()
     }
 
+    fn acknowledge_loss(&self, key: &str) {
+        let url = format!("s3://{BUCKET}/{key}");
+        self.cluster
+            .run_command(&["integrity", "acknowledge", &url]);
+    }
+
     fn assert_command_fails(&self, arguments: &[&str], expected_cause: &str) {
         let output = self.cluster.try_command(arguments);
         let message = String::from_utf8_lossy(&output.stderr);
@@ -129,7 +135,21 @@ async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the
     fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
     assert_eq!(fixture.reload_volume(&original).await.epoch, volume.epoch);
 
+    // An acknowledgement gives up no fragment, and ends when the record is decodable again.
+    fixture.acknowledge_loss("0");
+    assert_eq!(
+        fixture.reload_volume(&original).await.acknowledged,
+        volume.undecodable
+    );
     cluster.run_dev("start", &holders[..1]);
+    wait_until("the acknowledgement expires", async || {
+        fixture
+            .reload_volume(&original)
+            .await
+            .acknowledged
+            .is_empty()
+    })
+    .await;
     fixture.wait_until_safe().await;
     wait_until("the retained files are collected", async || {
         [0, 3, 4]
@@ -224,6 +244,34 @@ async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_
     .await;
     assert_eq!(fixture.find_polluted_holders().await, [""; 0]);
     fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn a_lost_volume_leaves_the_verdict_once_each_of_its_files_is_acknowledged() {
+    let (fixture, volume) = start_cluster("systematic").await;
+    let cluster = &fixture.cluster;
+    for (key, expected_cause) in [("0", "no chunk of the file"), ("absent", "does not exist")] {
+        let url = format!("s3://{BUCKET}/{key}");
+        fixture.assert_command_fails(&["integrity", "acknowledge", &url], expected_cause);
+    }
+    for slot in 0..6 {
+        fs::write(fixture.get_slot_path(&volume, slot), []).unwrap();
+    }
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    assert_eq!(fixture.list_unreadable_keys(), ["0", "1"]);
+
+    let get_status = async || cluster.get_report::<StatusReport>("status", &[]).await;
+    fixture.acknowledge_loss("0");
+    assert_eq!(get_status().await.verdict.safety, Safety::Unreadable);
+    fixture.acknowledge_loss("1");
+    wait_until("the remaining data is safe", async || {
+        get_status().await.verdict.safety == Safety::Safe
+    })
+    .await;
+    let status = get_status().await;
+    assert_eq!(status.verdict.loss, Loss::Acknowledged);
+    assert_eq!(status.durability.missing_bytes, 0);
+    assert_eq!(fixture.list_unreadable_keys(), ["0", "1"]);
 }
 
 #[tokio::test]
