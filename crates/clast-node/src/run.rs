@@ -18,11 +18,13 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::disks::{follow_disks, open_remaining_directories};
 use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
-use crate::protocol::{AddRevocations, ProbeFormats};
+use crate::protocol::{AddRevocations, ProbeFormats, ReplaceDisk};
 use crate::released::deallocate_periodically;
 use crate::shutdown::announce_shutdown;
+use crate::store::Store;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const REVOCATION_FILE_NAME: &str = "revocations.toml";
@@ -86,14 +88,22 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         return Err(NodeError::WrongRole { name });
     }
     let client = Client::new(&bundle, config.transport);
+    let raft = RaftClient::new(client.clone(), &bundle, config.seeds.clone(), None);
     // The directory locks also protect the Raft store, so they come first.
-    let node = StorageNode::open(bundle.clone(), client.clone(), &config.data_directories).await?;
-    bundle
-        .revocations()
-        .attach_file(find_revocation_file(&node))?;
+    let store = Store::new(&bundle, &config.data_directories)?;
+    let opening = async {
+        store.open_stamped_directories().await?;
+        attach_revocation_file(&bundle, &store)?;
+        open_remaining_directories(&config, &store, &raft).await?;
+        attach_revocation_file(&bundle, &store)
+    };
+    match shutdown.run_until_cancelled(opening).await {
+        Some(result) => result?,
+        None => return Ok(()),
+    }
+    let node = StorageNode::with_store(bundle.clone(), client, store);
 
     // The Raft host tells its peers this address, which would divert a running node's messages.
-    let raft = RaftClient::new(client.clone(), &bundle, config.seeds.clone(), None);
     let name = bundle.identity().name.clone();
     if let Some(address) = raft.find_running_node(&name).await {
         return Err(NodeError::AlreadyRunning { name, address });
@@ -104,6 +114,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let host = &service.host;
     AddRevocations::register_handler(&mut router, bundle.clone());
     ProbeFormats::register_handler(&mut router);
+    ReplaceDisk::register_handler(&mut router, node.clone(), host.clone());
     node.register_methods(&mut router);
     node.raft.get_or_init(|| host.get_client());
     let server = clast_rpc::serve(
@@ -131,6 +142,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         }
         () = service.stop_after_failure() => Ok(()),
         () = service.reserve_space(&node) => Ok(()),
+        never = follow_disks(&node, &service) => match never {},
         Err(error) = join_and_deallocate => Err(error.into()),
     };
     drop(server);
@@ -138,11 +150,14 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     result
 }
 
-/// Returns the file of the data directory that has one, otherwise of the first.
-fn find_revocation_file(node: &StorageNode) -> PathBuf {
-    let directories = node.store.list_directories().into_iter();
+/// Loads and uses the file of the open data directory that has one, otherwise of the first.
+fn attach_revocation_file(bundle: &Bundle, store: &Store) -> Result<(), NodeError> {
+    let directories = store.list_directories().into_iter();
     let paths = directories.map(|directory| directory.join(REVOCATION_FILE_NAME));
-    paths.min_by_key(|path| !path.exists()).unwrap_or_default()
+    if let Some(path) = paths.min_by_key(|path| !path.exists()) {
+        bundle.revocations().attach_file(path)?;
+    }
+    Ok(())
 }
 
 /// Returns the listener and the address to advertise.
@@ -185,16 +200,18 @@ async fn join_cluster(
     metadata: &MetadataClient,
     address: SocketAddr,
 ) -> Result<(), MetadataError> {
-    let usage = node.store.get_space_usage();
     let mut failure_count = 0_u64;
     let (is_open, assignment) = loop {
-        let registration = NodeRegistration {
-            address,
-            capacity_bytes: usage.capacity,
-            free_bytes: usage.free,
-        };
         let attempt = async {
             check_data_ownership(host, metadata).await?;
+            (node.store).apply_disk_records(&metadata.list_own_disks().await?);
+            node.store.publish_directories();
+            let usage = node.store.get_space_usage();
+            let registration = NodeRegistration {
+                address,
+                capacity_bytes: usage.capacity,
+                free_bytes: usage.free,
+            };
             let is_open = is_cluster_open(metadata, address).await;
             let assignment = metadata.register_node(registration).await?;
             // A group that has never been restored was only electing a leader.

@@ -48,8 +48,7 @@ pub struct StorageNode {
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
-    /// `None` during a refresh, so that a hung disk occupies one thread at most.
-    last_directory_refresh: Mutex<Option<Instant>>,
+    last_directory_refresh: Mutex<Instant>,
 }
 
 impl StorageNode {
@@ -60,8 +59,16 @@ impl StorageNode {
         client: Client,
         data_directories: &[PathBuf],
     ) -> Result<Arc<Self>, DirectoryError> {
+        let store = Store::new(&bundle, data_directories)?;
+        store.open_stamped_directories().await?;
+        store.open_empty_directories().await?;
+        store.publish_directories();
+        Ok(Self::with_store(bundle, client, store))
+    }
+
+    pub(crate) fn with_store(bundle: Bundle, client: Client, store: Store) -> Arc<Self> {
         let node = Arc::new(Self {
-            store: Store::open(&bundle, data_directories).await?,
+            store,
             bundle,
             client,
             raft: OnceLock::new(),
@@ -73,10 +80,10 @@ impl StorageNode {
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
-            last_directory_refresh: Mutex::new(Some(Instant::now())),
+            last_directory_refresh: Mutex::new(Instant::now()),
         });
         tokio::spawn(probe_disks_periodically(Arc::downgrade(&node)));
-        Ok(node)
+        node
     }
 
     /// The restart check (I7): marks slot files that fail `requirements` as lost, then serves.
@@ -222,13 +229,9 @@ impl StorageNode {
 
     fn build_report(self: &Arc<Self>) -> NodeReport {
         self.was_probed.store(true, Ordering::Relaxed);
-        let is_due = |last: &mut Instant| last.elapsed() > DIRECTORY_REFRESH_INTERVAL;
-        if self.last_directory_refresh.lock().take_if(is_due).is_some() {
-            let node = Arc::clone(self);
-            tokio::task::spawn_blocking(move || {
-                node.store.refresh_directories();
-                *node.last_directory_refresh.lock() = Some(Instant::now());
-            });
+        if self.last_directory_refresh.lock().elapsed() > DIRECTORY_REFRESH_INTERVAL {
+            *self.last_directory_refresh.lock() = Instant::now();
+            self.store.refresh_directories();
         }
         #[cfg(feature = "fault-injection")]
         crate::forgery::lose_slots(&self.store);
@@ -252,7 +255,7 @@ impl StorageNode {
     async fn open_slot(&self, request: OpenSlot) -> Result<(), SlotError> {
         self.check_history(request.history)?;
         let slot = match request.length {
-            0 => self.get_store()?.get_or_insert_slot(request.slot_file),
+            0 => self.get_store()?.get_or_insert_slot(request.slot_file)?,
             _ => self.get_slot(request.slot_file)?,
         };
         slot.open_write_epoch(request.write_epoch, request.length)
@@ -315,7 +318,7 @@ impl StorageNode {
     }
 
     async fn begin_transfer(&self, request: BeginTransfer) -> Result<(), SlotError> {
-        let slot = self.get_store()?.get_or_insert_slot(request.slot_file);
+        let slot = self.get_store()?.get_or_insert_slot(request.slot_file)?;
         let (profile, volume) = (self.get_profile(), request.slot_file.volume);
         let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
         #[cfg(feature = "fault-injection")]

@@ -5,7 +5,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::relocation::{PendingMove, move_store, report_partial_copies};
 use crate::store::disk;
+use crate::store::mount::find_mount_point;
 
 pub(super) const STORE_NAME: &str = "raft";
 pub(super) const RECORD_FILE_NAME: &str = "metadata-directory.toml";
@@ -50,6 +50,10 @@ pub enum LocationError {
         store.display()
     )]
     InsideStore { directory: PathBuf, store: PathBuf },
+    #[error(
+        "the metadata store may be in a data directory that is not in use; restore it and restart the node"
+    )]
+    AbsentDirectory,
     #[error("cannot move the metadata store from {} to {}: {error}", from.display(), to.display())]
     Move {
         from: PathBuf,
@@ -71,7 +75,7 @@ impl LocationError {
                 error.kind(),
                 AlreadyExists | InvalidInput | NotADirectory | PermissionDenied
             ),
-            Self::Timeout(_) | Self::Unmounted(_) => true,
+            Self::Timeout(_) | Self::Unmounted(_) | Self::AbsentDirectory => true,
         }
     }
 }
@@ -133,6 +137,16 @@ impl Location {
             data_directories,
             _locks: locks,
         })
+    }
+
+    /// Returns whether the node has a store, in `parent` or elsewhere.
+    pub fn has_existing_store(&self) -> bool {
+        self.source.is_some() || has_store(&self.parent)
+    }
+
+    /// Returns the index of `parent` among the data directories. Does not block.
+    pub fn find_data_directory(&self) -> Option<usize> {
+        (self.data_directories.iter()).position(|path| *path == self.parent)
     }
 
     /// Moves the store to `parent` if it is elsewhere.
@@ -249,15 +263,6 @@ fn create_metadata_directory(path: &Path, records: &[Record]) -> Result<(), Loca
         return Err(LocationError::Unmounted(record.mount_point.clone()));
     }
     disk::create_directory(path).map_err(|error| LocationError::Unusable(path.to_owned(), error))
-}
-
-/// Returns the mount point of `path`, or of its nearest ancestor that exists.
-fn find_mount_point(path: &Path) -> &Path {
-    let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
-    let is_mount_point = |path: &&Path| {
-        get_device(path).is_some() && get_device(path) != path.parent().and_then(get_device)
-    };
-    path.ancestors().find(is_mount_point).unwrap_or(path)
 }
 
 fn lock_directory(path: &Path) -> Result<File, LocationError> {

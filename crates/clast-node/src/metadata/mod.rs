@@ -7,6 +7,7 @@ mod relocation;
 mod tests;
 
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct MetadataService {
     pub host: Arc<RaftHost>,
     handle: Handle,
+    /// The data directory that has the store, if one does.
+    data_directory: Option<PathBuf>,
     /// Holds the lock of the metadata directory.
     _location: Option<Arc<Location>>,
     _runtime: BackgroundRuntime,
@@ -65,7 +68,8 @@ impl MetadataService {
             directory_error,
             advertised_address: address,
             seeds: config.seeds.clone(),
-            may_bootstrap: config.may_bootstrap,
+            // An absent disk may have the `history` file that forbids a bootstrap.
+            may_bootstrap: config.may_bootstrap && !node.store.has_absent_directory(),
             data: node.describe_data(),
             voter_count: bundle.parameters().profile.voter_count(),
             timing: Timing {
@@ -100,10 +104,17 @@ impl MetadataService {
         let service = Self {
             host: Arc::new(host),
             handle,
+            data_directory: (location.as_deref().and_then(Location::find_data_directory))
+                .and_then(|index| node.store.list_directories().into_iter().nth(index)),
             _location: location,
             _runtime: runtime,
         };
         Ok((service, router))
+    }
+
+    /// Returns whether the store is in the data directory at `path`.
+    pub fn is_stored_in(&self, path: &Path) -> bool {
+        self.data_directory.as_deref() == Some(path)
     }
 
     /// Stops the host once its store has failed, since the slots may be readable. Never returns.
@@ -142,7 +153,15 @@ async fn prepare_location(
         config.metadata_directory.clone(),
         node.store.list_directories(),
     );
-    let search = run_blocking(move || Location::choose(configured.as_deref(), directories));
+    // A new store would be a second one once the absent disk returns.
+    let needs_existing_store = configured.is_none() && node.store.has_absent_directory();
+    let search = run_blocking(move || {
+        let location = Location::choose(configured.as_deref(), directories)?;
+        if needs_existing_store && !location.has_existing_store() {
+            return Err(LocationError::AbsentDirectory);
+        }
+        Ok(location)
+    });
     let location = timeout(LOCATION_TIMEOUT, search).await;
     let location = location.map_err(|_| LocationError::Timeout(LOCATION_TIMEOUT))??;
     run_blocking(move || location.move_store().map(|()| Arc::new(location))).await

@@ -4,17 +4,20 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use clast_planner::SlotFileId;
 use clast_planner::placement::compute_reserve_bytes;
-use clast_rpc::{Activation, Bundle, FormatVersion};
+use clast_planner::{DiskIdentity, SlotFileId};
+use clast_rpc::Bundle;
+use rustix::fs::Access;
 
 use super::DirectoryError;
 use super::disk;
 use super::header::{format_file_name, parse_file_name};
+use super::mount::{find_device, find_mount_point};
 use super::queue::DiskQueue;
-use super::stamp::StampFile;
+use super::stamp::{StampFile, StampUpdate};
 
 const VOLUME_DIRECTORY_NAME: &str = "volumes";
 
@@ -25,7 +28,10 @@ pub struct DataDirectory {
     /// mistake while it has data.
     handle: File,
     stamp: StampFile,
+    identity: DiskIdentity,
     device: u64,
+    is_unmounted: AtomicBool,
+    is_refreshing: AtomicBool,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
     metadata_reserve: AtomicU64,
@@ -33,21 +39,35 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    /// Creates the directory if it is missing, locks it, and writes or checks its stamp. Blocks.
-    pub fn open(path: &Path, bundle: &Bundle) -> Result<Self, DirectoryError> {
+    /// Creates the absolute `path` if it is missing, locks it, and writes or checks its stamp. Blocks.
+    pub fn open(path: &Path, bundle: &Bundle, queue: DiskQueue) -> Result<Self, DirectoryError> {
         let to_error = DirectoryError::from_io(path);
-        let path = std::path::absolute(path).map_err(&to_error)?;
+        let path = path.to_owned();
+        queue.record_progress();
         let volume_path = path.join(VOLUME_DIRECTORY_NAME);
         disk::create_directory(&volume_path).map_err(&to_error)?;
+        let access = rustix::fs::access(&volume_path, Access::WRITE_OK);
+        access.map_err(|error| to_error(error.into()))?;
+        queue.record_progress();
         let handle = File::open(&path).map_err(&to_error)?;
         match handle.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
             Err(TryLockError::Error(error)) => return Err(to_error(error)),
         }
+        let mount_point = find_mount_point(&path).display().to_string();
+        queue.record_progress();
+        let stamp = StampFile::open(&path, bundle)?;
+        queue.record_progress();
         let directory = Self {
-            stamp: StampFile::open(&path, bundle)?,
-            queue: DiskQueue::new(&path),
+            identity: DiskIdentity {
+                id: stamp.disk_id,
+                mount_point,
+            },
+            is_unmounted: AtomicBool::new(false),
+            is_refreshing: AtomicBool::new(false),
+            stamp,
+            queue,
             path,
             volume_path,
             device: handle.metadata().map_err(&to_error)?.dev(),
@@ -62,6 +82,16 @@ impl DataDirectory {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn identity(&self) -> &DiskIdentity {
+        &self.identity
+    }
+
+    /// Returns the disk that the node had at `path` when it last used this directory.
+    pub fn find_recorded_identity(&self, path: &Path) -> Option<DiskIdentity> {
+        (self.stamp.initial_disks.iter())
+            .find_map(|(known, identity)| (Path::new(known) == path).then(|| identity.clone()))
     }
 
     /// Identifies the file system, which several directories may share.
@@ -98,7 +128,27 @@ impl DataDirectory {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.queue.is_failed()
+        // Errors after an unmount come from the file system below the mount point.
+        self.queue.is_failed() && !self.is_unmounted.load(Ordering::Relaxed)
+    }
+
+    /// Fails if the disk is known to be unmounted or to have failed.
+    pub fn check_usable(&self) -> Result<(), DirectoryError> {
+        if self.is_unmounted.load(Ordering::Relaxed) {
+            let mount_point = self.identity.mount_point.clone();
+            return Err(DirectoryError::Unmounted { mount_point });
+        }
+        if self.is_failed() {
+            let path = self.path.clone();
+            return Err(DirectoryError::Failed { path });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the path has led to another file system than the open one. Blocks.
+    pub fn detect_unmount(&self) -> bool {
+        let has_changed = find_device(&self.path).is_ok_and(|device| device != self.device);
+        self.is_unmounted.fetch_or(has_changed, Ordering::Relaxed) || has_changed
     }
 
     pub fn queue(&self) -> &DiskQueue {
@@ -119,26 +169,43 @@ impl DataDirectory {
             }
             ids.extend(entry.file_name().to_str().and_then(parse_file_name));
         }
-        if !ids.is_empty() {
-            // The previous process may have died between a rename and its sync.
-            disk::sync_directory(&self.volume_path)?;
-        }
+        // The previous process may have died between a rename and its sync. This also keeps a hung
+        // disk from being opened out of the kernel's caches.
+        disk::sync_directory(&self.volume_path)?;
         Ok(ids)
     }
 
-    /// Updates the free space, and fails the directory if it was unmounted or emptied. Blocks.
+    /// Updates the free space. Blocks.
     pub fn refresh_status(&self) {
-        let stamp = fs::metadata(self.stamp.path());
-        self.queue
-            .record_check(stamp.and_then(|_| self.measure_space()));
+        self.queue.record_check(self.measure_space());
     }
 
-    /// Closes the directory to programs that do not support `version`. Blocks.
-    pub fn store_activation(&self, version: FormatVersion, activation: &Activation) {
+    /// Queues an update of the free space and the stamp, unless the previous one has not ended.
+    pub(super) fn spawn_refresh(self: Arc<Self>, update: StampUpdate) {
+        if !self.is_refreshing.swap(true, Ordering::Acquire) {
+            self.queue.clone().spawn_control(move || {
+                self.refresh_status();
+                self.update_stamp(&update);
+                self.is_refreshing.store(false, Ordering::Release);
+            });
+        }
+    }
+
+    /// Returns whether `update` is durable. Fails the directory if it was emptied. Blocks.
+    pub(super) fn update_stamp(&self, update: &StampUpdate) -> bool {
         // An unmounted disk must not leave a stamp in its mount point.
-        let stamp = fs::metadata(self.stamp.path());
-        self.queue
-            .record_check(stamp.and_then(|_| self.stamp.store_activation(version, activation)));
+        if self.is_failed() || self.detect_unmount() {
+            return false;
+        }
+        let result = fs::metadata(self.stamp.path()).and_then(|_| {
+            self.queue.record_progress();
+            self.stamp.apply_update(update)
+        });
+        let is_stored = result.is_ok();
+        if !is_stored && !self.detect_unmount() {
+            self.queue.record_check(result);
+        }
+        is_stored
     }
 
     fn measure_space(&self) -> io::Result<()> {
@@ -169,7 +236,8 @@ mod tests {
         let path = tempfile::tempdir().unwrap();
         let authority = Authority::generate(Profile::SMALL, 1).unwrap();
         let bundle = authority.issue(Role::Node, "node", "site").unwrap();
-        let directory = DataDirectory::open(path.path(), &bundle).unwrap();
+        let directory =
+            DataDirectory::open(path.path(), &bundle, DiskQueue::new(path.path())).unwrap();
         directory.check_space(1).unwrap();
         let error = directory
             .check_space(directory.capacity_bytes())

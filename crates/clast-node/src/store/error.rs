@@ -3,11 +3,23 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::protocol::DiskState;
+
 /// Why a node cannot use its data directories.
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
-    #[error("node has no usable data directory")]
-    NoneUsable,
+    #[error("node has no data directory")]
+    NoneConfigured,
+    #[error("data directory {path} has no identity stamp")]
+    Empty { path: PathBuf },
+    #[error("the disk at {mount_point} is not mounted")]
+    Unmounted { mount_point: String },
+    #[error("the disk of {path} does not answer")]
+    Stalled { path: PathBuf },
+    #[error("the disk of {path} has failed")]
+    Failed { path: PathBuf },
+    #[error("{0}")]
+    History(String),
     #[error("data directory {path} is locked: another process is using it, or it is listed twice")]
     Locked { path: PathBuf },
     #[error("data directory {path} belongs to {owner}, but the bundle is for {expected}")]
@@ -32,15 +44,27 @@ impl DirectoryError {
         }
     }
 
-    /// Tells a broken device, which a node starts without, from a configuration mistake.
-    pub(super) fn is_device_failure(&self) -> bool {
-        use rustix::io::Errno;
-        let Self::Io { error, .. } = self else {
-            return false;
-        };
+    /// Returns whether the wrong process, bundle or program was started on the directory.
+    pub(super) fn is_fatal(&self) -> bool {
         matches!(
-            Errno::from_io_error(error),
-            Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::UCLEAN | Errno::BADMSG)
+            self,
+            Self::Locked { .. } | Self::Foreign { .. } | Self::Version { .. }
         )
+    }
+
+    /// Only an error of the device shows that the directory's slot files are lost.
+    pub(super) fn get_disk_state(&self) -> DiskState {
+        use rustix::io::Errno;
+        match self {
+            Self::Stalled { .. } => DiskState::Stalled,
+            Self::Failed { .. } => DiskState::Failed,
+            Self::Io { error, .. } => match Errno::from_io_error(error) {
+                Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::UCLEAN | Errno::BADMSG) => {
+                    DiskState::Failed
+                }
+                _ => DiskState::Missing,
+            },
+            _ => DiskState::Missing,
+        }
     }
 }

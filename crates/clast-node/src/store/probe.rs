@@ -39,26 +39,22 @@ impl Store {
         self.list_slots_in(&Vec::from_iter(unconfirmed))
     }
 
-    /// Returns the slot files of the disks that do not answer. Those of a failed disk are included,
+    /// Returns the slot files of stalled and missing disks. Those of a failed disk are included,
     /// because gateways ignore the lost slots of a node that has no usable disk.
     pub fn list_down_slots(&self) -> Vec<SlotFileId> {
         let mut directories = self.list_open_directories();
         directories.retain(|directory| !directory.is_serving());
-        self.list_slots_in(&directories)
-    }
-
-    pub fn list_directory_reports(&self) -> Vec<DirectoryReport> {
-        let directories = self.list_open_directories().into_iter();
-        directories.map(|entry| entry.build_report()).collect()
-    }
-
-    fn list_open_directories(&self) -> Vec<Arc<DataDirectory>> {
-        self.directories.clone()
+        let mut files = self.list_slots_in(&directories);
+        files.extend(self.slots.read().iter_absent_files(false));
+        if !self.has_usable_directory() {
+            files.extend(self.slots.read().iter_absent_files(true));
+        }
+        files
     }
 
     fn list_slots_in(&self, directories: &[Arc<DataDirectory>]) -> Vec<SlotFileId> {
         let slots = self.slots.read();
-        let selected = (slots.values())
+        let selected = (slots.files.values())
             .filter(|slot| (directories.iter()).any(|entry| entry.queue() == slot.queue()));
         selected.map(|slot| slot.id()).collect()
     }
@@ -66,7 +62,7 @@ impl Store {
     /// Reads a random block, because a drive would serve a fixed one from its own cache.
     fn start_probe(&self, directory: &DataDirectory) -> impl Future<Output = ()> + use<> {
         let (slots, queue, rng) = (self.slots.read(), directory.queue(), &mut rand::rng());
-        let candidates = (slots.values())
+        let candidates = (slots.files.values())
             .filter(|slot| slot.queue() == queue && !slot.is_lost() && slot.length() > 0);
         let mut targets = Vec::new();
         for slot in candidates.choose_multiple(rng, MAX_ATTEMPT_COUNT) {

@@ -147,6 +147,10 @@ impl SlotFile {
         }
     }
 
+    pub(super) fn directory(&self) -> &Arc<DataDirectory> {
+        &self.directory
+    }
+
     pub(super) fn queue(&self) -> &DiskQueue {
         self.directory.queue()
     }
@@ -222,6 +226,9 @@ impl SlotFile {
         writer: &mut Writer,
         write_epoch: WriteEpoch,
     ) -> Result<(), SlotError> {
+        if self.directory.detect_unmount() {
+            return Err(SlotError::DiskStalled);
+        }
         let mut header = self.build_header(write_epoch).to_vec();
         header.resize(HEADER_LENGTH as usize, 0);
         self.queue().charge_operation(2 * SYNC_COST);
@@ -290,6 +297,7 @@ impl SlotFile {
                 return SlotError::DiskFull;
             }
             FaultKind::Transient => {}
+            FaultKind::Failure if self.directory.detect_unmount() => return SlotError::DiskStalled,
             FaultKind::Failure => {
                 self.mark_lost(&error);
                 self.queue().record_error();

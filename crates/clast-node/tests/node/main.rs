@@ -3,6 +3,7 @@
 mod appends;
 mod audits;
 mod chains;
+mod directories;
 mod queues;
 mod records;
 mod restarts;

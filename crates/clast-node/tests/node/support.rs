@@ -157,9 +157,13 @@ impl TestNetwork {
     }
 
     pub async fn serve_router(&self, name: &str, router: Router) -> (Peer, DropGuard) {
+        Self::serve_with_bundle(self.issue_bundle(name), router).await
+    }
+
+    async fn serve_with_bundle(bundle: Bundle, router: Router) -> (Peer, DropGuard) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let peer = Peer::new(name, listener.local_addr().unwrap());
-        let (bundle, shutdown) = (self.issue_bundle(name), CancellationToken::new());
+        let peer = Peer::new(&*bundle.identity().name, listener.local_addr().unwrap());
+        let shutdown = CancellationToken::new();
         let config = TransportConfig::default();
         tokio::spawn(clast_rpc::serve(
             listener,
@@ -182,7 +186,7 @@ impl TestNetwork {
             StorageNode::open(bundle.clone(), create_client(&bundle), directories).await?;
         let mut router = Router::new();
         storage.register_methods(&mut router);
-        let (peer, server) = self.serve_router(name, router).await;
+        let (peer, server) = Self::serve_with_bundle(bundle, router).await;
         Ok(TestNode {
             peer,
             storage,

@@ -13,6 +13,12 @@ use crate::directory::CandidateTable;
 use crate::protocol::Operation;
 
 impl RaftClient {
+    /// Returns whether the `cluster` group has a leader, without waiting for an election.
+    pub async fn has_cluster_leader(&self) -> bool {
+        let search = self.discovery.find_leader(GroupId::Cluster, Duration::ZERO);
+        search.await.is_some()
+    }
+
     /// Returns the registered address of the node `name` if a process with its certificate answers
     /// there. Does not wait for an election, which may need the caller.
     pub async fn find_running_node(&self, name: &str) -> Option<SocketAddr> {

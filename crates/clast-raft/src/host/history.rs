@@ -5,7 +5,7 @@
 //! keeps the node out of any other cluster, and lets a recovery choose an epoch that is unused.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ struct HistoryRecord {
 #[derive(Default)]
 pub(super) struct StoredHistory {
     origin: Mutex<Option<u64>>,
+    /// The data directories that were opened after the start.
+    added_directories: Mutex<HashSet<PathBuf>>,
     /// The files that are being written.
     pending_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// The record that this process last wrote to every file.
@@ -60,11 +62,34 @@ impl RaftHost {
         *self.0.history.origin.lock() = self.0.client.discovery.get_origin();
         self.0.store_history().await;
     }
+
+    /// Gives a `history` file to a data `directory` that was opened after
+    /// [`Self::record_membership`], unless it has that of another cluster.
+    pub async fn add_data_directory(&self, directory: &Path) -> Result<(), HostError> {
+        let (host, path) = (&self.0, directory.join(HISTORY_FILE));
+        let file_path = path.clone();
+        let task = (host.runtime).spawn_blocking(move || read_file::<HistoryRecord>(&file_path));
+        // As at start-up, an unreadable file is replaced.
+        if let Ok(Ok(Some(record))) = task.await {
+            let origins = host.history.get_origin().zip(record.origin);
+            if origins.is_some_and(|(origin, earlier)| !continues_origin(origin, earlier)) {
+                return Err(HostError::ForeignHistory(path));
+            }
+            host.peers.fences.receive_tickets(record.fences).await;
+        }
+        if !(host.config.data.directories.iter()).any(|initial| initial == directory) {
+            (host.history.added_directories.lock()).insert(directory.to_owned());
+        }
+        *host.history.written_record.lock().await = None;
+        host.store_history().await;
+        Ok(())
+    }
 }
 
 impl Host {
     fn list_history_paths(&self) -> Vec<PathBuf> {
-        let directories = self.config.data.directories.iter();
+        let added = self.history.added_directories.lock();
+        let directories = self.config.data.directories.iter().chain(&*added);
         directories.map(|path| path.join(HISTORY_FILE)).collect()
     }
 

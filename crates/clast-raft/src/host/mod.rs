@@ -50,6 +50,9 @@ pub enum HostError {
     /// Two data directories were written by different clusters.
     #[error("{} and {} name different clusters; remove one of their directories", .0.display(), .1.display())]
     MixedHistories(PathBuf, PathBuf),
+    /// A data directory was written by another cluster than the one that the node has joined.
+    #[error("{} names another cluster than the one that this node has joined", .0.display())]
+    ForeignHistory(PathBuf),
     /// The directory was created with another node's or cluster's bundle.
     #[error("{} belongs to node {name} of cluster {cluster_id}", directory.display())]
     ForeignDirectory {

@@ -19,7 +19,7 @@ const DESCRIPTOR_LIMIT: usize = 4;
 async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
     let authority = Authority::generate(Profile::SMALL, 1).unwrap();
     let bundle = authority.issue(Role::Node, "node", "site").unwrap();
-    let directory = Arc::new(DataDirectory::open(path, &bundle).unwrap());
+    let directory = Arc::new(DataDirectory::open(path, &bundle, DiskQueue::new(path)).unwrap());
     let context = Arc::new(SlotContext::new(*bundle.parameters(), DESCRIPTOR_LIMIT));
     let mut slots = Vec::new();
     for volume in (0..count).map(VolumeId) {

@@ -1,0 +1,236 @@
+//! The table of slot files, including those that the node should have and does not find.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use clast_planner::{SlotFileId, WriteEpoch};
+use foldhash::HashMap;
+
+use super::directory::DataDirectory;
+use super::{SlotFile, Store};
+use crate::protocol::{SlotError, SlotSummary};
+
+/// What the volume table requires of a slot file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotRequirement {
+    pub slot_file: SlotFileId,
+    /// The end of the last committed record that is not released, or the committed length if all are.
+    pub length: u64,
+    /// The write epoch of that record.
+    pub write_epoch: WriteEpoch,
+    /// The length at which the volume is reopened. Everything beyond `length` is released.
+    pub committed_length: u64,
+}
+
+/// A file that is in no open directory.
+struct AbsentSlot {
+    /// What the file must contain when its disk returns.
+    requirement: SlotRequirement,
+    /// False while the file may be on a missing or hung disk, and is only down.
+    is_lost: bool,
+}
+
+/// No ID is in both maps.
+#[derive(Default)]
+pub(super) struct SlotTable {
+    pub files: HashMap<SlotFileId, Arc<SlotFile>>,
+    absent: HashMap<SlotFileId, AbsentSlot>,
+}
+
+impl SlotTable {
+    /// Moves the files of `directory` to the absent ones, and returns them.
+    pub fn remove_files(&mut self, directory: &Arc<DataDirectory>) -> Vec<Arc<SlotFile>> {
+        let removed = (self.files).extract_if(|_, slot| Arc::ptr_eq(slot.directory(), directory));
+        let removed = Vec::from_iter(removed.map(|(_, slot)| slot));
+        self.absent.extend(removed.iter().map(|slot| {
+            let absent = AbsentSlot {
+                requirement: SlotRequirement {
+                    slot_file: slot.id(),
+                    length: slot.length(),
+                    write_epoch: slot.get_write_epoch(),
+                    committed_length: slot.length(),
+                },
+                is_lost: slot.is_lost(),
+            };
+            (slot.id(), absent)
+        }));
+        removed
+    }
+
+    /// Marks every absent file as lost, because no disk is left that could have it.
+    pub fn mark_absent_files_lost(&mut self) {
+        for (id, slot) in self.absent.iter_mut().filter(|(_, slot)| !slot.is_lost) {
+            slot.is_lost = true;
+            tracing::warn!(slot_file = ?id, reason = "no data directory has it", "slot file is lost");
+        }
+    }
+
+    pub fn iter_absent_files(&self, is_lost: bool) -> impl Iterator<Item = SlotFileId> {
+        (self.absent.iter()).filter_map(move |(&id, slot)| (slot.is_lost == is_lost).then_some(id))
+    }
+
+    fn check_presence(&self, id: SlotFileId) -> Result<(), SlotError> {
+        match self.absent.get(&id) {
+            None => Ok(()),
+            Some(slot) if slot.is_lost => Err(SlotError::NotFound),
+            Some(_) => Err(SlotError::DiskStalled),
+        }
+    }
+}
+
+impl Store {
+    /// The restart check (I7): marks each file that is short or from an older write epoch as lost.
+    /// A missing file is down while a directory is absent, and otherwise lost.
+    pub async fn check_slots(&self, requirements: &[SlotRequirement]) {
+        for &requirement in requirements.iter().filter(|required| required.length > 0) {
+            let (id, is_lost) = (requirement.slot_file, false);
+            let slot = {
+                let table = &mut *self.slots.write();
+                if !table.files.contains_key(&id) {
+                    let absent = AbsentSlot {
+                        requirement,
+                        is_lost,
+                    };
+                    table.absent.entry(id).or_insert(absent).requirement = requirement;
+                }
+                table.files.get(&id).cloned()
+            };
+            if let Some(slot) = slot {
+                check_slot(&slot, requirement).await;
+            }
+        }
+        self.resolve_absent_files();
+    }
+
+    pub(super) fn resolve_absent_files(&self) {
+        let mut table = self.slots.write();
+        if !self.has_absent_directory() {
+            table.mark_absent_files_lost();
+        }
+    }
+
+    /// Adds a file that was found at start-up. Of two copies, the more advanced one wins.
+    pub(super) fn add_initial_file(&self, slot: Arc<SlotFile>) {
+        let get_progress = |slot: &SlotFile| (slot.get_write_epoch(), slot.length());
+        let files = &mut self.slots.write().files;
+        let other = files.get(&slot.id());
+        if other.is_none_or(|other| get_progress(other) < get_progress(&slot)) {
+            files.insert(slot.id(), slot);
+        }
+    }
+
+    /// Adds a file of a disk that has returned, after the restart check that it missed (I7). A copy
+    /// that is already served stays in use.
+    pub(super) async fn add_returned_file(&self, slot: Arc<SlotFile>) {
+        let get_absent = |table: &SlotTable| {
+            (table.absent.get(&slot.id())).map(|absent| (absent.requirement, absent.is_lost))
+        };
+        loop {
+            let absent = get_absent(&self.slots.read());
+            match absent {
+                Some((_, true)) => slot.mark_lost(&"it was lost before its disk returned"),
+                Some((requirement, false)) => check_slot(&slot, requirement).await,
+                None => {}
+            }
+            // A concurrent restart check may have changed the requirement.
+            let mut table = self.slots.write();
+            if get_absent(&table) == absent {
+                table.absent.remove(&slot.id());
+                table.files.entry(slot.id()).or_insert(slot);
+                return;
+            }
+        }
+    }
+
+    /// Returns a slot file that is not lost.
+    pub fn get_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+        let table = self.slots.read();
+        table.check_presence(id)?;
+        let slot = table.files.get(&id).filter(|slot| !slot.is_lost());
+        slot.cloned().ok_or(SlotError::NotFound)
+    }
+
+    /// Returns the entry for `id`. A new entry has a directory but no file yet.
+    pub fn get_or_insert_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+        let mut table = self.slots.write();
+        table.check_presence(id)?;
+        Ok(Arc::clone(match table.files.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let directory = self.choose_directory().ok_or(SlotError::DiskStalled)?;
+                let context = Arc::clone(&self.context);
+                entry.insert(Arc::new(SlotFile::new(id, directory, context)))
+            }
+        }))
+    }
+
+    /// Deletes a slot file, if it exists. An absent one is listed again if its disk returns.
+    pub async fn delete_slot(&self, id: SlotFileId) -> Result<(), SlotError> {
+        self.slots.write().absent.remove(&id);
+        let Some(slot) = self.slots.read().files.get(&id).cloned() else {
+            return Ok(());
+        };
+        let deleted = Arc::clone(&slot);
+        slot.queue()
+            .run_control(move || deleted.delete_file())
+            .await??;
+        let files = &mut self.slots.write().files;
+        if (files.get(&id)).is_some_and(|entry| Arc::ptr_eq(entry, &slot)) {
+            files.remove(&id);
+        }
+        Ok(())
+    }
+
+    pub fn list_slots(&self) -> Vec<SlotSummary> {
+        let table = self.slots.read();
+        let present = table.files.values().map(|slot| SlotSummary {
+            slot_file: slot.id(),
+            length: slot.length(),
+            lost: slot.is_lost(),
+        });
+        let absent = table.absent.iter().map(|(&slot_file, slot)| SlotSummary {
+            slot_file,
+            length: if slot.is_lost {
+                0
+            } else {
+                slot.requirement.length
+            },
+            lost: slot.is_lost,
+        });
+        present.chain(absent).collect()
+    }
+
+    pub fn list_lost_slots(&self) -> Vec<SlotFileId> {
+        let table = self.slots.read();
+        let lost_slots = table.files.values().filter(|slot| slot.is_lost());
+        let ids = lost_slots.map(|slot| slot.id());
+        ids.chain(table.iter_absent_files(true)).collect()
+    }
+
+    /// Returns the latest recovery epoch that a slot file shows, lost ones included.
+    pub fn find_latest_recovery_epoch(&self) -> Option<u32> {
+        let get_epoch = |slot: &Arc<SlotFile>| slot.id().get_recovery_epoch(slot.get_write_epoch());
+        self.slots.read().files.values().map(get_epoch).max()
+    }
+}
+
+/// A file that is longer than `required` is left alone, because no address refers to its tail.
+async fn check_slot(slot: &Arc<SlotFile>, required: SlotRequirement) {
+    let (length, write_epoch) = (slot.length(), slot.get_write_epoch());
+    if length < required.length || write_epoch < required.write_epoch {
+        slot.mark_lost(&format_args!(
+            "found {length} bytes and write epoch {write_epoch}, expected {} and {}",
+            required.length, required.write_epoch
+        ));
+    } else if length < required.committed_length {
+        let length = required.committed_length;
+        match slot
+            .run_operation(None, move |slot| slot.restore_released_tail(length))
+            .await
+        {
+            // Every record is there, so a stall must not lose the slot.
+            Ok(()) | Err(SlotError::DiskStalled) => {}
+            Err(error) => slot.mark_lost(&error),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+use std::fs::{self, File};
+
+use clast_node::protocol::{DiskState, Probe};
+use clast_rpc::{Activation, FormatVersion};
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::support::{TestNetwork, TestVolume, create_slot_id};
+
+#[tokio::test]
+async fn a_hung_disk_does_not_block_a_format_activation() {
+    let network = TestNetwork::new();
+    let directories = ["hung", "healthy"].map(|name| network.get_directory(name));
+    let node = network.open_node("node", &directories).await.unwrap();
+    // The write of the stamp blocks until this pipe has a reader.
+    let pipe_path = directories[0].join("identity.tmp");
+    mkfifoat(CWD, &pipe_path, Mode::RWXU).unwrap();
+
+    let keys = network.gateway.gateway_keys().unwrap();
+    let activation = Activation::sign(keys, FormatVersion::V2);
+    let format = network.gateway.active_format();
+    format.apply_activation(activation).unwrap();
+    node.call(Probe).await.unwrap();
+    let stamp = fs::read_to_string(directories[1].join("identity.toml")).unwrap();
+    assert!(stamp.contains("format_version = 2"), "{stamp}");
+    File::open(pipe_path).unwrap();
+}
+
+#[tokio::test]
+async fn unusable_directories_are_missing_and_the_others_serve() {
+    let network = TestNetwork::new();
+    let directories = ["healthy", "file/data", "damaged"].map(|name| network.get_directory(name));
+    fs::write(network.get_directory("file"), "").unwrap();
+    fs::create_dir(&directories[2]).unwrap();
+    fs::write(directories[2].join("identity.toml"), "\0").unwrap();
+    let node = network.open_node("node", &directories).await.unwrap();
+    node.storage.check_slots(Vec::new()).await;
+
+    let report = node.call(Probe).await.unwrap();
+    let states = Vec::from_iter(report.directories.iter().map(|entry| entry.disk.state));
+    assert!(report.ready);
+    assert_eq!(
+        states,
+        [DiskState::Healthy, DiskState::Missing, DiskState::Missing]
+    );
+    for slot in (0..8).map(|generation| create_slot_id(0, generation)) {
+        node.fill_slot(slot, &TestVolume::new(&[1000])).await;
+        assert!(node.get_slot_path(slot).exists());
+    }
+}
