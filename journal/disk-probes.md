@@ -37,3 +37,7 @@ passes, which is right for the loss margin; its first append fails it.
 The disk queues introduced `SlotError::Unreadable`, and reads took that unknown error for an unavailable slot. They report it as damage again. A hedged
 read that ends before a slow sector fails still reports nothing. Letting nodes report such ranges was rejected: repair needs record boundaries,
 and an untrusted node must not choose them.
+
+Reports were committed one at a time. For three truncated slots of a 4 MiB file, on 8 cores at a load average near 150, marking their 42 records took
+about 50 s, in which repair chose a damaged helper 11 times. Waiting reports are now joined and committed together.
+In one run each at about that load, the whole repair took 16 s instead of 61 s, with 3 failed spans.

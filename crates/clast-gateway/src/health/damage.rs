@@ -4,22 +4,46 @@ use std::sync::Arc;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
+use futures::future::join_all;
 use tokio::sync::mpsc;
 
 use crate::audit::AUDIT_TIMEOUT;
 use crate::context::{Context, DamageReport};
 use crate::integrity::ObservedSlot;
 
-/// Commits the reports of reads.
+const MAX_BATCH_SIZE: usize = 128;
+
+/// Commits the reports of reads. One read can report many records, and a repair that knows only
+/// some of them chooses damaged helpers, so the waiting reports are committed together.
 pub(super) async fn commit_reports(
     context: Arc<Context>,
-    mut reports: mpsc::Receiver<DamageReport>,
+    mut receiver: mpsc::Receiver<DamageReport>,
 ) {
-    while let Some(report) = reports.recv().await {
-        if let Err(error) = commit_report(&context, &report).await {
-            tracing::warn!(?report, %error, "cannot commit a damage report");
+    let mut reports = Vec::new();
+    while receiver.recv_many(&mut reports, MAX_BATCH_SIZE).await > 0 {
+        merge_reports(&mut reports);
+        let commits = reports.iter().map(|report| commit_report(&context, report));
+        for (result, report) in join_all(commits).await.into_iter().zip(reports.drain(..)) {
+            if let Err(error) = result {
+                tracing::warn!(?report, %error, "cannot commit a damage report");
+            }
         }
     }
+}
+
+/// Removes duplicates and joins adjacent read errors. Each invalid record is classified alone.
+fn merge_reports(reports: &mut Vec<DamageReport>) {
+    reports.sort_by_key(|report| (report.file.generation, report.range.start));
+    reports.dedup_by(|next, previous| {
+        let can_join = next.file == previous.file
+            && next.is_read_error
+            && previous.is_read_error
+            && next.range.start <= previous.range.end;
+        if can_join {
+            previous.range.end = previous.range.end.max(next.range.end);
+        }
+        can_join || next == previous
+    });
 }
 
 async fn commit_report(context: &Arc<Context>, report: &DamageReport) -> Result<(), MetadataError> {
@@ -114,6 +138,30 @@ mod tests {
     use clast_planner::{Generation, SlotIndex, VolumeId};
 
     use super::*;
+
+    #[test]
+    fn only_adjacent_read_errors_of_one_file_are_joined() {
+        let build_report = |(generation, range, is_read_error)| DamageReport {
+            file: SlotFileId {
+                generation: Generation(generation),
+                ..Default::default()
+            },
+            range,
+            is_read_error,
+        };
+        let separate = [
+            (1, 3..4, true),
+            (2, 4..5, true),
+            (2, 5..6, false),
+            (2, 6..7, false),
+        ];
+        let separate = separate.map(build_report);
+        let adjacent = [(1, 1..2, true), (1, 0..1, true)].map(build_report);
+        let mut reports = [&separate[..], &adjacent, &separate].concat();
+        merge_reports(&mut reports);
+        assert_eq!(reports[0], build_report((1, 0..2, true)));
+        assert_eq!(reports[1..], separate);
+    }
 
     #[test]
     fn node_may_only_report_its_own_current_file() {
