@@ -77,12 +77,23 @@ impl Testbed {
     /// Frees the marked ranges, as an operator does once every node has returned.
     async fn release_unreferenced_ranges(&self) -> anyhow::Result<()> {
         let volumes: Vec<Volume> = self.fetch_report("volumes").await?;
-        if volumes.iter().any(|volume| !volume.unreferenced.is_empty()) {
-            let arguments = ["volume", "release-unreferenced", "--all"];
-            let output = self.run_command(&arguments, RECOVERY_TIMEOUT).await?;
-            let message = String::from_utf8_lossy(&output.stderr);
-            ensure!(output.status.success(), "the release failed: {message}");
+        if volumes.iter().all(|volume| volume.unreferenced.is_empty()) {
+            return Ok(());
         }
+        let run_command = async |arguments: &[&str]| {
+            let output = self.run_command(arguments, RECOVERY_TIMEOUT).await?;
+            let message = String::from_utf8_lossy(&output.stderr);
+            ensure!(output.status.success(), "{arguments:?} failed: {message}");
+            Ok(())
+        };
+        // A volume whose slot files were never created stays unreconciled, which blocks the release.
+        for volume in &volumes {
+            if volume.is_unreconciled && volume.committed_length == 0 {
+                let id = volume.id.to_string();
+                run_command(&["volume", "finalize", &id, "--accept-data-loss"]).await?;
+            }
+        }
+        run_command(&["volume", "release-unreferenced", "--all"]).await?;
         Ok(())
     }
 

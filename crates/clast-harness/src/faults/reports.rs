@@ -91,6 +91,7 @@ pub(super) struct Volume {
     pub released: Vec<Range<u64>>,
     #[serde(default)]
     pub unreferenced: Vec<Range<u64>>,
+    pub is_unreconciled: bool,
     pub owner: Option<String>,
     pub slots: Vec<Slot>,
 }

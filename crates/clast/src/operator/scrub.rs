@@ -75,7 +75,7 @@ async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Res
     Ok(report)
 }
 
-/// An undecodable range to which no file refers is about to be released. Any other stays.
+/// An undecodable range to which no file refers is about to be marked. Any other stays.
 async fn has_pending_work(client: &Client, report: &ScrubReport) -> anyhow::Result<bool> {
     if report.pending_volume_count + report.unrepaired_slot_count > 0 {
         return Ok(true);

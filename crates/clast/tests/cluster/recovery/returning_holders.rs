@@ -114,7 +114,7 @@ async fn released_range_is_confirmed_by_holders_that_return_after_their_replacem
 }
 
 #[tokio::test]
-async fn release_is_repeated_although_the_absent_holders_return_empty() {
+async fn released_range_is_marked_although_the_absent_holders_return_empty() {
     let (cluster, absent) = recover_without_holders_of_released_range().await;
     rename_directories(&cluster, &absent, "volumes", "destroyed");
     cluster.run_dev("start", &absent);
