@@ -11,7 +11,7 @@ use std::time::Duration;
 use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
 };
-use clast_planner::SlotFileId;
+use clast_planner::{SlotFileId, WriteEpoch};
 use clast_raft::{HostError, RaftClient, RaftHost};
 use clast_rpc::{Bundle, Client, CredentialError, Role, TransportConfig};
 use tokio::net::TcpListener;
@@ -285,11 +285,20 @@ async fn check_deferred_files(
 
 /// Returns `None` for a slot that need not have a file.
 fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
-    // The entry of an unreconciled volume may cover records that were never committed.
     let is_unreconciled = (slot.write_epochs.last())
         .is_some_and(|&(epoch, start)| epoch.is_reserved() && start == slot.committed_length);
-    if slot.state == ExpectedSlotState::Staged || is_unreconciled {
+    if slot.state == ExpectedSlotState::Staged {
         return None;
+    }
+    // The entry of an unreconciled volume may cover records that were never committed, and a short
+    // file may have the only copy of others. So it must only exist, and the reconciler audits it.
+    if is_unreconciled {
+        return (slot.committed_length > 0).then_some(SlotRequirement {
+            slot_file: slot.file,
+            length: 1,
+            write_epoch: WriteEpoch::UNFINISHED,
+            committed_length: 1,
+        });
     }
     // A volume that is released in full still needs its files, or it could never be reopened.
     let length = slot
@@ -312,8 +321,6 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
 
 #[cfg(test)]
 mod tests {
-    use clast_planner::WriteEpoch;
-
     use super::*;
 
     fn get_required_length(committed_length: u64, released: Vec<(u64, u64)>) -> Option<u64> {

@@ -32,6 +32,10 @@ impl Generation {
 }
 
 impl WriteEpoch {
+    /// In the header of a file that a transfer has not filled yet, whose length therefore says
+    /// nothing about its volume. It precedes every write epoch that is issued.
+    pub const UNFINISHED: Self = Self(0);
+
     /// Returns the recovery epoch in which the write epoch was issued.
     pub fn get_recovery_epoch(self) -> u32 {
         self.0 / WRITE_EPOCHS_PER_EPOCH

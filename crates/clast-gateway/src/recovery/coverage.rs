@@ -23,6 +23,9 @@ pub(super) struct SlotCoverage {
     /// Below this offset, no unreachable file of the slot has any other record.
     /// `None` if no file bears witness to the volume's length.
     pub witnessed_length: Option<u64>,
+    /// Whether such a file is known to have been the slot. Any other may be an unfinished transfer of
+    /// format 2 or older, whose header does not say so.
+    pub has_confirmed_witness: bool,
 }
 
 /// The offsets of a volume, by what can be done with them.
@@ -35,6 +38,8 @@ pub(super) struct Coverage {
     pub explained: RangeSet,
     /// Undecodable, even if every unreachable file returns.
     pub irrecoverable: RangeSet,
+    /// May become decodable, and no file that is known to have been a slot lacks it.
+    pub unrefuted: RangeSet,
     /// The end of the last undecodable record that most files have.
     pub probable_length: u64,
     /// The end of the last record that may have been committed and may become decodable.
@@ -103,6 +108,13 @@ impl Coverage {
         }
         if is_unexplained || (present_count > 0 && can_decode(&|slot| !is_missing(slot))) {
             self.possible_length = end;
+            // An unconfirmed witness counts only against a record that no file has.
+            let refutes = |slot: &SlotCoverage| {
+                is_missing(slot) && (slot.has_confirmed_witness || present_count == 0)
+            };
+            if !slots.iter().any(refutes) {
+                self.unrefuted.insert(range.clone());
+            }
         }
         let has_hole = |slot: &SlotCoverage| is_missing(slot) && slot.witnessed_length >= Some(end);
         if slots.iter().filter(|slot| has_hole(slot)).count() > profile.tolerance() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use clast_metadata::{
     ChunkRef, Exclusion, KeyVersion, Manifest, ManifestInsert, MetadataError, OPEN_SHARD_EPOCH,
-    RestoreOutcome, StoredCopy,
+    Rejection, RestoreOutcome, StoredCopy,
 };
 use clast_node::record::ChunkIdentity;
 use clast_raft::GroupId;
@@ -33,7 +33,12 @@ impl Rebuild<'_> {
         let chunk = ChunkRef { address, hash };
         let segment = self.reader.read_chunk(&chunk).await;
         match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
-            Ok(Ok(Some(copy))) => return self.restore_key(copy, chunk).await,
+            Ok(Ok(Some(copy))) => match self.restore_key(copy, chunk).await {
+                Err(error) if self.needs_gateway(&error) => {
+                    (self.report.lock().unreconciled_volumes).insert(address.volume);
+                }
+                result => return result,
+            },
             Ok(Ok(None)) => {}
             Ok(Err(_)) | Err(_) => {
                 let range = get_record_range(self.context.profile, address);
@@ -41,6 +46,12 @@ impl Rebuild<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether an open shard refused a key because of a pending change, which no gateway can
+    /// publish before `cluster` opens.
+    fn needs_gateway(&self, error: &MetadataError) -> bool {
+        self.epochs.contains_key(&GroupId::Cluster) && *error == Rejection::Conflict.into()
     }
 
     /// `chunk` is the segment that completed `copy`.
@@ -53,7 +64,9 @@ impl Rebuild<'_> {
         let Some(epoch) = self.find_epoch(&manifest) else {
             return Ok(());
         };
+        // A recovery of `cluster` creates and reports the missing buckets after the scan.
         if epoch == OPEN_SHARD_EPOCH
+            && !self.epochs.contains_key(&GroupId::Cluster)
             && self
                 .context
                 .cluster
@@ -64,6 +77,12 @@ impl Rebuild<'_> {
             metadata.create_bucket(&manifest.bucket).await?;
         }
         if self.context.rpc.get_active_format() < FormatVersion::V2 {
+            // An open shard of format 1 accepts no copy, so a missing key awaits a gateway's scan.
+            if epoch == OPEN_SHARD_EPOCH {
+                let lookup = || metadata.get_manifest(&manifest.bucket, &manifest.key);
+                let existing = retry_request(lookup).await?;
+                return existing.map(drop).ok_or(Rejection::Conflict.into());
+            }
             if let Some(exclusion) = copy.exclusion {
                 retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
             }
@@ -187,7 +206,10 @@ impl Rebuild<'_> {
         let manifests = std::mem::take(&mut *self.unindexed.lock());
         let retry_manifest = |manifest| async {
             match self.find_epoch(&manifest) {
-                Some(epoch) => self.restore_manifest(epoch, manifest, None, None).await,
+                Some(epoch) => match self.restore_manifest(epoch, manifest, None, None).await {
+                    Err(error) if self.needs_gateway(&error) => Ok(()),
+                    result => result,
+                },
                 None => Ok(()),
             }
         };

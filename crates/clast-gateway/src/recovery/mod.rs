@@ -36,7 +36,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{MetadataError, encode_recovery_start};
+use clast_metadata::{MetadataError, OPEN_SHARD_EPOCH, encode_recovery_start};
 use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
@@ -187,9 +187,11 @@ impl Recovery {
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
         }
-        if !options.skip_release_scan || epochs.keys().any(|&group| group != GroupId::Cluster) {
+        let scan_epochs = self.add_incomplete_shards(epochs.clone());
+        if !options.skip_release_scan || scan_epochs.keys().any(|&group| group != GroupId::Cluster)
+        {
             report_step("scanning the volumes for manifest copies and released ranges");
-            catalog::scan_volumes(&context, &epochs, &mut holes, &mut report).await?;
+            catalog::scan_volumes(&context, &scan_epochs, &mut holes, &mut report).await?;
         }
         report_step("checking every object against the volume table");
         objects::check_objects(&context, &mut holes, &mut report).await?;
@@ -217,6 +219,17 @@ impl Recovery {
         }
         report.is_complete = true;
         Ok(report)
+    }
+
+    /// Adds the open shards that may still lack keys since an earlier recovery. Only `cluster` records
+    /// which volumes await their scan, so its restore needs a scan of all.
+    fn add_incomplete_shards(&self, mut epochs: BTreeMap<GroupId, u32>) -> BTreeMap<GroupId, u32> {
+        for group in self.raft.list_groups() {
+            if epochs.contains_key(&GroupId::Cluster) && self.survey.has_been_restored(group) {
+                epochs.entry(group).or_insert(OPEN_SHARD_EPOCH);
+            }
+        }
+        epochs
     }
 
     fn get_quorum_state(&self, group: GroupId) -> QuorumState {

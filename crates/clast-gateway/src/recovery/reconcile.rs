@@ -31,8 +31,8 @@ pub(super) struct VerifiedFile {
     pub id: SlotFileId,
     pub row: Vec<u8>,
     pub runs: Vec<Run>,
-    /// The length of the file, unless a repair created it while the volume was unreconciled. Such
-    /// a file lacks whatever was undecodable then, so it is no evidence against any record.
+    /// The length of the file, unless its transfer is unfinished or ran while the volume was
+    /// unreconciled. Such a file lacks committed records, so it is no evidence against any.
     pub witnessed_length: Option<u64>,
     /// The key of the records, if they were audited.
     pub tag_key_id: Option<u32>,
@@ -56,7 +56,7 @@ pub(super) struct Evidence {
 pub(super) struct Reconciled {
     pub volume: Volume,
     pub holes: Holes,
-    /// The holes that no release explains.
+    /// The holes that no release explains, and the tail that may have been committed.
     pub unexplained_holes: RangeSet,
     /// The holes that more files lack than failures can explain.
     pub explained_holes: RangeSet,
@@ -129,10 +129,15 @@ impl Evidence {
             irrecoverable.extend(known_holes.intersection(&volume.unreferenced).iter());
         }
         let unreferenced = undecodable.intersection(&irrecoverable);
+        let mut unexplained_holes =
+            (undecodable.difference(&unreferenced)).intersection(&coverage.unexplained);
+        if choices.iter().any(Option::is_some) {
+            let tail = RangeSet::from(vec![(length, u64::MAX)]);
+            unexplained_holes.extend(coverage.unrefuted.intersection(&tail).iter());
+        }
         Some(Reconciled {
             volume,
-            unexplained_holes: (undecodable.difference(&unreferenced))
-                .intersection(&coverage.unexplained),
+            unexplained_holes,
             explained_holes: undecodable.intersection(&coverage.explained),
             is_decodable: !coverage.decodable.is_empty(),
             is_provisional: coverage.possible_length > length || unreferenced != undecodable,
@@ -147,6 +152,14 @@ impl Evidence {
     fn is_current_file(&self, file: &VerifiedFile) -> bool {
         let slot = (self.entry.as_ref()).and_then(|entry| entry.slots.get(file.id.slot.as_usize()));
         slot.is_some_and(|slot| (slot.node, slot.generation) == (file.node, file.id.generation))
+    }
+
+    /// Returns whether the generation of `file` was issued together with that of the oldest file, as
+    /// the generations of a new volume are.
+    fn is_of_first_generations(&self, file: &VerifiedFile) -> bool {
+        let get_base = |id: SlotFileId| id.generation.0.wrapping_sub(id.slot.0.into());
+        let oldest = self.files.iter().min_by_key(|file| file.id.generation);
+        oldest.is_some_and(|oldest| get_base(oldest.id) == get_base(file.id))
     }
 
     /// Gives each slot its most complete file, the latest among equals, on distinct nodes (I3).
@@ -233,6 +246,8 @@ impl Evidence {
                 (length, _) => length,
             };
             slot.witnessed_length = slot.witnessed_length.max(witnessed_length);
+            slot.has_confirmed_witness |= witnessed_length.is_some()
+                && (self.is_current_file(file) || self.is_of_first_generations(file));
         }
         let retained_files = self.iter_unreachable_retained_files();
         for file in retained_files.filter(|file| !self.has_original_file(file)) {

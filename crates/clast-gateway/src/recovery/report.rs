@@ -135,6 +135,6 @@ pub struct VolumeRange {
     pub volume: VolumeId,
     /// The first offset.
     pub start: u64,
-    /// The offset after the last.
+    /// The offset after the last, or `u64::MAX` if no reachable file shows the length of the volume.
     pub end: u64,
 }

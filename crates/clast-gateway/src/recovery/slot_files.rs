@@ -13,7 +13,7 @@ use clast_metadata::ClusterView;
 use clast_node::protocol::{
     ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
-use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId};
+use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch};
 use clast_rpc::{CallError, Payload};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -116,7 +116,8 @@ pub(super) async fn collect_evidence(
 }
 
 pub(super) fn get_witnessed_length(header: &SlotHeader) -> Option<u64> {
-    (!header.write_epoch.is_reserved()).then_some(header.length)
+    (!header.write_epoch.is_reserved() && header.write_epoch != WriteEpoch::UNFINISHED)
+        .then_some(header.length)
 }
 
 /// Returns what `entry` says of a file that is exactly as `entry` expects.

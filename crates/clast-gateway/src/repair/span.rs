@@ -141,9 +141,14 @@ impl Span<'_> {
         plan.span.length_limit = length_limit;
         let run = async {
             self.begin_trace(chain_index, &plan).await?;
-            run_chain(&context.rpc, &context.keys.gateway, &plan)
-                .await
-                .map_err(|error| self.build_failure(chain_index, error))
+            run_chain(
+                &context.rpc,
+                &context.keys.gateway,
+                &plan,
+                self.volume.committed_length,
+            )
+            .await
+            .map_err(|error| self.build_failure(chain_index, error))
         };
         let report = tokio::select! {
             result = run => result?,

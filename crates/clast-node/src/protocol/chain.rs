@@ -253,6 +253,10 @@ pub struct BeginTransfer {
     #[serde(with = "serde_bytes")]
     pub row: Vec<u8>,
     pub span: RecordSpan,
+    /// The volume's committed length; 0 from a gateway of format 2 or older. Until the file is that
+    /// long, its header has [`WriteEpoch::UNFINISHED`](clast_planner::WriteEpoch::UNFINISHED).
+    #[serde(default)]
+    pub committed_length: u64,
 }
 define_method!(BeginTransfer => Result<(), SlotError>,
     id: 310, lane: Control, caller: Gateway, cancellable: false);

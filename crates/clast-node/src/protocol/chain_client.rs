@@ -22,11 +22,13 @@ static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 /// time: the later one ends the earlier one.
 ///
 /// An empty span needs no hops. It creates the targets' files and extends them to its start,
-/// which completes an empty volume or one that ends in a released range.
+/// which completes an empty volume or one that ends in a released range. `committed_length` is
+/// that of the volume.
 pub async fn run_chain(
     client: &Client,
     keys: &GatewayKeys,
     plan: &ChainPlan,
+    committed_length: u64,
 ) -> Result<ChainReport, ChainError> {
     let has_records = !plan.span.range.is_empty();
     if has_records {
@@ -43,6 +45,7 @@ pub async fn run_chain(
         sender: sender.map(str::to_owned),
         row: target.row.clone(),
         span: plan.span.clone(),
+        committed_length,
     })
     .await?;
     let report = if has_records {

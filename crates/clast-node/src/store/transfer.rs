@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use clast_planner::RangeSet;
+use clast_planner::{RangeSet, WriteEpoch};
 
 use super::disk::DiskFile;
 use super::header::HEADER_LENGTH;
@@ -58,13 +58,7 @@ impl SlotFile {
         let mut writer = self.lock_writer()?;
         match &writer.mode {
             WriteMode::Absent => {
-                let (write_epoch, _) = request
-                    .span
-                    .write_epochs
-                    .last()
-                    .copied()
-                    .unwrap_or_default();
-                self.create_file(&mut writer, write_epoch)?;
+                self.create_file(&mut writer, get_header_epoch(&request, 0))?;
             }
             WriteMode::Staging(previous) if previous.id < request.transfer => {}
             _ => return Err(SlotError::NotOpen),
@@ -139,8 +133,29 @@ impl SlotFile {
             return Err(SlotError::InvalidRecord { message });
         }
         self.sync_file(&transfer.file)?;
+        // The records are durable before the header declares them complete.
+        let write_epoch = get_header_epoch(&transfer.request, range.end);
+        if write_epoch > writer.write_epoch {
+            (transfer.file)
+                .write_all_at(&self.build_header(write_epoch), 0)
+                .map_err(|error| self.handle_error(error))?;
+            self.sync_file(&transfer.file)?;
+            self.reset_writer(&mut writer, write_epoch);
+            writer.mode = WriteMode::Staging(Transfer {
+                id: request.transfer,
+                open: None,
+            });
+        }
         self.publish_length(self.length().max(range.end));
         Ok(())
+    }
+}
+
+/// Returns the write epoch in the header of the file of `request` once it has `length` bytes.
+fn get_header_epoch(request: &BeginTransfer, length: u64) -> WriteEpoch {
+    match request.span.write_epochs.last() {
+        Some(&(write_epoch, _)) if length >= request.committed_length => write_epoch,
+        _ => WriteEpoch::UNFINISHED,
     }
 }
 

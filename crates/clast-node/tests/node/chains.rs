@@ -115,7 +115,13 @@ impl TestChain {
 
     pub async fn run_plan(&self) -> Result<ChainReport, ChainError> {
         let keys = self.network.gateway.gateway_keys().unwrap();
-        run_chain(&self.network.client, keys, &self.plan).await
+        run_chain(
+            &self.network.client,
+            keys,
+            &self.plan,
+            self.volume.get_span().range.end,
+        )
+        .await
     }
 
     /// Runs the plan with hop 0 replaced by a mock that gives `response`, or never answers.

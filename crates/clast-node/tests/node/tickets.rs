@@ -91,6 +91,7 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
             sender: Some("helper-1".to_owned()),
             row: target.row.clone(),
             span: volume.get_span(),
+            committed_length: volume.get_span().range.end,
         })
     };
     let finish_transfer = |transfer, end| {

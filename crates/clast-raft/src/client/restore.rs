@@ -164,6 +164,13 @@ impl ClusterSurvey {
             .is_some_and(|host| host.may_vote && !host.storage_errors.contains_key(&group))
     }
 
+    /// Returns whether a fence or a replica shows a recovery of `group`.
+    pub fn has_been_restored(&self, group: GroupId) -> bool {
+        let mut replicas = (self.hosts.values()).filter_map(|host| host.replicas.get(&group));
+        self.client.discovery.peers.fences.get_epoch(group) > 0
+            || replicas.any(|replica| replica.bootstrap_id.recovery_epoch > 0)
+    }
+
     /// Returns a recovery epoch that no fence, replica or slot file shows.
     pub fn get_next_epoch(&self) -> Result<u32, RaftError> {
         let fences = &self.client.discovery.peers.fences;

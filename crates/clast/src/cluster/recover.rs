@@ -33,7 +33,7 @@ pub struct RecoverArguments {
     /// Resume service even if some data cannot be recovered from the reachable nodes. Nothing of it is deleted, and it becomes readable if its holders return
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
-    /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state
+    /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state. Has no effect once a catalog shard has been recovered
     #[arg(long, requires = "apply")]
     skip_release_scan: bool,
     /// Credential bundle of any gateway, running or not; overrides --cluster
@@ -179,6 +179,10 @@ impl Report for RecoveryReport {
         }
         for range in &losses.unreadable_ranges {
             let (volume, start, end) = (range.volume, range.start, range.end);
+            let end = match end {
+                u64::MAX => String::new(),
+                end => end.to_string(),
+            };
             writeln!(
                 output,
                 "Unreadable range\tvolume {volume}, offsets {start}..{end}; it may hold manifests"

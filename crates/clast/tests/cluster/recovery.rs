@@ -5,6 +5,7 @@ mod failed_metadata_disks;
 mod histories;
 mod returning_holders;
 mod unreferenced;
+mod unscanned_volumes;
 
 use std::collections::BTreeSet;
 use std::fs;

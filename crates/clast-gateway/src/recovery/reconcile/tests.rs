@@ -80,6 +80,29 @@ fn undecodable_tail_is_kept_if_absent_files_can_complete_it_and_reported_if_most
 }
 
 #[test]
+fn files_of_unfinished_transfers_do_not_hide_the_tail() {
+    // Only a header of this version shows that its transfer is unfinished.
+    for (witnessed_length, absent_slots, unexplained) in [
+        (Some(40), vec![4, 7], (40, 100)),
+        (None, vec![4, 7], (40, 100)),
+        (None, vec![2, 4, 5, 7, 8], (40, u64::MAX)),
+    ] {
+        let mut evidence = create_evidence(&[(1, 0..100)]);
+        evidence.entry = None;
+        for index in [0, 1, 3, 6] {
+            let file = &mut evidence.files[index];
+            file.id.generation.0 += 20;
+            file.runs[0].1.end = 40;
+            file.witnessed_length = witnessed_length;
+        }
+        (evidence.files).retain(|file| !absent_slots.contains(&file.id.slot.0));
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert!(reconciled.is_provisional);
+        assert_eq!(list_bounds(&reconciled.unexplained_holes), [unexplained]);
+    }
+}
+
+#[test]
 fn volume_is_empty_only_if_more_files_than_the_tolerance_witness_it() {
     let mut evidence = create_evidence(&[]);
     Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
