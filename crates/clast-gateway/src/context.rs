@@ -19,6 +19,7 @@ use crate::config::GatewayConfig;
 use crate::integrity::FindingCounters;
 use crate::keys::Keys;
 use crate::read::{CircuitBreakers, FragmentLatency};
+use crate::recovery::HistoryWatch;
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
 
@@ -51,6 +52,7 @@ pub struct Context {
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,
+    pub(crate) history_state: HistoryWatch,
     /// Set before `shutdown` is cancelled if a recovery or a removal has ended the session.
     pub(crate) needs_restart: AtomicBool,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,

@@ -151,6 +151,7 @@ impl UnregisteredGateway {
         security::spawn(&context);
         context.spawn(activate_when_supported(context.clone()));
 
+        context.spawn(crate::recovery::monitor_history(context.clone()));
         crate::repair::spawn(&context);
         crate::release::spawn(&context);
         crate::integrity::spawn(&context);
@@ -292,6 +293,7 @@ pub(crate) async fn join_cluster(
         abandoned_chunks: Default::default(),
         finding_counters: Default::default(),
         access_clock: AccessClock::default(),
+        history_state: Default::default(),
         needs_restart: AtomicBool::new(false),
         damage_sender,
     })

@@ -4,6 +4,7 @@
 //! requests that are waiting with one linearizable read, which starts after each of them was made.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,6 +23,7 @@ type RefreshRequest = oneshot::Sender<Result<Arc<ClusterView>>>;
 pub struct ClusterWatcher {
     views: watch::Receiver<Arc<ClusterView>>,
     refresh_requests: mpsc::UnboundedSender<RefreshRequest>,
+    has_rolled_back: Arc<AtomicBool>,
 }
 
 impl ClusterWatcher {
@@ -32,21 +34,30 @@ impl ClusterWatcher {
             client,
             view: ClusterView::default(),
             applied_index: 0,
+            has_rolled_back: Arc::default(),
             interner: MatrixInterner::default(),
             publisher,
         };
         replicator.read_to_end().await?;
         let (refresh_requests, receiver) = mpsc::unbounded_channel();
+        let has_rolled_back = replicator.has_rolled_back.clone();
         tokio::spawn(replicator.follow_changes(receiver));
         Ok(Self {
             views,
             refresh_requests,
+            has_rolled_back,
         })
     }
 
     /// Returns the latest view, which may lag behind the group.
     pub fn get_view(&self) -> Arc<ClusterView> {
         Arc::clone(&self.views.borrow())
+    }
+
+    /// Returns whether a linearizable read has had a lower log index than an earlier read. The views
+    /// then mix two histories.
+    pub fn has_rolled_back(&self) -> bool {
+        self.has_rolled_back.load(Ordering::Acquire)
     }
 
     /// Returns a receiver that is notified of every later view.
@@ -73,6 +84,7 @@ struct Replicator<T> {
     view: ClusterView,
     /// The log index at which the last page was read.
     applied_index: u64,
+    has_rolled_back: Arc<AtomicBool>,
     interner: MatrixInterner,
     publisher: watch::Sender<Arc<ClusterView>>,
 }
@@ -140,6 +152,9 @@ impl<T: Transport> Replicator<T> {
             .client
             .list_changes(self.view.revision(), long_poll)
             .await?;
+        if long_poll.is_none() && applied_index < self.applied_index {
+            self.has_rolled_back.store(true, Ordering::Release);
+        }
         let is_last = page.is_last;
         self.view.apply_page(page, &mut self.interner)?;
         self.applied_index = applied_index;

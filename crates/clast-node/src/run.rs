@@ -300,9 +300,11 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
             committed_length: 1,
         });
     }
+    // A recovery can keep a tail that most files lack, and lists it as their damage.
+    let mut optional_ranges = slot.released.clone();
+    optional_ranges.extend(slot.damaged.iter());
     // A volume that is released in full still needs its files, or it could never be reopened.
-    let length = slot
-        .released
+    let length = optional_ranges
         .find_gaps(0..slot.committed_length)
         .last()
         .map_or(slot.committed_length, |range| range.end);
@@ -323,21 +325,40 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
 mod tests {
     use super::*;
 
-    fn get_required_length(committed_length: u64, released: Vec<(u64, u64)>) -> Option<u64> {
+    fn get_required_length(
+        committed_length: u64,
+        released: Vec<(u64, u64)>,
+        damaged: Vec<(u64, u64)>,
+    ) -> Option<u64> {
         let slot = ExpectedSlot {
             file: SlotFileId::default(),
             state: ExpectedSlotState::Active,
             committed_length,
             write_epochs: vec![(WriteEpoch(1), 0)],
             released: released.into(),
+            damaged: damaged.into(),
         };
         get_requirement(&slot).map(|requirement| requirement.length)
     }
 
     #[test]
     fn only_an_empty_volume_needs_no_file() {
-        assert_eq!(get_required_length(0, vec![]), None);
-        assert_eq!(get_required_length(1536, vec![(512, 1536)]), Some(512));
-        assert_eq!(get_required_length(1536, vec![(0, 1536)]), Some(1536));
+        assert_eq!(get_required_length(0, vec![], vec![]), None);
+        assert_eq!(
+            get_required_length(1536, vec![(512, 1536)], vec![]),
+            Some(512)
+        );
+        assert_eq!(
+            get_required_length(1536, vec![(0, 1536)], vec![]),
+            Some(1536)
+        );
+    }
+
+    #[test]
+    fn tail_that_is_listed_as_damaged_is_not_required() {
+        assert_eq!(
+            get_required_length(1536, vec![], vec![(512, 1536)]),
+            Some(512)
+        );
     }
 }

@@ -17,6 +17,7 @@ impl StorageNode {
             slot_file: slot.id(),
             length: slot.length(),
             write_epoch: slot.get_write_epoch(),
+            was_opened: slot.was_opened(),
         });
         Ok(headers.collect())
     }

@@ -35,16 +35,18 @@ impl FormatVersion {
     pub const UNREFERENCED_MARKS: Self = Self(3);
     /// Acknowledged losses in the `cluster` group.
     pub const LOSS_ACKNOWLEDGEMENTS: Self = Self(4);
+    /// A command can extend a sealed volume over its uncommitted tail.
+    pub const KEPT_TAILS: Self = Self(5);
     /// Manifests and parts with interleaved stripes, and the setting `max_stripe_depth`.
-    pub const INTERLEAVED_STRIPES: Self = Self(5);
+    pub const INTERLEAVED_STRIPES: Self = Self(6);
     /// Staging volumes, and parts that refer to them.
-    pub const STAGING_VOLUMES: Self = Self(6);
+    pub const STAGING_VOLUMES: Self = Self(7);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::LOSS_ACKNOWLEDGEMENTS;
+    pub const LATEST: Self = Self::KEPT_TAILS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -31,6 +31,9 @@ pub(super) async fn maintain_leases(context: Arc<Context>) {
         {
             return request_restart(&context, "a recovery");
         }
+        if context.cluster.has_rolled_back() {
+            return request_restart(&context, "a rollback of the metadata");
+        }
         match context.metadata.renew_lease(context.session).await {
             Ok(()) if is_removed(&context) => {
                 return request_restart(&context, "`clast cluster remove`");

@@ -40,5 +40,5 @@ pub(crate) fn spawn(context: &Arc<Context>) {
         .finding_counters
         .register_metrics(&mut context.metrics.lock());
     context.spawn(acknowledgement::expire_acknowledgements(context.clone()));
-    context.spawn(scrub::run_scrubber(Arc::clone(context)));
+    context.spawn_after_history_check(scrub::run_scrubber(Arc::clone(context)));
 }

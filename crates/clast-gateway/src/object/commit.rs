@@ -121,6 +121,7 @@ impl Objects {
         check_time: Instant,
         completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
+        self.context.confirm_history().await?;
         proposal.manifest.created_at = Timestamp::now();
         let state = self.reserve_key(&mut proposal, &completed).await?;
         let created = state.manifest.write_id == proposal.manifest.write_id;

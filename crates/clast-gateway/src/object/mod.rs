@@ -152,6 +152,9 @@ impl Objects {
             return Ok(Some(manifest));
         }
         let manifest = self.context.metadata.get_manifest(bucket, key).await?;
+        if manifest.is_none() {
+            self.context.confirm_history().await?;
+        }
         #[cfg(feature = "fault-injection")]
         let manifest = faults::cache_absence(key, manifest);
         let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
@@ -182,6 +185,7 @@ impl Objects {
         &self,
         request: &ListRequest,
     ) -> Result<Listing<ObjectSummary>, ObjectError> {
+        self.context.confirm_history().await?;
         Ok(self.context.metadata.list_objects(request).await?)
     }
 

@@ -12,6 +12,7 @@
 //! | `objects` | Checks every manifest against the volume table |
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
+//! | `rollback` | Detects groups that have a quorum, but are older than the slot files |
 //! | `finalization` | Ends the wait for those files at the operator's request |
 
 mod adoption;
@@ -27,6 +28,7 @@ mod reconciler;
 mod releases;
 mod replaced_copies;
 mod report;
+mod rollback;
 mod runs;
 mod slot_files;
 mod volumes;
@@ -41,12 +43,17 @@ use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
-use clast_rpc::{Client, FormatVersion, GatewayKeys};
+use clast_rpc::{Client, FormatVersion, GatewayKeys, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::finalization::{FinalizationError, FinalizationRequest};
 pub(crate) use self::reconciler::{describe_unreconciled_volumes, spawn_reconciler};
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
+use self::rollback::SlotFileSurvey;
+pub(crate) use self::rollback::{
+    HistoryWatch, check_holders, describe_lost_history, monitor_history,
+};
+use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
@@ -106,6 +113,8 @@ pub struct Recovery {
     survey: ClusterSurvey,
     /// Present once the `cluster` group has a leader.
     context: Option<Arc<Context>>,
+    /// The proof that the metadata is older than the slot files.
+    lost_history: Option<String>,
 }
 
 impl Recovery {
@@ -125,9 +134,11 @@ impl Recovery {
             raft,
             survey,
             context: None,
+            lost_history: None,
         };
         if recovery.get_quorum_state(GroupId::Cluster) != QuorumState::Lost {
-            recovery.connect_to_cluster().await?;
+            let context = recovery.connect_to_cluster().await?;
+            recovery.lost_history = recovery.prove_lost_history(&context).await?;
         }
         Ok(recovery)
     }
@@ -152,13 +163,14 @@ impl Recovery {
                 is_unfinished,
             });
         }
-        if !groups.iter().any(GroupPlan::needs_recovery) {
+        if self.lost_history.is_none() && !groups.iter().any(GroupPlan::needs_recovery) {
             return Err(RecoveryError::HasQuorum);
         }
         let nodes = self.survey.list_nodes().into_iter();
         let reachable_nodes = nodes.map(|node| node.name).collect();
         Ok(RecoveryPlan {
             reachable_nodes,
+            lost_history: self.lost_history.clone(),
             groups,
         })
     }
@@ -170,6 +182,9 @@ impl Recovery {
         report_step: impl Fn(&str),
     ) -> Result<RecoveryReport, RecoveryError> {
         report_step("restoring the Raft groups");
+        if self.lost_history.is_some() {
+            self.stop_groups().await?;
+        }
         let (context, epochs) = self.restore_groups().await?;
         let metadata = &context.metadata;
         let mut report = RecoveryReport {
@@ -232,6 +247,47 @@ impl Recovery {
         epochs
     }
 
+    /// Compares the slot files with an open `cluster` group, and with the shards if all are open.
+    async fn prove_lost_history(&self, context: &Context) -> Result<Option<String>, MetadataError> {
+        let mut are_shards_open = true;
+        for group in self.raft.list_groups() {
+            if self.get_quorum_state(group) == QuorumState::Lost
+                || (retry_request(|| context.metadata.get_recovery_epoch(group)).await?).is_some()
+            {
+                if group == GroupId::Cluster {
+                    return Ok(None);
+                }
+                are_shards_open = false;
+            }
+        }
+        let (view, mut survey) = (context.cluster.get_view(), SlotFileSurvey::default());
+        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+        survey.add_nodes(context, &nodes).await;
+        let view = retry_request(|| context.cluster.refresh()).await?;
+        let tails = survey.find_tails(context.profile, &view, |_| are_shards_open);
+        retry_request(|| survey.prove_lost_history(context, &view, &tails)).await
+    }
+
+    /// Ends the quorum of every group, so that this run or a later one restores all of them.
+    async fn stop_groups(&mut self) -> Result<(), RecoveryError> {
+        self.context = None;
+        (self
+            .survey
+            .fence_all_groups(self.get_next_epoch()?, &self.keys))
+        .await?;
+        let nodes = self.survey.list_nodes().into_iter();
+        let peers = nodes.map(|node| Peer::new(node.name.as_str(), node.address));
+        let tolerance = self.config.bundle.parameters().profile.tolerance();
+        self.survey = self.raft.survey_cluster(peers.collect(), tolerance).await;
+        Ok(())
+    }
+
+    fn get_next_epoch(&self) -> Result<u32, RecoveryError> {
+        Some(self.survey.get_next_epoch()?)
+            .filter(|&epoch| epoch <= MAX_RECOVERY_EPOCH)
+            .ok_or(RecoveryError::EpochsExhausted)
+    }
+
     fn get_quorum_state(&self, group: GroupId) -> QuorumState {
         self.survey.assess_group(group).quorum
     }
@@ -248,10 +304,7 @@ impl Recovery {
     async fn restore_groups(
         &mut self,
     ) -> Result<(Arc<Context>, BTreeMap<GroupId, u32>), RecoveryError> {
-        let next_epoch = self.survey.get_next_epoch()?;
-        if next_epoch > MAX_RECOVERY_EPOCH {
-            return Err(RecoveryError::EpochsExhausted);
-        }
+        let next_epoch = self.get_next_epoch()?;
         self.restore_if_lost(GroupId::Cluster, next_epoch).await?;
         // The node table may lead to survivors of a shard that the seeds did not.
         let context = self.connect_to_cluster().await?;

@@ -140,7 +140,15 @@ impl Reconciler {
             }
         }
         for (id, headers) in listing.headers {
-            self.candidates.entry(id).or_default().add_files(&headers);
+            let candidate = self.candidates.entry(id).or_default();
+            candidate.add_files(&headers);
+            // The restart check leaves the short file of an old disk to the audit.
+            let length = view
+                .get_volume(id)
+                .map_or(0, |volume| volume.committed_length);
+            if headers.iter().any(|(_, header)| header.length < length) {
+                candidate.retry = None;
+            }
         }
     }
 

@@ -13,6 +13,8 @@ use serde::Serialize;
 pub struct RecoveryPlan {
     /// The nodes that answered.
     pub reachable_nodes: Vec<String>,
+    /// The proof that the metadata is older than the slot files. Every group is then restored.
+    pub lost_history: Option<String>,
     /// Every Raft group.
     pub groups: Vec<GroupPlan>,
 }

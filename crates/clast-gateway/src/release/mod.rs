@@ -45,8 +45,9 @@ pub(crate) fn spawn(context: &Arc<Context>) {
         "Staging volumes deleted after their uploads closed",
     );
     drop(registry);
-    context
-        .spawn(staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes());
+    context.spawn_after_history_check(
+        staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes(),
+    );
     context.spawn(marks::run_mark_verifier(Arc::clone(context)));
     let scan_interval =
         (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
@@ -70,7 +71,7 @@ fn spawn_periodic<F>(
     F: Future<Output = Result<(), MetadataError>> + Send,
 {
     let task_context = Arc::clone(context);
-    context.spawn(async move {
+    context.spawn_after_history_check(async move {
         loop {
             tokio::time::sleep(interval).await;
             let pass = run_pass(Arc::clone(&task_context));

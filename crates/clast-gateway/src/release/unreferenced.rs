@@ -41,6 +41,7 @@ impl Gateway {
     /// the mark of the others.
     pub async fn release_unreferenced_ranges(&self, id: VolumeId) -> Result<(), ReleaseError> {
         let (context, metadata) = (&self.context, &self.context.metadata);
+        context.confirm_history().await?;
         let volume = loop {
             self.require_reconciled_volumes().await?;
             let volume = metadata.get_volume(id).await?;

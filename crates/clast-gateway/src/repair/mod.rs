@@ -79,8 +79,8 @@ enum RepairError {
 
 /// Starts the repair scheduler and the slot file collector. Both stop at shutdown.
 pub(crate) fn spawn(context: &Arc<Context>) {
-    context.spawn(scheduler::run_scheduler(Arc::clone(context)));
-    context.spawn(collector::run_collector(Arc::clone(context)));
+    context.spawn_after_history_check(scheduler::run_scheduler(Arc::clone(context)));
+    context.spawn_after_history_check(collector::run_collector(Arc::clone(context)));
 }
 
 /// Returns whether the volume table can record that a transfer omits a range.

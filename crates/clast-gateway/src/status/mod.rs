@@ -27,7 +27,7 @@ pub use self::disks::{DiskError, DiskReport, ReplaceDiskRequest};
 pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
-pub use self::notices::Notice;
+pub use self::notices::{LOST_HISTORY_KIND, Notice};
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
     StatusReport, VolumeReport,

@@ -5,15 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::activation::describe_pending_activation;
 use crate::context::Context;
-use crate::recovery::describe_unreconciled_volumes;
+use crate::recovery::{describe_lost_history, describe_unreconciled_volumes};
 use crate::release::describe_marked_volumes;
 use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&Context, &ClusterView) -> Option<String>;
 
+/// The `kind` of the only notice that changes the verdict.
+pub const LOST_HISTORY_KIND: &str = "lost_history";
+
 /// The `kind` of each notice, and its source.
 const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
+    (LOST_HISTORY_KIND, describe_lost_history),
     ("pending_activation", describe_pending_activation),
     ("waveform_review", describe_unreviewed_marks),
     ("waveform_recovery", describe_undecided_marks),

@@ -163,6 +163,10 @@ fn assess_availability(report: &StatusReport) -> Option<Assessment> {
         let sentence = "The metadata does not answer. Last known state:";
         return Some((Safety::Unknown, sentence.into()));
     }
+    if (report.notices.iter()).any(|notice| notice.kind == super::LOST_HISTORY_KIND) {
+        let sentence = "The metadata is older than the slot files; run `clast cluster recover`. As far as it knows:";
+        return Some((Safety::Unknown, sentence.into()));
+    }
     let groups = report
         .raft_groups
         .iter()

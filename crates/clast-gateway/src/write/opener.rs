@@ -21,6 +21,7 @@ use super::appender::{Appender, HolderError};
 use super::probe::probe_nodes;
 use super::volume_task::can_append_chunk;
 use crate::context::Context;
+use crate::recovery::check_holders;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
@@ -73,6 +74,8 @@ pub(super) struct Opener {
     suspects: Mutex<HashMap<NodeId, Instant>>,
     /// The holder that refused an append to each volume for lack of space, and when.
     full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
+    /// When the check of each volume's tail last failed, for example because a shard is unavailable.
+    unchecked_volumes: Mutex<HashMap<VolumeId, Instant>>,
     /// Volumes between their opening and their confirmed seal.
     owned_volumes: Arc<Mutex<HashSet<VolumeId>>>,
     startup: Mutex<Option<Startup>>,
@@ -84,6 +87,7 @@ impl Opener {
             context,
             suspects: Mutex::default(),
             full_volumes: Mutex::default(),
+            unchecked_volumes: Mutex::default(),
             owned_volumes: Arc::default(),
             startup: Mutex::new(Some(Startup {
                 node_count: 0,
@@ -171,7 +175,9 @@ impl Opener {
         is_urgent: bool,
     ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
         let metadata = &self.context.metadata;
+        self.context.confirm_history().await?;
         let matrix = self.get_template_matrix().await?;
+        (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
         (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
         (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
         loop {
@@ -180,11 +186,28 @@ impl Opener {
                 existing,
                 mut holders,
             } = self.choose_candidate(&view)?;
-            let reports = probe_nodes(&self.context, view.topology(), &holders).await;
+            let reopened = existing.map(|(id, _)| id);
+            let (reports, check) = tokio::join!(
+                probe_nodes(&self.context, view.topology(), &holders),
+                check_holders(&self.context, &view, &holders, reopened)
+            );
             if reports.len() < holders.len() {
                 holders.retain(|holder| !reports.contains_key(holder));
                 self.suspect_nodes(&holders);
                 continue;
+            }
+            match check {
+                Ok(silent_holders) if silent_holders.is_empty() => {}
+                Ok(silent_holders) => {
+                    self.suspect_nodes(&silent_holders);
+                    continue;
+                }
+                // Another gateway kept the tail first.
+                Err(MetadataError::Rejected(Rejection::Conflict)) => continue,
+                Err(error) => {
+                    (self.unchecked_volumes.lock()).extend(reopened.map(|id| (id, Instant::now())));
+                    return Err(error.into());
+                }
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
@@ -282,6 +305,7 @@ impl Opener {
             volume.owner.is_none()
                 && volume.transfers.is_empty()
                 && !self.owned_volumes.lock().contains(&volume.id)
+                && !self.unchecked_volumes.lock().contains_key(&volume.id)
                 && volume.is_healthy(view.topology())
                 && has_usable_holders(view, volume, &is_usable)
         };

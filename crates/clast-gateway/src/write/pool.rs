@@ -119,11 +119,16 @@ impl VolumePool {
     }
 
     pub(super) fn check_ready(&self) -> Result<(), WriteError> {
+        self.check_history()?;
         let state = self.lock_state();
         if state.volumes.is_empty() && !state.is_deferred {
             return Err(state.describe_outage());
         }
         Ok(())
+    }
+
+    fn check_history(&self) -> Result<(), WriteError> {
+        (self.context.check_history()).map_err(|error| WriteError::Unavailable(error.to_string()))
     }
 
     /// Queues `data` on a volume, and waits for one if none is open.
@@ -146,6 +151,7 @@ impl VolumePool {
         kind: ChunkKind,
         data: &ChunkData,
     ) -> Result<Option<Receipt>, WriteError> {
+        self.check_history()?;
         let mut state = self.lock_state();
         let Some(volume) = state.volumes.first_mut() else {
             if state.is_unavailable {

@@ -14,6 +14,8 @@ use crate::cluster::ClusterCommand;
 use crate::cluster::access::{SuspendAccess, SuspendedAccess};
 use crate::cluster::reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
+use crate::cluster::tails::KeepTail;
+use crate::cluster::volume_store::VolumeFence;
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef};
 
@@ -98,6 +100,12 @@ impl<T: Transport> MetadataClient<T> {
             tag_key_id,
         })
         .await
+    }
+
+    /// Extends the sealed `volume` to `length` with an unreferenced range, unless its epoch has changed.
+    pub async fn keep_tail(&self, volume: &Volume, length: u64) -> Result<Volume> {
+        let fence = VolumeFence::new(volume.id, volume.epoch);
+        self.propose_to_cluster(KeepTail { fence, length }).await
     }
 
     /// Seals `volume` and makes it [unreconciled](Volume::is_unreconciled), while `cluster` is open.

@@ -21,6 +21,7 @@ pub(crate) mod shutdown;
 pub(crate) mod slots;
 pub(crate) mod staging;
 pub(crate) mod stuck_volumes;
+pub(crate) mod tails;
 pub(crate) mod types;
 pub(crate) mod unreferenced;
 pub(crate) mod volume_store;
@@ -52,6 +53,7 @@ use shutdown::AnnounceShutdown;
 use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use staging::DeleteStagingVolumes;
 use stuck_volumes::ReportStuckVolumes;
+use tails::KeepTail;
 use unreferenced::{ReleaseUndecodableRanges, SetUnreferencedMarks};
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
@@ -85,6 +87,7 @@ crate::request::define_machine! {
         CreateVolume,
         ReopenVolume,
         SealVolume,
+        KeepTail,
         DeleteStagingVolumes,
         AdvanceLengths,
         ReleaseRanges,

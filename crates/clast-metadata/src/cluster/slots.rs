@@ -211,5 +211,6 @@ fn list_expected_slots(volume: &StoredVolume, node: NodeId) -> impl Iterator<Ite
         committed_length: volume.committed_length,
         write_epochs: volume.write_epochs.clone(),
         released: volume.released.clone(),
+        damaged: volume.slots[file.slot.as_usize()].damaged.clone(),
     })
 }

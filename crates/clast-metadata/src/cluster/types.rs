@@ -63,6 +63,9 @@ pub struct ExpectedSlot {
     pub write_epochs: Vec<(WriteEpoch, u64)>,
     /// Ranges that the node may deallocate.
     pub released: RangeSet,
+    /// Ranges that the file is known to lack.
+    #[serde(default)]
+    pub damaged: RangeSet,
 }
 
 /// The disk space of a node.

@@ -36,6 +36,7 @@ async fn restart_keeps_the_id_and_seals_only_the_nodes_volumes() {
         committed_length: 1024,
         write_epochs: vec![(WriteEpoch(1), 0)],
         released: RangeSet::default(),
+        damaged: RangeSet::default(),
     };
     assert_eq!(
         (registered.node, registered.slots),

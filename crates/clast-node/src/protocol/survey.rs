@@ -21,6 +21,9 @@ pub struct SlotHeader {
     pub slot_file: SlotFileId,
     pub length: u64,
     pub write_epoch: WriteEpoch,
+    /// Whether the file has been opened for appends since the node started.
+    #[serde(default)]
+    pub was_opened: bool,
 }
 
 /// Scans the records from `offset`, as far as the node chooses.

@@ -6,6 +6,7 @@
 //! wait, the more appends share its seek and its sync.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -89,6 +90,7 @@ impl SlotFile {
             _ => self.start_write_epoch(&mut writer, write_epoch, length)?,
         }
         writer.mode = WriteMode::Appending;
+        self.was_opened.store(true, Ordering::Relaxed);
         Ok(())
     }
 

@@ -74,6 +74,7 @@ pub struct SlotFile {
     /// A copy of the writer's write epoch, for threads that must not wait for the disk.
     write_epoch: AtomicU32,
     lost: AtomicBool,
+    pub(super) was_opened: AtomicBool,
     pub(super) read_errors: Mutex<ReadErrors>,
     writer: Mutex<Writer>,
     pub(super) append_queue: Mutex<AppendQueue>,
@@ -90,6 +91,7 @@ impl SlotFile {
             length: AtomicU64::new(0),
             write_epoch: AtomicU32::new(WriteEpoch::default().0),
             lost: AtomicBool::new(false),
+            was_opened: AtomicBool::new(false),
             read_errors: Mutex::default(),
             writer: Mutex::new(Writer {
                 write_epoch: WriteEpoch::default(),
@@ -133,6 +135,11 @@ impl SlotFile {
 
     pub fn is_lost(&self) -> bool {
         self.lost.load(Ordering::Relaxed) || self.directory.is_failed()
+    }
+
+    /// Returns whether this process has opened the file for appends.
+    pub fn was_opened(&self) -> bool {
+        self.was_opened.load(Ordering::Relaxed)
     }
 
     /// Returns the header's write epoch.

@@ -18,6 +18,13 @@ impl RaftClient {
         self.discovery.get_history(GroupId::Cluster)
     }
 
+    /// Returns the epoch of the latest recovery of `group` that this process has learned of, or 0.
+    pub fn get_recovery_epoch(&self, group: GroupId) -> u32 {
+        let history = self.discovery.get_history(group);
+        let fenced_epoch = self.discovery.peers.fences.get_epoch(group);
+        fenced_epoch.max(history.map_or(0, |history| history.recovery_epoch))
+    }
+
     /// Returns whether this process has learned of a recovery that ended one of its histories.
     pub fn has_superseded_history(&self) -> bool {
         let fences = &self.discovery.peers.fences;

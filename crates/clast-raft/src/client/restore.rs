@@ -300,6 +300,28 @@ impl ClusterSurvey {
         self.fence_nodes(&fence).await.map(drop)
     }
 
+    /// Stops every group although it may have a quorum, so that a later survey finds all of them lost.
+    /// Their restore needs an epoch after `recovery_epoch`.
+    pub async fn fence_all_groups(
+        &self,
+        recovery_epoch: u32,
+        keys: &GatewayKeys,
+    ) -> Result<(), RaftError> {
+        let requests = Vec::from_iter(self.client.list_groups().map(|group| FenceGroup {
+            group,
+            ticket: keys.sign_ticket(&FenceClaims {
+                group,
+                recovery_epoch,
+                nonce: rand::random(),
+                first_voter: None,
+            }),
+            first_voter: None,
+        }));
+        // One node's failure must not cancel the other calls, or only some groups would stop.
+        let results = join_all(requests.iter().map(|request| self.fence_nodes(request))).await;
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
     /// Detects a leader whose voters are alive, but unreachable from this process.
     async fn has_lasting_leader(&self, group: GroupId) -> bool {
         for host in self.hosts.values() {

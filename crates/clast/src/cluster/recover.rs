@@ -100,15 +100,22 @@ impl RecoverArguments {
 impl Report for RecoveryPlan {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         writeln!(output, "{} nodes answered.\n", self.reachable_nodes.len())?;
+        if let Some(proof) = &self.lost_history {
+            writeln!(
+                output,
+                "The metadata is older than the slot files: {proof}.\n"
+            )?;
+        }
         writeln!(output, "GROUP\tVOTERS LEFT\tACTION")?;
         for group in &self.groups {
             let assessment = &group.assessment;
             let source = assessment.source.as_ref().zip(assessment.last_log_index);
-            let action = match (assessment.quorum, source) {
-                (QuorumState::Lost, Some((node, index))) => {
+            let is_lost = assessment.quorum == QuorumState::Lost || self.lost_history.is_some();
+            let action = match (is_lost, source) {
+                (true, Some((node, index))) => {
                     format!("restore from {node}, whose log ends at index {index}")
                 }
-                (QuorumState::Lost, None) => "rebuild from the slot files alone".to_owned(),
+                (true, None) => "rebuild from the slot files alone".to_owned(),
                 _ if group.is_unfinished => "continue the unfinished recovery".to_owned(),
                 _ => "none: it has a quorum".to_owned(),
             };

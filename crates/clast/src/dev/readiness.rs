@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clast_client::{Client, ClientConfig, ClusterFile, Request};
-use clast_gateway::status::StatusReport;
+use clast_gateway::status::{LOST_HISTORY_KIND, StatusReport};
 use http::Method;
 
 use super::process::ChildProcess;
@@ -30,18 +30,25 @@ pub async fn wait_until_ready(
     }
 }
 
-/// Succeeds if every gateway accepts writes and counts every node as up.
+/// Succeeds if every gateway accepts writes and counts every node as up, or if one needs a recovery.
 pub async fn check_cluster(file: &ClusterFile) -> anyhow::Result<()> {
     for gateway in &file.gateways {
         let client = Client::new(ClientConfig {
             max_attempts: 1,
             ..file.get_client_config(&gateway.admin_endpoint)
         })?;
+        let status: StatusReport =
+            (client.get_report("status", &[]).await).context(gateway.name.clone())?;
+        if let Some(notice) =
+            (status.notices.iter()).find(|notice| notice.kind == LOST_HISTORY_KIND)
+        {
+            eprintln!("warning: {}", notice.message);
+            return Ok(());
+        }
         client
             .send_request(&Request::new(Method::GET, "/health"))
             .await
             .context(gateway.name.clone())?;
-        let status: StatusReport = client.get_report("status", &[]).await?;
         ensure!(
             status.nodes_up >= file.nodes.len(),
             "{} of {} nodes are up",

@@ -1,5 +1,6 @@
 //! `clast cluster recover`, after most voters of a group have lost their replicas.
 
+mod backups;
 mod bucket_names;
 mod failed_metadata_disks;
 mod histories;

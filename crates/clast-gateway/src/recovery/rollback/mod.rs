@@ -1,0 +1,174 @@
+//! Detects metadata that is older than the slot files, as after every voter was restored from a backup.
+//!
+//! Raft cannot notice that. Acknowledged data then looks like an uncommitted tail, a superseded file
+//! or the part of an expired upload, and new volumes would get the names of existing files. So a
+//! gateway compares the slot files with the metadata before it changes any. While they prove a lost
+//! history it changes none, which also preserves the proof for other gateways and for the recovery.
+
+mod proof;
+mod tail;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::{Node, NodeId, VolumeId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+pub(super) use self::proof::SlotFileSurvey;
+use super::slot_files::iter_live_nodes;
+use crate::context::Context;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a starting gateway waits for enough nodes and shards to complete its first check.
+const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least time between two later checks, each of which lists the files of every node.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What this process has found out about the history of the metadata.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum HistoryState {
+    #[default]
+    Unchecked,
+    /// No reachable slot file contradicts the metadata.
+    Consistent,
+    /// Has a description of the proof. Final, because a recovery restarts the process.
+    Lost(String),
+}
+
+pub(crate) type HistoryWatch = watch::Sender<HistoryState>;
+
+impl Context {
+    /// Fails if slot files have proven a lost history.
+    pub(crate) fn check_history(&self) -> Result<(), MetadataError> {
+        self.format_lost_history()
+            .map_or(Ok(()), |message| Err(MetadataError::Unavailable(message)))
+    }
+
+    /// Waits for the first check, and then calls [`Self::check_history`].
+    pub(crate) async fn confirm_history(&self) -> Result<(), MetadataError> {
+        self.wait_for_history(|state| *state != HistoryState::Unchecked)
+            .await;
+        self.check_history()
+    }
+
+    /// Spawns a task that changes or judges slot files. It starts after the first check, and is dropped if
+    /// a history turns out to be lost.
+    pub(crate) fn spawn_after_history_check(
+        self: &Arc<Self>,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (context, task) = (self.clone(), Box::pin(task));
+        self.spawn(async move {
+            if context.confirm_history().await.is_ok() {
+                tokio::select! {
+                    () = context.wait_for_history(|state| *state != HistoryState::Consistent) => {}
+                    () = task => {}
+                }
+            }
+        });
+    }
+
+    async fn wait_for_history(&self, predicate: impl FnMut(&HistoryState) -> bool) {
+        drop(self.history_state.subscribe().wait_for(predicate).await);
+    }
+
+    fn format_lost_history(&self) -> Option<String> {
+        let HistoryState::Lost(proof) = &*self.history_state.borrow() else {
+            return None;
+        };
+        Some(format!(
+            "The metadata is older than the slot files: {proof}. Writes, listings and repairs are \
+             stopped. Run `clast cluster recover` to restore the missing keys."
+        ))
+    }
+}
+
+/// Returns the status notice about a lost history, if slot files have proven one.
+pub(crate) fn describe_lost_history(context: &Context, _: &ClusterView) -> Option<String> {
+    context.format_lost_history()
+}
+
+/// Checks the files of all nodes at the start, and again whenever a node that was missing answers.
+pub(crate) async fn monitor_history(context: Arc<Context>) {
+    let (profile, deadline) = (context.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
+    let mut checked_nodes = BTreeSet::new();
+    while context.check_history().is_ok() {
+        let view = context.cluster.get_view();
+        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+        checked_nodes.retain(|&id| view.topology().get_node(id).is_some_and(Node::is_up));
+        let (old_nodes, new_nodes): (Vec<_>, Vec<_>) =
+            (nodes.iter().copied()).partition(|node| checked_nodes.contains(&node.id));
+        let mut survey = SlotFileSurvey::default();
+        survey.add_nodes(&context, &new_nodes).await;
+        if !survey.nodes.is_empty() {
+            survey.add_nodes(&context, &old_nodes).await;
+            match check_survey(&context, &survey, |_| true).await {
+                Ok(()) => checked_nodes = survey.nodes,
+                Err(error) => tracing::debug!(%error, "the check of the slot files failed"),
+            }
+        }
+        let is_complete =
+            checked_nodes.len() + profile.tolerance() >= nodes.len().max(profile.slot_count());
+        let mut delay = POLL_INTERVAL;
+        if is_complete || Instant::now() >= deadline {
+            delay = MIN_CHECK_INTERVAL;
+            context.history_state.send_modify(|state| {
+                if *state == HistoryState::Unchecked {
+                    *state = HistoryState::Consistent;
+                }
+            });
+        }
+        sleep(delay).await;
+    }
+}
+
+/// Checks the files of `holders` before a volume is created on them, or before the volume
+/// `reopened` is truncated. Returns the holders that did not answer, without which nothing is checked.
+pub(crate) async fn check_holders(
+    context: &Context,
+    view: &ClusterView,
+    holders: &[NodeId],
+    reopened: Option<VolumeId>,
+) -> Result<Vec<NodeId>, MetadataError> {
+    let nodes = Vec::from_iter((holders.iter()).filter_map(|&id| view.topology().get_node(id)));
+    let mut survey = SlotFileSurvey::default();
+    survey.add_nodes(context, &nodes).await;
+    let mut silent_holders = holders.to_vec();
+    silent_holders.retain(|holder| !survey.nodes.contains(holder));
+    if silent_holders.is_empty() {
+        check_survey(context, &survey, |id| Some(id) == reopened).await?;
+    }
+    Ok(silent_holders)
+}
+
+/// Fails if `survey` proves a lost history. Otherwise keeps each tail of a volume that `is_selected`,
+/// if a lost history may have committed it.
+async fn check_survey(
+    context: &Context,
+    survey: &SlotFileSurvey,
+    is_selected: impl Fn(VolumeId) -> bool,
+) -> Result<(), MetadataError> {
+    let view = context.cluster.refresh().await?;
+    if context.cluster.has_rolled_back() {
+        let message = "the cluster group has returned to an earlier state";
+        return Err(MetadataError::Unavailable(message.to_owned()));
+    }
+    let tails = survey.find_tails(context.profile, &view, is_selected);
+    if let Some(proof) = survey.prove_lost_history(context, &view, &tails).await? {
+        tracing::error!(
+            proof,
+            "the metadata is older than the slot files; run `clast cluster recover`"
+        );
+        context
+            .history_state
+            .send_replace(HistoryState::Lost(proof));
+    }
+    context.check_history()?;
+    for tail in &tails {
+        tail.keep_records(context).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! Finds what slot files have and no history that led to the current metadata can have written.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use clast_codec::Profile;
+use clast_metadata::{ClusterView, MetadataError};
+use clast_node::protocol::{ListSlotHeaders, SlotHeader};
+use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
+use clast_rpc::Payload;
+use futures::future::{join_all, try_join_all};
+
+use super::tail::Tail;
+use crate::context::{Context, get_peer};
+
+/// A node lists its headers from memory.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_CONCURRENT_TAIL_COUNT: usize = 32;
+
+/// The headers of the slot files of some nodes.
+///
+/// Its methods need a view that was refreshed after the listing, so that it has every command that
+/// preceded a header.
+#[derive(Default)]
+pub(in crate::recovery) struct SlotFileSurvey {
+    /// The nodes that answered.
+    pub nodes: BTreeSet<NodeId>,
+    headers: HashMap<(NodeId, SlotFileId), SlotHeader>,
+}
+
+impl SlotFileSurvey {
+    /// Adds the files of those `nodes` that answer.
+    pub async fn add_nodes(&mut self, context: &Context, nodes: &[&Node]) {
+        let mut calls = Vec::new();
+        for peer in nodes.iter().copied().map(get_peer) {
+            calls.push(async move {
+                (context.rpc)
+                    .call(&peer, &ListSlotHeaders, Payload::empty(), LISTING_TIMEOUT)
+                    .await
+            });
+        }
+        for (result, node) in join_all(calls).await.into_iter().zip(nodes) {
+            if let Ok((headers, _)) = result {
+                self.nodes.insert(node.id);
+                for header in headers {
+                    self.headers.insert((node.id, header.slot_file), header);
+                }
+            }
+        }
+    }
+
+    /// Returns the tails that enough files have to decode them, of the volumes that are `is_selected`.
+    /// The tail of an unreconciled volume is never truncated, and the reconciler examines it.
+    pub fn find_tails<'a>(
+        &self,
+        profile: Profile,
+        view: &'a ClusterView,
+        is_selected: impl Fn(VolumeId) -> bool,
+    ) -> Vec<Tail<'a>> {
+        (view.archive_volumes())
+            .filter(|volume| is_selected(volume.id) && !volume.is_unreconciled())
+            .filter_map(|volume| {
+                let files = Vec::from_iter(volume.iter_slots().filter_map(|(index, slot)| {
+                    let header = self
+                        .headers
+                        .get(&(slot.node, volume.get_slot_file(index)))?;
+                    let node = view.topology().get_node(slot.node)?;
+                    (header.length > volume.committed_length).then_some((node, *header))
+                }));
+                (files.len() >= profile.symbol_count()).then_some(Tail { volume, files })
+            })
+            .collect()
+    }
+
+    /// Returns a description of the proof that `view` or a shard lacks committed commands, if there is one.
+    pub async fn prove_lost_history(
+        &self,
+        context: &Context,
+        view: &ClusterView,
+        tails: &[Tail<'_>],
+    ) -> Result<Option<String>, MetadataError> {
+        // A header is only its node's claim.
+        let node_count = self.count_nodes_with_unissued_numbers(view);
+        if node_count > context.profile.tolerance() {
+            return Ok(Some(format!(
+                "{node_count} nodes have files with a generation or write epoch that it has not issued"
+            )));
+        }
+        for batch in tails.chunks(MAX_CONCURRENT_TAIL_COUNT) {
+            let searches = Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_key(context)));
+            if let Some(index) = try_join_all(searches)
+                .await?
+                .iter()
+                .position(|&found| found)
+            {
+                let id = batch[index].volume.id;
+                return Ok(Some(format!(
+                    "volume {id} has the manifest copy of a key that its shard lacks"
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    fn count_nodes_with_unissued_numbers(&self, view: &ClusterView) -> usize {
+        let files = self.headers.iter().filter(|((_, id), header)| {
+            id.generation >= view.next_generation()
+                || (view.get_volume(id.volume))
+                    .is_some_and(|volume| header.write_epoch > volume.current_write_epoch())
+        });
+        BTreeSet::from_iter(files.map(|((node, _), _)| node)).len()
+    }
+}

@@ -1,0 +1,162 @@
+//! Examines and keeps the records that slot files have beyond the committed length of their volume.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use clast_metadata::MetadataError;
+use clast_node::fragment::{Fragment, FragmentBasis};
+use clast_node::protocol::{AuditReport, IoClass, Read, SlotHeader};
+use clast_node::record::{ChunkIdentity, ChunkKind};
+use clast_planner::{Node, Volume};
+use clast_raft::GroupId;
+use clast_rpc::{FormatVersion, Payload};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::audit::{AuditSubject, audit_batch, get_batch_length};
+use crate::context::{Context, get_peer};
+use crate::object::ManifestAssembler;
+use crate::recovery::objects::get_record_range;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The part of a volume's files that follows its committed length.
+pub(in crate::recovery) struct Tail<'a> {
+    pub volume: &'a Volume,
+    /// The listed files that have such a part; at least as many as a chunk has symbols.
+    pub files: Vec<(&'a Node, SlotHeader)>,
+}
+
+impl Tail<'_> {
+    /// Returns whether the tail has the manifest copy of a key that its shard does not know. A key is
+    /// reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.
+    pub(super) async fn has_unknown_key(&self, context: &Context) -> Result<bool, MetadataError> {
+        let metadata = &context.metadata;
+        let mut assembler = ManifestAssembler::new(context.keys.manifest_mac);
+        let mut range = self.get_common_range(context.profile.symbol_count());
+        while !range.is_empty() {
+            let report = self.list_records(context, range.clone()).await?;
+            range.start = report.end;
+            for record in report.records {
+                if record.kind == ChunkKind::ManifestCopy
+                    && let Some(segment) = self.read_chunk(context, &record).await
+                    && let Ok(Some(copy)) = assembler.add_segment(&segment)
+                    && (metadata.get_key_state(copy.manifest.get_name()).await?).is_none()
+                {
+                    let shard = metadata.compute_shard(&copy.manifest.bucket, &copy.manifest.key);
+                    let shard_epoch = metadata.raft().get_recovery_epoch(GroupId::Catalog(shard));
+                    if copy.manifest.recovery_epoch >= shard_epoch {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Commits the records that every holder has as unreferenced, if they precede a cold start, after
+    /// which the metadata may be an old copy. The sign of one is that more holders have restarted
+    /// than failures explain.
+    pub(super) async fn keep_records(&self, context: &Context) -> Result<(), MetadataError> {
+        let (profile, volume) = (context.profile, self.volume);
+        let restart_count = self
+            .files
+            .iter()
+            .filter(|(_, header)| !header.was_opened)
+            .count();
+        if restart_count <= profile.tolerance()
+            || volume.owner.is_some()
+            || context.rpc.get_active_format() < FormatVersion::KEPT_TAILS
+        {
+            return Ok(());
+        }
+        let (mut range, mut length) = (self.get_common_range(profile.slot_count()), None);
+        while !range.is_empty() {
+            let report = self.list_records(context, range.clone()).await?;
+            range.start = report.end;
+            if let Some(record) = report.records.last() {
+                length = Some(get_record_range(profile, record.address).end);
+            }
+        }
+        if let Some(length) = length {
+            context.metadata.keep_tail(volume, length).await?;
+            let byte_count = length - volume.committed_length;
+            tracing::info!(volume = %volume.id, byte_count, "kept an uncommitted tail as unreferenced");
+        }
+        Ok(())
+    }
+
+    /// Returns the part of the tail that at least `file_count` files cover.
+    fn get_common_range(&self, file_count: usize) -> Range<u64> {
+        let mut lengths = Vec::from_iter(self.files.iter().map(|(_, header)| header.length));
+        lengths.sort_unstable();
+        self.volume.committed_length..lengths.into_iter().nth_back(file_count - 1).unwrap_or(0)
+    }
+
+    /// Audits a prefix of `range` in one file after another, until one proves a record there or more
+    /// than the tolerance have none.
+    async fn list_records(
+        &self,
+        context: &Context,
+        range: Range<u64>,
+    ) -> Result<AuditReport, MetadataError> {
+        let id = self.volume.id;
+        let mut result = Err(MetadataError::Unavailable(format!(
+            "no holder of volume {id} answered the audit of range {range:?}"
+        )));
+        let (batch_length, mut empty_count) = (get_batch_length(context.profile), 0);
+        for (node, header) in &self.files {
+            let subject = AuditSubject::for_slot(self.volume, header.slot_file.slot, node);
+            if header.length >= range.end
+                && let Ok((report, _)) = audit_batch(
+                    context,
+                    &subject,
+                    range.clone(),
+                    batch_length,
+                    REQUEST_TIMEOUT,
+                )
+                .await
+            {
+                if !report.records.is_empty() || empty_count == context.profile.tolerance() {
+                    return Ok(report);
+                }
+                (result, empty_count) = (Ok(report), empty_count + 1);
+            }
+        }
+        result
+    }
+
+    /// Decodes the chunk of `record`. The read path refuses a range that is not committed.
+    async fn read_chunk(&self, context: &Context, record: &ChunkIdentity) -> Option<Vec<u8>> {
+        let range = get_record_range(context.profile, record.address);
+        let mut reads = FuturesUnordered::new();
+        for (node, header) in &self.files {
+            let peer = get_peer(node);
+            let request = Read {
+                slot_file: header.slot_file,
+                offset: range.start,
+                length: range.end - range.start,
+                class: IoClass::Repair,
+            };
+            reads.push(async move {
+                let call = (context.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
+                let fragment = Fragment::parse_record(context.profile, &call.await.ok()?.1).ok()?;
+                let row = self.volume.matrix.row(request.slot_file.slot.as_usize());
+                (fragment.record().identity() == record
+                    && fragment.record().coefficients() == row
+                    && context.has_valid_tag(fragment.record(), row))
+                .then_some(fragment)
+            });
+        }
+        let mut basis = None;
+        while let Some(result) = reads.next().await {
+            let Some(fragment) = result else { continue };
+            let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
+            basis.insert_fragment(fragment).ok()?;
+            if basis.records().len() == context.profile.symbol_count() {
+                return basis.decode_chunk().ok();
+            }
+        }
+        None
+    }
+}
