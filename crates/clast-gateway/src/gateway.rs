@@ -149,6 +149,7 @@ impl UnregisteredGateway {
         retry_while_unavailable(|| context.confirm_view()).await?;
         security::check_secret_generation(&context)?;
         security::spawn(&context);
+        context.spawn(crate::connections::maintain_connections(context.clone()));
         context.spawn(activate_when_supported(context.clone()));
 
         context.spawn(crate::recovery::monitor_history(context.clone()));

@@ -12,6 +12,7 @@ mod buckets;
 pub mod certifier;
 mod compute;
 mod config;
+mod connections;
 pub mod context;
 mod export;
 mod gateway;

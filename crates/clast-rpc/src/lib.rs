@@ -9,6 +9,7 @@
 
 mod byte_limit;
 mod client;
+mod congestion;
 mod credentials;
 pub mod encoding;
 mod error;
@@ -24,6 +25,7 @@ mod send_queue;
 mod server;
 mod socket;
 mod tcp;
+mod warm_up;
 
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{

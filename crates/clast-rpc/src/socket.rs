@@ -17,7 +17,7 @@ use tokio::{
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-use crate::frame::OutgoingFrame;
+use crate::{congestion::configure_congestion_control, frame::OutgoingFrame};
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_IDLE_TIME)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_user_timeout(stream, DEAD_PEER_TIMEOUT.as_millis() as u32)?;
-    Ok(())
+    configure_congestion_control(stream)
 }
 
 pub(crate) type EncryptedStream = TlsStream<BufReader<TcpStream>>;

@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -36,6 +39,7 @@ pub(super) struct Connection {
     queue: SendQueue,
     /// Set before the first request is written.
     pub server: OnceLock<Arc<Identity>>,
+    pub has_started_warm_up: AtomicBool,
 }
 
 impl Connection {
@@ -48,6 +52,7 @@ impl Connection {
                 in_flight_limit,
                 queue,
                 server: OnceLock::new(),
+                has_started_warm_up: AtomicBool::new(false),
             }),
             receiver,
         )

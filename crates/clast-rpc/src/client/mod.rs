@@ -25,6 +25,7 @@ use crate::{
     TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
+    warm_up::WarmUp,
 };
 
 /// A node to call.
@@ -155,6 +156,23 @@ impl Client {
                 Ok((response, payload, server.clone()))
             }
             Err(error) => Err(call.into_error(error)),
+        }
+    }
+
+    /// Starts to open the connection to `peer` on `lane` unless it exists, and postpones its idle
+    /// timeout as a call does. Sends no request.
+    pub fn keep_connection_open(&self, peer: &Peer, lane: Lane) {
+        drop(self.get_connection(peer, lane).register_call());
+    }
+
+    /// Has `peer` send padding on [`Lane::Read`], so that later responses fit into its congestion
+    /// window. This is attempted once per connection, and a failure only costs speed.
+    pub async fn warm_up_connection(&self, peer: &Peer, timeout: Duration) {
+        let connection = self.get_connection(peer, WarmUp::LANE);
+        if !connection.has_started_warm_up.swap(true, Ordering::Relaxed)
+            && let Err(error) = self.call(peer, &WarmUp, Payload::empty(), timeout).await
+        {
+            tracing::debug!(%peer, ?error, "cannot warm up a connection");
         }
     }
 

@@ -13,7 +13,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub(crate) use self::connection::MAX_RUNNING_REQUESTS;
 pub use self::router::Router;
-use crate::{Bundle, TransportConfig};
+use crate::{Bundle, TransportConfig, warm_up::WarmUp};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 16_384;
@@ -27,9 +27,10 @@ pub async fn serve(
     listener: TcpListener,
     bundle: Bundle,
     config: TransportConfig,
-    router: Router,
+    mut router: Router,
     shutdown: CancellationToken,
 ) {
+    WarmUp::register_handler(&mut router);
     let router = Arc::new(router);
     let mut connections = JoinSet::new();
     loop {

@@ -193,3 +193,27 @@ async fn a_stalled_peer_retains_few_payloads_of_expired_calls_and_then_none() {
     let result = tokio::time::timeout(Duration::from_secs(15), release).await;
     result.expect("payloads of ended calls are still queued");
 }
+
+#[tokio::test]
+async fn a_connection_is_warmed_up_once() {
+    let fixture = Fixture::start(ENCRYPTED, ENCRYPTED).await;
+    for _ in 0..2 {
+        fixture
+            .client
+            .warm_up_connection(&fixture.peer, TIMEOUT)
+            .await;
+        assert_eq!(fixture.client.byte_counts().received >> 20, 2);
+    }
+}
+
+#[tokio::test]
+async fn a_connection_is_opened_without_a_call() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let (listener, address) = bind_listener().await;
+    let peer = clast_rpc::Peer::from_seed(address);
+    fixture.client.keep_connection_open(&peer, Lane::Bulk);
+    tokio::time::timeout(TIMEOUT, listener.accept())
+        .await
+        .unwrap()
+        .unwrap();
+}
