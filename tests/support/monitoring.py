@@ -13,9 +13,9 @@ from support.raw_http import send_request
 
 
 def fetch_metrics(cluster):
-    """Return the value of each series of both endpoints."""
+    """Return the value of each series of all endpoints."""
     lines = []
-    for path in ("metrics", "metrics/nodes"):
+    for path in ("metrics", "metrics/gateway", "metrics/nodes"):
         lines += send_request("GET", f"{cluster.admin_endpoint}/{path}").data.decode().splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     return {series.removesuffix("{}"): float(value) for series, value in samples}

@@ -29,6 +29,7 @@ pub(crate) async fn get_resource(gateway: &Gateway, path: &str) -> Option<HttpRe
             ("application/json", document.to_string())
         }
         "/metrics" => (OPEN_METRICS, gateway.encode_metrics().await),
+        "/metrics/gateway" => (OPEN_METRICS, gateway.encode_gateway_metrics()),
         "/metrics/nodes" => (OPEN_METRICS, gateway.encode_node_metrics().await),
         _ => return None,
     };

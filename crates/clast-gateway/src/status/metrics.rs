@@ -134,6 +134,14 @@ impl Gateway {
         output + &encode_collector("clast_cluster", status)
     }
 
+    /// Returns only this gateway's own metrics, for which it asks no other process.
+    pub fn encode_gateway_metrics(&self) -> String {
+        let mut output = String::new();
+        text::encode(&mut output, &self.context.metrics.lock())
+            .expect("writing to a String cannot fail");
+        output
+    }
+
     /// Asks every member node for its metrics, and returns them in the OpenMetrics text format.
     pub async fn encode_node_metrics(&self) -> String {
         let topology = self.context.cluster.get_view().topology().clone();

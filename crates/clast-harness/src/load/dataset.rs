@@ -1,5 +1,6 @@
 //! A set of objects whose keys and content follow from a seed.
 
+use std::num::NonZeroUsize;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::Content;
 
 /// 2^64 divided by the golden ratio. Its multiples cover the range of `u64` evenly.
 const GOLDEN_RATIO_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The default of boto3 and the AWS CLI.
+const CONCURRENT_PART_COUNT: usize = 10;
 const READ_BACK_ATTEMPT_COUNT: u64 = 10;
 const READ_BACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -23,6 +26,8 @@ pub struct Dataset {
     pub seed: u64,
     pub object_sizes: RangeInclusive<u64>,
     pub object_count: u64,
+    /// Longer objects are uploaded in parts of this size. `None` always uses PutObject.
+    pub part_size: Option<NonZeroUsize>,
 }
 
 /// The result of one checked read. A failed read may have delivered wrong bytes before it failed.
@@ -85,9 +90,40 @@ impl Dataset {
         body.resize(self.get_object_size(index) as usize, 0);
         self.get_content(index).fill_buffer(&mut body);
         *buffer = body.freeze();
-        client
-            .put_object(&self.bucket, &self.get_key(index), buffer.clone())
-            .await
+        let key = self.get_key(index);
+        match self.part_size.filter(|size| buffer.len() > size.get()) {
+            Some(size) => self.upload_in_parts(client, &key, buffer, size.get()).await,
+            None => client.put_object(&self.bucket, &key, buffer.clone()).await,
+        }
+    }
+
+    async fn upload_in_parts(
+        &self,
+        client: &Client,
+        key: &str,
+        body: &Bytes,
+        part_size: usize,
+    ) -> Result<(), ClientError> {
+        let bucket = &self.bucket;
+        let upload_id = &client.create_upload(bucket, key).await?;
+        let upload = async {
+            let parts: Vec<_> = stream::iter(0..body.len().div_ceil(part_size))
+                .map(|index| {
+                    let part =
+                        body.slice(index * part_size..body.len().min((index + 1) * part_size));
+                    client.upload_part(bucket, key, upload_id, index as u32 + 1, part)
+                })
+                .buffered(CONCURRENT_PART_COUNT)
+                .try_collect()
+                .await?;
+            client.complete_upload(bucket, key, upload_id, &parts).await
+        };
+        let result = upload.await;
+        if result.is_err() {
+            // The report needs the error of the upload, not that of its cleanup.
+            client.abort_upload(bucket, key, upload_id).await.ok();
+        }
+        result
     }
 
     /// Reads `range` of the object at `index`. Missing or surplus bytes of a successful response count as wrong.
@@ -170,6 +206,7 @@ mod tests {
             seed: 1,
             object_sizes,
             object_count,
+            part_size: None,
         };
         (0..object_count)
             .map(|index| dataset.get_object_size(index))

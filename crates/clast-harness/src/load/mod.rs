@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::process::CpuMeter;
 pub use dataset::Dataset;
-pub use reads::{KeyDistribution, ReadLoad};
+pub use reads::{Burst, KeyDistribution, RangeSelection, ReadLoad};
 use recorder::Recorder;
 pub use recorder::{LatencyReport, OperationReport};
 pub use writes::WriteLoad;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rand_distr::{Exp, Zipf};
+use rand_distr::{Exp1, Zipf};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -22,16 +22,33 @@ pub struct KeyDistribution {
     pub zipf_exponent: f64,
 }
 
+/// Which bytes of its object a read requests.
+#[derive(Clone, Copy, Debug)]
+pub enum RangeSelection {
+    /// This many bytes, at an offset that is a multiple of that length.
+    Aligned(u64),
+    /// This many bytes, at any offset.
+    Unaligned(u64),
+    WholeObject,
+}
+
+/// A period in which an open loop has another rate.
+#[derive(Clone, Debug)]
+pub struct Burst {
+    /// Relative to the start of the workload.
+    pub period: Range<Duration>,
+    pub rate: f64,
+}
+
 /// A stream of range reads.
 #[derive(Clone, Debug)]
 pub struct ReadLoad {
     pub dataset: Dataset,
-    pub read_size: u64,
-    /// Whether offsets are multiples of `read_size`.
-    pub is_aligned: bool,
+    pub ranges: RangeSelection,
     pub distribution: KeyDistribution,
     /// Mean rate per second of Poisson arrivals (open loop). `None` keeps `concurrency` reads in flight (closed loop).
     pub rate: Option<f64>,
+    pub burst: Option<Burst>,
     /// Limit on reads in flight. In an open loop, time spent waiting for this limit counts as latency.
     pub concurrency: u32,
 }
@@ -50,12 +67,13 @@ impl ReadLoad {
         target: &Target,
         period: Range<Instant>,
     ) -> anyhow::Result<(OperationReport, u64)> {
-        ensure!(
-            (1..=*self.dataset.object_sizes.start()).contains(&self.read_size),
-            "the read size ({}) must be between 1 and the object size ({})",
-            self.read_size,
-            self.dataset.object_sizes.start()
-        );
+        if let RangeSelection::Aligned(size) | RangeSelection::Unaligned(size) = self.ranges {
+            let object_size = *self.dataset.object_sizes.start();
+            ensure!(
+                (1..=object_size).contains(&size),
+                "the read size ({size}) must be between 1 and the object size ({object_size})"
+            );
+        }
         let state = Arc::new(SharedState {
             target: target.clone(),
             dataset: self.dataset.clone(),
@@ -78,18 +96,15 @@ impl ReadLoad {
             self.distribution.zipf_exponent,
         )
         .context("invalid object count or Zipf exponent")?;
-        let intervals = self
-            .rate
-            .map(Exp::new)
-            .transpose()
-            .context("invalid read rate")?;
         let permits = Arc::new(Semaphore::new(self.concurrency as usize));
         let mut rng = StdRng::from_os_rng();
         let mut scheduled_time = period.start;
         for request_index in 0.. {
             let permit = permits.clone().acquire_owned().await?;
-            scheduled_time = match intervals {
-                Some(intervals) => scheduled_time + Duration::from_secs_f64(rng.sample(intervals)),
+            scheduled_time = match self.get_rate(scheduled_time - period.start) {
+                Some(rate) => {
+                    scheduled_time + Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / rate)
+                }
                 None => Instant::now(),
             };
             if scheduled_time >= period.end {
@@ -99,17 +114,19 @@ impl ReadLoad {
                 tokio::time::sleep_until(scheduled_time).await;
             }
             let (object_index, range) = self.choose_range(&zipf, &mut rng);
+            let read_size = range.end - range.start;
             let state = state.clone();
             tokio::spawn(async move {
                 let read = state
                     .dataset
                     .check_range(state.target.get_client(request_index), object_index, range)
                     .await;
-                let result = read.result.map(|()| scheduled_time.elapsed());
-                state
-                    .recorder
-                    .lock()
-                    .record_result(scheduled_time, self.read_size, result);
+                let latency = scheduled_time.elapsed();
+                state.recorder.lock().record_result(
+                    scheduled_time,
+                    latency,
+                    read.result.map(|()| read_size),
+                );
                 state
                     .wrong_bytes
                     .fetch_add(read.wrong_bytes, Ordering::Relaxed);
@@ -120,6 +137,13 @@ impl ReadLoad {
         Ok(())
     }
 
+    fn get_rate(&self, elapsed: Duration) -> Option<f64> {
+        match &self.burst {
+            Some(burst) if burst.period.contains(&elapsed) => Some(burst.rate),
+            _ => self.rate,
+        }
+    }
+
     fn choose_range(&self, zipf: &Zipf<f64>, rng: &mut StdRng) -> (u64, Range<u64>) {
         let object_index = if rng.random_bool(self.distribution.zipf_fraction) {
             rng.sample(zipf) as u64 - 1
@@ -127,11 +151,11 @@ impl ReadLoad {
             rng.random_range(0..self.dataset.object_count)
         };
         let object_size = self.dataset.get_object_size(object_index);
-        let offset = if self.is_aligned {
-            rng.random_range(0..object_size / self.read_size) * self.read_size
-        } else {
-            rng.random_range(0..=object_size - self.read_size)
+        let (offset, size) = match self.ranges {
+            RangeSelection::Aligned(size) => (rng.random_range(0..object_size / size) * size, size),
+            RangeSelection::Unaligned(size) => (rng.random_range(0..=object_size - size), size),
+            RangeSelection::WholeObject => (0, object_size),
         };
-        (object_index, offset..offset + self.read_size)
+        (object_index, offset..offset + size)
     }
 }

@@ -31,6 +31,8 @@ pub struct OperationReport {
     /// Failure counts by S3 error code, or `Transport`.
     pub errors: BTreeMap<String, u64>,
     pub first_error: Option<String>,
+    /// The time until the failed requests ended, if there were any.
+    pub failure_latency: Option<LatencyReport>,
     pub elapsed_seconds: f64,
     pub requests_per_second: f64,
     pub megabytes_per_second: f64,
@@ -49,6 +51,8 @@ pub(super) struct Recorder {
     start: Instant,
     /// Latencies in microseconds, indexed by the second in which the request was scheduled.
     histograms: Vec<Histogram<u32>>,
+    /// The latencies of the failed requests, in microseconds.
+    failure_histogram: Histogram<u32>,
     /// The sum of the sizes of the successful requests.
     byte_count: u64,
     errors: BTreeMap<String, u64>,
@@ -60,20 +64,22 @@ impl Recorder {
         Self {
             start,
             histograms: vec![create_histogram()],
+            failure_histogram: create_histogram(),
             byte_count: 0,
             errors: BTreeMap::new(),
             first_error: None,
         }
     }
 
+    /// `result` has the size of a successful request.
     pub fn record_result(
         &mut self,
         scheduled_time: Instant,
-        request_size: u64,
-        result: Result<Duration, ClientError>,
+        latency: Duration,
+        result: Result<u64, ClientError>,
     ) {
         let latency = match result {
-            Ok(latency) => {
+            Ok(request_size) => {
                 self.byte_count += request_size;
                 latency.as_micros() as u64
             }
@@ -85,6 +91,7 @@ impl Recorder {
                 *self.errors.entry(code.to_owned()).or_default() += 1;
                 self.first_error
                     .get_or_insert_with(|| format!("{:#}", anyhow::Error::new(error)));
+                self.failure_histogram += latency.as_micros() as u64;
                 FAILURE_LATENCY
             }
         };
@@ -112,6 +119,8 @@ impl Recorder {
             failure_count,
             errors: self.errors.clone(),
             first_error: self.first_error.clone(),
+            failure_latency: (failure_count > 0)
+                .then(|| compute_quantiles(&self.failure_histogram)),
             elapsed_seconds,
             requests_per_second: success_count as f64 / elapsed_seconds,
             megabytes_per_second: self.byte_count as f64 / elapsed_seconds / 1e6,
@@ -176,14 +185,19 @@ mod tests {
         for index in 0..6_000 {
             let result = match index {
                 3_000..3_020 => Err(ClientError::InvalidResponse("test".to_owned())),
-                _ => Ok(Duration::from_millis(10)),
+                _ => Ok(1),
             };
-            recorder.record_result(start + Duration::from_millis(10 * index), 1, result);
+            recorder.record_result(
+                start + Duration::from_millis(10 * index),
+                Duration::from_millis(10),
+                result,
+            );
         }
         let report = recorder.build_report();
         assert_eq!(report.histograms_by_second[30].last(), Some(&(None, 20)));
         assert_eq!((report.success_count, report.failure_count), (5_980, 20));
         assert!((report.latency.p99_ms.unwrap() - 10.0).abs() < 0.1);
+        assert!((report.failure_latency.unwrap().max_ms.unwrap() - 10.0).abs() < 0.1);
         assert_eq!(report.latency.p999_ms, None);
         assert_eq!(report.worst_window.p99_ms, None);
         assert!((21..=30).contains(&report.worst_window_start_seconds));

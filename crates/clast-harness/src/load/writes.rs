@@ -110,8 +110,8 @@ async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
         }
         state.recorder.lock().record_result(
             scheduled_time,
-            dataset.get_object_size(index),
-            result.map(|()| scheduled_time.elapsed()),
+            scheduled_time.elapsed(),
+            result.map(|()| dataset.get_object_size(index)),
         );
     }
 }

@@ -3,7 +3,7 @@
 mod outage;
 mod report;
 
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -11,7 +11,8 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use clast_client::{Client, ClientConfig};
 use clast_harness::load::{
-    Dataset, KeyDistribution, LoadReport, ReadLoad, Target, Workload, WriteLoad, run_workload,
+    Burst, Dataset, KeyDistribution, LoadReport, RangeSelection, ReadLoad, Target, Workload,
+    WriteLoad, run_workload,
 };
 use humantime::Duration;
 
@@ -52,6 +53,9 @@ pub struct BenchArguments {
     /// Spread the sizes of the objects evenly from --object-size to this size
     #[arg(long, value_name = "SIZE")]
     max_object_size: Option<ByteSize>,
+    /// Upload longer objects in parts of this size, 10 at a time [default: PutObject]
+    #[arg(long, value_name = "SIZE", value_parser = parse_part_size)]
+    part_size: Option<NonZeroUsize>,
     /// Seed of the read dataset. Objects that an earlier run stored are reused
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -61,6 +65,9 @@ pub struct BenchArguments {
     /// Read at any byte offset, not at multiples of the read size
     #[arg(long)]
     unaligned: bool,
+    /// Read whole objects instead of ranges
+    #[arg(long, conflicts_with_all = ["read_size", "unaligned"])]
+    whole_objects: bool,
     /// How reads choose a key
     #[arg(long, default_value = "uniform")]
     distribution: Distribution,
@@ -70,6 +77,25 @@ pub struct BenchArguments {
     /// Reads per second, as Poisson arrivals (open loop) [default: closed loop]
     #[arg(long, value_parser = parse_positive)]
     rate: Option<f64>,
+    /// Reads per second during a burst, instead of --rate
+    #[arg(long, value_name = "RATE", value_parser = parse_positive, requires = "rate")]
+    burst_rate: Option<f64>,
+    /// Time from the start of the measurement to the burst
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "0s",
+        requires = "burst_rate"
+    )]
+    burst_after: Duration,
+    /// Duration of the burst
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "10s",
+        requires = "burst_rate"
+    )]
+    burst_duration: Duration,
     /// Limit on reads in flight [default: 32, or 300 with --rate]
     #[arg(long, value_name = "COUNT")]
     concurrency: Option<NonZeroU32>,
@@ -115,6 +141,15 @@ fn parse_positive(text: &str) -> anyhow::Result<f64> {
     Ok(value)
 }
 
+fn parse_part_size(text: &str) -> anyhow::Result<NonZeroUsize> {
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(
+        (ByteSize::mib(5)..=ByteSize::gib(5)).contains(&size),
+        "expected a size from 5 MiB to 5 GiB"
+    );
+    Ok(usize::try_from(size.0)?.try_into()?)
+}
+
 impl BenchArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let workload = self.build_workload()?;
@@ -127,6 +162,9 @@ impl BenchArguments {
             reads.dataset.store_objects(&target).await?;
             let mut warmup = workload.clone();
             warmup.duration = self.warmup.into();
+            if let Some(reads) = &mut warmup.reads {
+                reads.burst = None;
+            }
             if let Some(writes) = &mut warmup.writes {
                 writes.dataset.seed = rand::random();
             }
@@ -221,6 +259,7 @@ impl BenchArguments {
             seed: self.seed,
             object_sizes: self.object_size.0..=max_object_size.0,
             object_count: self.object_count.get(),
+            part_size: self.part_size,
         };
         let build_writes = |object_count| {
             let dataset = Dataset {
@@ -250,13 +289,20 @@ impl BenchArguments {
         };
         let reads = ReadLoad {
             dataset,
-            read_size: self.read_size.0,
-            is_aligned: !self.unaligned,
+            ranges: match (self.whole_objects, self.unaligned) {
+                (true, _) => RangeSelection::WholeObject,
+                (false, true) => RangeSelection::Unaligned(self.read_size.0),
+                (false, false) => RangeSelection::Aligned(self.read_size.0),
+            },
             distribution: KeyDistribution {
                 zipf_fraction,
                 zipf_exponent: self.zipf_exponent,
             },
             rate: self.rate,
+            burst: self.burst_rate.map(|rate| Burst {
+                period: *self.burst_after..self.burst_after.saturating_add(*self.burst_duration),
+                rate,
+            }),
             concurrency: self
                 .concurrency
                 .map_or(if self.rate.is_some() { 300 } else { 32 }, NonZeroU32::get),

@@ -85,6 +85,9 @@ fn write_operations(
         format_latency(&report.worst_window),
         report.worst_window_start_seconds
     )?;
+    if let Some(latency) = &report.failure_latency {
+        writeln!(output, "  failed after\t{}", format_latency(latency))?;
+    }
     if let Some(error) = &report.first_error {
         writeln!(
             output,

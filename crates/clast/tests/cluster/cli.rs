@@ -128,6 +128,31 @@ fn bench_checks_reads_and_ingest_through_an_outage() {
     assert_eq!(report["outage"]["killed_nodes"][0], "node-0");
 }
 
+#[tokio::test]
+async fn bench_uploads_in_parts_and_reads_whole_objects_in_a_burst() {
+    let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
+    let command = "bench --object-count 1 --object-size 6MiB --part-size 5MiB --whole-objects \
+                   --rate 0.001 --burst-rate 40 --burst-duration 1s --duration 10s --warmup 0s";
+    let report = run_json(&cluster, &command.split_whitespace().collect::<Vec<_>>());
+    let get_figure = |name: &str| report["reads"][name].as_f64().unwrap();
+    assert!(
+        (5.0..150.0).contains(&get_figure("success_count")),
+        "{report}"
+    );
+    let read_size = 1e6 * get_figure("megabytes_per_second") / get_figure("requests_per_second");
+    assert_eq!(read_size.round(), f64::from(6 << 20));
+
+    let key = "0000000000000001-6291456/00000000";
+    let request = clast_client::Request::for_range("clast-bench", key, 0..1);
+    let response = cluster
+        .create_client(0)
+        .send_request(&request)
+        .await
+        .unwrap();
+    let etag = response.headers()["etag"].to_str().unwrap();
+    assert!(etag.ends_with("-2\""), "{etag}");
+}
+
 #[test]
 fn demo_repairs_a_single_loss_from_seven_helpers() {
     let output = Command::new(PROGRAM).arg("demo").output().unwrap();
