@@ -14,7 +14,7 @@ from pathlib import Path
 from systems import PROGRAM
 from testbed import host
 from testbed.cluster import ClusterConfig
-from testbed.emulators import Links
+from testbed.emulators import SITE_NUMBERS, Links
 from testbed.report import build_report, format_report
 from testbed.run import Run
 from testbed.scenarios import SCENARIOS
@@ -83,12 +83,34 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         metavar="COUNT",
         help="limit on uploads in flight (default: %(default)s)",
     )
+    add_option(
+        "--part-size",
+        metavar="SIZE",
+        help="upload the dataset and the ingest in parts, such as 8MiB (default: PutObject)",
+    )
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     add_option = parser.add_argument_group("cluster").add_argument
+    add_option(
+        "--nodes",
+        type=parse_count,
+        metavar="COUNT",
+        help="nodes in all, each with one disk (default: by scenario)",
+    )
+    add_option(
+        "--failed-nodes",
+        type=int,
+        metavar="COUNT",
+        help="nodes of one site that `degraded` kills, or 0 (default: the whole site)",
+    )
+    add_option(
+        "--max-stripe-depth",
+        type=parse_count,
+        metavar="DEPTH",
+        help="set before the dataset is stored (default: that of the cluster)",
+    )
     for name, default, description in [
-        ("--nodes", ClusterConfig.node_count, "nodes in all, each with one disk"),
         ("--gateways", ClusterConfig.gateway_count, "gateways in all"),
         ("--catalog-shards", ClusterConfig.catalog_shard_count, "a real cluster has 32"),
     ]:
@@ -134,12 +156,18 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
         metavar="NAME",
         help="TCP algorithm of the routes (default: %(default)s)",
     )
+    add_option(
+        "--no-sysctl",
+        action="store_true",
+        help="do not apply deploy/sysctl.d/60-clast.conf in the sites",
+    )
 
 
 def describe_scenarios() -> str:
     lines = ["scenarios:"]
     for name, scenario in SCENARIOS.items():
-        lines.append(f"  {name} ({scenario.seconds} s, {scenario.site_mbit} Mbit/s)")
+        defaults = f"{scenario.node_count} nodes, {scenario.seconds} s, {scenario.site_mbit} Mbit/s"
+        lines.append(f"  {name} ({defaults})")
         lines.append(f"      {scenario.function.__doc__}")
     return "\n".join([*lines, "  build", "      Only compile the emulators into target/testbed."])
 
@@ -168,6 +196,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--json", type=parse_path, metavar="FILE", help="also write the report as JSON"
     )
+    parser.add_argument("--timeline", action="store_true", help="also print each second's figures")
+    parser.add_argument(
+        "--log-directory", type=parse_path, metavar="DIR", help="keep the servers' logs there"
+    )
     add_load_options(parser)
     add_cluster_options(parser)
     separator_index = [*sys.argv, "--"].index("--")
@@ -177,6 +209,14 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("`exec` needs a command after `--`, and no other scenario takes one")
     if arguments.command and not shutil.which(arguments.command[0]):
         parser.error(f"command not found: {arguments.command[0]}")
+    if arguments.scenario == "build":
+        return arguments
+    arguments.nodes = arguments.nodes or SCENARIOS[arguments.scenario].node_count
+    site_size = math.ceil(arguments.nodes / len(SITE_NUMBERS))
+    if arguments.failed_nodes is not None and not (
+        arguments.scenario == "degraded" and 0 <= arguments.failed_nodes <= site_size
+    ):
+        parser.error(f"--failed-nodes needs `degraded`, and a count from 0 to {site_size}")
     if arguments.nodes < MIN_NODE_COUNT:
         parser.error(f"--nodes must be at least {MIN_NODE_COUNT}, got {arguments.nodes}")
     if arguments.json and not arguments.json.parent.is_dir():
@@ -197,9 +237,12 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
             arguments.loss_percent,
             arguments.site_mbit or scenario.site_mbit,
             arguments.congestion_control,
+            has_sysctl_file=not arguments.no_sysctl,
         ),
         gateway_options=arguments.gateway_options,
         node_options=arguments.node_options,
+        max_stripe_depth=arguments.max_stripe_depth,
+        log_directory=arguments.log_directory,
     )
     return Run(
         directory,
@@ -211,6 +254,8 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         search_start_rate=arguments.search_start,
         concurrency=arguments.concurrency or READS_IN_FLIGHT_PER_NODE * arguments.nodes,
         writer_count=arguments.writers,
+        part_size=arguments.part_size,
+        failed_node_count=arguments.failed_nodes,
         command=arguments.command,
     )
 
@@ -230,7 +275,7 @@ def run_scenario(arguments: argparse.Namespace, directory: Path) -> int:
         if arguments.json:
             arguments.json.write_text(json.dumps(report, indent=2, default=str) + "\n")
         if run.measurements:
-            print(format_report(report))
+            print(format_report(report, arguments.timeline))
     return 1 if run.missed_targets else 0
 
 

@@ -40,6 +40,13 @@ def fetch_text(url: str, ca_bundle: str | None = None) -> str:
         return str(response.read(), "utf-8")
 
 
+def sum_cpu_seconds(pids: list[int]) -> float:
+    """Sum the user and system time of the processes `pids`."""
+    lines = (Path(f"/proc/{pid}/stat").read_text() for pid in pids)
+    ticks = sum(int(value) for line in lines for value in line.split()[13:15])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 @dataclass
 class System:
     """A running S3 service. `environment` points the CLI at it."""
@@ -54,10 +61,7 @@ class System:
         return self.pids
 
     def measure_cpu_seconds(self) -> float:
-        """Sum the user and system time of the running servers."""
-        lines = (Path(f"/proc/{pid}/stat").read_text() for pid in self.list_pids())
-        ticks = sum(int(value) for line in lines for value in line.split()[13:15])
-        return ticks / os.sysconf("SC_CLK_TCK")
+        return sum_cpu_seconds(self.list_pids())
 
     def fetch_read_counters(self) -> dict[str, float]:
         """Sum the gateways' `clast_read_*_total` metrics, which only Clast has."""

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -43,6 +44,8 @@ class ClusterConfig:
     gateway_settings: dict[str, str] = field(default_factory=dict)
     gateway_options: Sequence[str] = ()
     node_options: Sequence[str] = ()
+    max_stripe_depth: int | None = None
+    log_directory: Path | None = None
 
 
 def print_progress(message: str) -> None:
@@ -66,7 +69,7 @@ class Testbed(Clast):
         self.config = config
         self.authority_directory = directory / "authority"
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
-        start_network(stack, config.links)
+        self.link_emulator = start_network(stack, config.links)
         self.disks = Disks(stack, directory)
         self.run_authority("init", f"--catalog-shards={config.catalog_shard_count}")
         key = tomllib.loads((self.authority_directory / "admin-key.toml").read_text())
@@ -177,10 +180,23 @@ class Testbed(Clast):
         }
 
 
+def copy_logs(directory: Path, log_directory: Path) -> None:
+    """Give each cluster a subdirectory, because a search starts several."""
+    destination = log_directory / directory.name
+    destination.mkdir(parents=True)
+    for path in directory.glob("*.log"):
+        shutil.copy(path, destination)
+    print_progress(f"The servers' logs are in {destination}")
+
+
 @contextmanager
 def start_testbed(parent_directory: Path, config: ClusterConfig) -> Iterator[Testbed]:
     print_progress(f"Starting {config.node_count} nodes and {config.gateway_count} gateways")
     with tempfile.TemporaryDirectory(dir=parent_directory) as directory, ExitStack() as stack:
+        if config.log_directory:
+            stack.callback(copy_logs, Path(directory), config.log_directory)
         testbed = Testbed(stack, Path(directory), config)
         wait_until("all nodes and gateways are ready", testbed.is_ready)
+        if config.max_stripe_depth:
+            testbed.run_command("cluster", "set", f"--max-stripe-depth={config.max_stripe_depth}")
         yield testbed

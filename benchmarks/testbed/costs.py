@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from systems import sum_cpu_seconds
+
 from testbed.cluster import Testbed
 from testbed.emulators import Counters, read_cross_site_bytes
 
@@ -18,22 +20,33 @@ class Sample:
 
     time: float
     server_cpu_seconds: float
-    machine_busy_ticks: int
-    machine_ticks: int
+    emulator_cpu_seconds: Counters
+    cpu_ticks: Counters
     disks: dict[str, Counters]
     cross_site_bytes: int
 
 
-def take_sample(testbed: Testbed) -> Sample:
-    now = time.monotonic()
+def read_cpu_ticks() -> Counters:
     # The columns are user, nice, system, idle, iowait, irq, softirq and steal.
     ticks = [int(value) for value in Path("/proc/stat").read_text().split()[1:9]]
+    return {
+        "total_ticks": sum(ticks),
+        "busy_ticks": sum(ticks) - sum(ticks[3:5]),
+        "steal_ticks": ticks[7],
+    }
+
+
+def take_sample(testbed: Testbed) -> Sample:
+    now = time.monotonic()
     counters = testbed.disks.read_counters()
     return Sample(
         time=now,
         server_cpu_seconds=testbed.measure_cpu_seconds(),
-        machine_busy_ticks=sum(ticks) - sum(ticks[3:5]),
-        machine_ticks=sum(ticks),
+        emulator_cpu_seconds={
+            "disk": sum_cpu_seconds([testbed.disks.process.pid]),
+            "link": sum_cpu_seconds([testbed.link_emulator.pid]),
+        },
+        cpu_ticks=read_cpu_ticks(),
         disks={name: counters.get(name, {}) for name in testbed.list_node_names()},
         cross_site_bytes=read_cross_site_bytes(),
     )
@@ -59,7 +72,7 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
     }
     seconds = end.time - start.time
     utilizations = {name: value / seconds for name, value in busy_seconds.items()}
-    busy_ticks = end.machine_busy_ticks - start.machine_busy_ticks
+    ticks = {name: value - start.cpu_ticks[name] for name, value in end.cpu_ticks.items()}
     return {
         "seconds": seconds,
         "cost_unit": unit,
@@ -68,5 +81,10 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
         "mean_disk_utilization": statistics.mean(utilizations.values()),
         "max_disk_utilization": max(utilizations.values()),
         "disk_utilizations": utilizations,
-        "machine_cpu_utilization": busy_ticks / max(1, end.machine_ticks - start.machine_ticks),
+        "machine_cpu_utilization": ticks["busy_ticks"] / max(1, ticks["total_ticks"]),
+        "steal_fraction": ticks["steal_ticks"] / max(1, ticks["total_ticks"]),
+        **{
+            f"{name}_emulator_cores": (value - start.emulator_cpu_seconds[name]) / seconds
+            for name, value in end.emulator_cpu_seconds.items()
+        },
     }

@@ -4,6 +4,7 @@ import csv
 import json
 import signal
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -12,12 +13,15 @@ from typing import Any
 
 from systems import wait_until
 
-from testbed.host import get_emulator_path
+from testbed.host import SOURCE_DIRECTORY, get_emulator_path
 
 SITE_NUMBERS = range(1, 7)
 # Site N has the address ending in .N in both. Only WAN_NETWORK has delay, loss and a rate limit.
 WAN_NETWORK = "192.0.2"
 CLIENT_NETWORK = "198.51.100"
+SYSCTL_PATH = SOURCE_DIRECTORY.parents[1] / "deploy/sysctl.d/60-clast.conf"
+# Keeps TCP's bursts at 64 KiB on long links, because the emulator's cost is per burst.
+EMULATOR_SYSCTL = "net.ipv4.tcp_tso_rtt_log=20"
 Counters = dict[str, float]
 
 
@@ -27,6 +31,7 @@ class Links:
     loss_percent: float = 0.01
     site_mbit: float = 10_000
     congestion_control: str = "cubic"
+    has_sysctl_file: bool = True
 
 
 def start_process(stack: ExitStack, *command: object, **options: Any) -> subprocess.Popen[Any]:
@@ -44,8 +49,11 @@ def run_ip(arguments: str) -> str:
     return subprocess.check_output(["ip", *arguments.split()], text=True)
 
 
-def start_network(stack: ExitStack, links: Links) -> None:
-    """Create a network namespace for each site. The caller must have its own mounts and network."""
+def start_network(stack: ExitStack, links: Links) -> subprocess.Popen[bytes]:
+    """Create a network namespace for each site, and return the process of the link emulator.
+
+    The caller must have its own mounts and network.
+    """
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
     stack.callback(unmount_directory, Path("/run"))
     run_ip("link set lo up")
@@ -67,11 +75,16 @@ def start_network(stack: ExitStack, links: Links) -> None:
         )
         stack.callback(run_ip, f"link delete veth{number}")
         run_ip(f"-n {site} link set lo up")
+        sysctl = ["ip", "netns", "exec", site, "sysctl", "--quiet"]
+        subprocess.run([*sysctl, "--ignore", EMULATOR_SYSCTL], check=True)
+        if links.has_sysctl_file:
+            subprocess.run([*sysctl, f"--load={SYSCTL_PATH}"], check=True)
         for device, network in [("wan0", WAN_NETWORK), ("eth0", CLIENT_NETWORK)]:
             run_ip(f"-n {site} address add {network}.{number}/24 dev {device}")
             run_ip(f"-n {site} link set {device} up txqueuelen 10000")
             route = f"{network}.0/24 dev {device} congctl {links.congestion_control}"
             run_ip(f"-n {site} route replace {route}")
+    return wan
 
 
 def read_cross_site_bytes() -> int:
@@ -86,6 +99,7 @@ class Disks:
     def __init__(self, stack: ExitStack, directory: Path) -> None:
         self.mount_directory = directory / "disks"
         self.counter_path = directory / "disks.csv"
+        self.counter_lock = threading.Lock()
         paths = [directory / "backing", self.mount_directory]
         for path in paths:
             path.mkdir()
@@ -106,10 +120,12 @@ class Disks:
 
     def read_counters(self) -> dict[str, Counters]:
         """Return the cumulative counters of each disk on which a file has been opened."""
-        self.send_signal(signal.SIGUSR1)
+        with self.counter_lock:
+            self.send_signal(signal.SIGUSR1)
+            lines = self.counter_path.read_text().splitlines()
         return {
             row.pop("disk"): {name: float(value) for name, value in row.items()}
-            for row in csv.DictReader(self.counter_path.read_text().splitlines())
+            for row in csv.DictReader(lines)
         }
 
     @contextmanager

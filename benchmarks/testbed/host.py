@@ -49,6 +49,7 @@ def list_run_requirements() -> dict[str, bool]:
         ),
         "the unshare program (package util-linux)": bool(shutil.which("unshare")),
         "the ip program (package iproute2)": bool(shutil.which("ip")),
+        "the sysctl program (package procps)": bool(shutil.which("sysctl")),
         "/dev/fuse (package fuse3, kernel module fuse)": Path("/dev/fuse").exists(),
         "/dev/net/tun (kernel module tun)": Path("/dev/net/tun").exists(),
     }

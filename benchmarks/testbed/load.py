@@ -9,14 +9,17 @@ import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import zip_longest
 from typing import Any
 
 from testbed.cluster import Testbed, print_progress
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import start_process
 from testbed.outage import Outage, Repair, run_outage
+from testbed.timeline import record_timeline
 
 CHUNK_SIZE = 4 << 20
+MAX_P99_MS = 250
 HISTOGRAM_FILE_NAME = "histograms.json"
 # Pairs of a latency in milliseconds, or None for failed requests, and a count.
 Histogram = list[tuple[float | None, int]]
@@ -71,16 +74,21 @@ def measure_load(testbed: Testbed, options: str, outage: Outage | None = None) -
         executor = stack.enter_context(ThreadPoolExecutor())
         cancellation = threading.Event()
         stack.callback(cancellation.set)
+        load_end = threading.Event()
+        stack.callback(load_end.set)
         bench = BenchProcess(stack, testbed, options)
         bench.wait_for_phase("started")
+        timeline = executor.submit(record_timeline, testbed, load_end)
         repair = executor.submit(run_outage, testbed, outage, cancellation) if outage else None
         start = take_sample(testbed)
         bench.wait_for_phase("finished")
         end = take_sample(testbed)
+        load_end.set()
         report = bench.wait_for_report()
         figures = summarize_report(report) | compute_costs(start, end, *count_units(report))
+        histograms = json.loads(bench.histogram_path.read_text())
+        figures |= summarize_seconds(histograms, timeline.result())
         if repair:
-            histograms = json.loads(bench.histogram_path.read_text())
             figures |= repair.result().compute_figures(end.time)
             if histograms := select_repair_seconds(histograms, start.time, repair.result()):
                 figures["read_p99_during_repair_ms"] = compute_p99(histograms)
@@ -107,9 +115,32 @@ def summarize_report(report: Any) -> Figures:
             "rate": operations["requests_per_second"],
             "mb_per_second": operations["megabytes_per_second"],
             "worst_10s_p99_ms": operations["worst_window"]["p99_ms"],
-            "p99_ms_by_second": operations["p99_ms_by_second"],
         }
+        if latency := operations.get("failure_latency"):
+            values["failure_p99_ms"] = latency["p99_ms"]
         figures |= {f"{prefix}_{name}": value for name, value in values.items()}
+    return figures
+
+
+def count_late_reads(histogram: Histogram) -> int:
+    return sum(count for latency, count in histogram if latency is None or latency > MAX_P99_MS)
+
+
+def summarize_seconds(histograms: list[Histogram], timeline: list[Figures]) -> Figures:
+    """Join the reads that were scheduled in each second with that second's counters."""
+    rows = []
+    for second, (histogram, counters) in enumerate(zip_longest(histograms, timeline)):
+        row: Figures = {"second": second} | (counters or {})
+        if histogram:
+            row["scheduled_read_count"] = sum(count for _, count in histogram)
+            row["read_failure_count"] = dict(histogram).get(None, 0)
+            row["late_read_count"] = count_late_reads(histogram)
+            row["read_p99_ms"] = compute_p99([histogram])
+        rows.append(row)
+    figures: Figures = {"timeline": rows}
+    if quantiles := [row["read_p99_ms"] for row in rows if "read_p99_ms" in row]:
+        figures["read_worst_second_p99_ms"] = None if None in quantiles else max(quantiles)
+        figures["late_read_count"] = sum(map(count_late_reads, histograms))
     return figures
 
 

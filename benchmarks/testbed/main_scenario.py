@@ -7,11 +7,11 @@ from scenarios import INGEST_MEGABYTES_PER_READ
 
 from testbed.cluster import print_progress
 from testbed.costs import Figures
+from testbed.load import MAX_P99_MS
 from testbed.outage import OUTAGE_SITE, Outage
-from testbed.run import Run
+from testbed.run import OVERLOAD_CONCURRENCY, Run
 
 CACHE_MEBIBYTES = 128
-MAX_P99_MS = 250
 P99_TARGET = f"read p99 of at most {MAX_P99_MS} ms"
 MAX_REFUSED_FRACTION = 0.001
 # The last upload ends after the period, so the measured rate can be below the offered one.
@@ -21,6 +21,10 @@ HEALTHY_TIME_FRACTION = 1 / 5
 SEARCH_STEP_FACTOR = 1.5
 SEARCH_PRECISION = 0.05
 MIN_SEARCH_RATE = 1
+GOAL_RATE = 500
+BURST_FACTOR = 2
+BURST_SECONDS = 10
+MAX_RECOVERY_SECONDS = 5
 
 
 def is_within_limit(latency_ms: float | None, limit_ms: float) -> bool:
@@ -43,10 +47,10 @@ def list_missed_targets(figures: Figures, ingest_rate: float) -> list[str]:
     return [description for description, is_met in targets.items() if not is_met]
 
 
-def measure_rate(run: Run, rate: float) -> list[str]:
-    """Run the scenario at `rate` on a new cluster, and return the missed targets."""
+def measure_outage(run: Run, rate: float, options: str = "") -> Figures:
+    """Run the scenario at `rate` on a new cluster, with further `options` of `clast bench`."""
     ingest_rate = rate * INGEST_MEGABYTES_PER_READ
-    options = f"--distribution mixed --zipf-exponent 0.9 --ingest-rate {ingest_rate:.3f}"
+    options += f" --distribution mixed --zipf-exponent 0.9 --ingest-rate {ingest_rate:.3f}"
     with run.start_cluster(cache_size=f"{CACHE_MEBIBYTES}MiB") as testbed:
         failed_count = round(len(testbed.list_node_names(OUTAGE_SITE)) * FAILED_SITE_FRACTION)
         paused_count = failed_count // 2
@@ -54,8 +58,13 @@ def measure_rate(run: Run, rate: float) -> list[str]:
             failed_count - paused_count, paused_count, run.seconds * HEALTHY_TIME_FRACTION
         )
         options += f" --writers {run.writer_count}"
-        figures = run.measure_reads(testbed, f"{rate:.0f}/s", rate, options, outage)
-    missed_targets = list_missed_targets(figures, ingest_rate)
+        return run.measure_reads(testbed, f"{rate:.0f}/s", rate, options, outage)
+
+
+def measure_rate(run: Run, rate: float) -> list[str]:
+    """Return the targets that the scenario misses at `rate`."""
+    figures = measure_outage(run, rate)
+    missed_targets = list_missed_targets(figures, rate * INGEST_MEGABYTES_PER_READ)
     figures |= {"is_passing": not missed_targets, "missed_targets": missed_targets}
     print_progress(f"Targets missed at {rate:.0f} reads/s: {'; '.join(missed_targets) or 'none'}")
     return missed_targets
@@ -82,3 +91,23 @@ def run_main(run: Run) -> None:
     rate = find_highest_rate(run.search_start_rate, lambda rate: not measure_rate(run, rate))
     run.summary["highest_passing_rate"] = rate
     run.check_target(f"a passing rate of at least {MIN_SEARCH_RATE} read/s", rate is not None)
+
+
+def run_burst(run: Run) -> None:
+    """`main` at --rate or 500 reads/s, with twice that rate for 10 s from the failure on."""
+    rate = run.rate or GOAL_RATE
+    burst_start = run.seconds * HEALTHY_TIME_FRACTION
+    options = f"--burst-rate {BURST_FACTOR * rate:g} --burst-after {burst_start:g}s"
+    options += f" --burst-duration {BURST_SECONDS}s --concurrency {OVERLOAD_CONCURRENCY}"
+    figures = measure_outage(run, rate, options)
+    late_end_times = [
+        row["second"] + 1
+        for row in figures["timeline"]
+        if not is_within_limit(row.get("read_p99_ms", 0), MAX_P99_MS)
+    ]
+    burst_end = burst_start + BURST_SECONDS
+    figures["recovery_seconds"] = max([burst_end, *late_end_times]) - burst_end
+    run.check_target(
+        f"{P99_TARGET} in each second from {MAX_RECOVERY_SECONDS} s after the burst",
+        figures["recovery_seconds"] <= MAX_RECOVERY_SECONDS < run.seconds - burst_end,
+    )

@@ -14,17 +14,22 @@ ROWS = {
     "offered_read_rate": ("Offered reads/s", ".1f"),
     "read_concurrency": ("Reads in flight", "d"),
     "read_rate": ("Successful reads/s", ".1f"),
+    "read_mb_per_second": ("Successful reads, MB/s", ".1f"),
     "read_failure_count": ("Refused or failed reads", "d"),
+    "read_failure_p99_ms": ("  p99 of their duration, ms", ".0f"),
+    "late_read_count": ("Late reads", "d"),
     "read_p50_ms": ("Read p50, ms", ".0f"),
     "read_p99_ms": ("Read p99, ms", ".0f"),
     "read_worst_10s_p99_ms": ("  in the worst 10 s", ".0f"),
+    "read_worst_second_p99_ms": ("  in the worst second", ".0f"),
     "read_p99_during_repair_ms": ("  during repair", ".0f"),
     "read_max_ms": ("Read maximum, ms", ".0f"),
+    "recovery_seconds": ("End of the burst to the last late second, s", ".0f"),
     "hedged_fragments_per_read": ("Hedged fragments per read", ".2f"),
     "write_mb_per_second": ("Ingest, MB/s", ".1f"),
     "write_failure_count": ("Failed writes", "d"),
-    "write_p50_ms": ("PutObject p50, ms", ".0f"),
-    "write_p99_ms": ("PutObject p99, ms", ".0f"),
+    "write_p50_ms": ("Upload p50, ms", ".0f"),
+    "write_p99_ms": ("Upload p99, ms", ".0f"),
     "wrong_bytes": ("Wrong bytes", "d"),
     "lost_file_count": ("Lost files", "d"),
     "cost_unit": ("Costs per", ""),
@@ -42,10 +47,45 @@ ROWS = {
     "mean_disk_utilization": ("Mean disk utilization", ".0%"),
     "max_disk_utilization": ("Highest disk utilization", ".0%"),
     "machine_cpu_utilization": ("CPU utilization of the machine", ".0%"),
+    "steal_fraction": ("  steal time", ".1%"),
+    "disk_emulator_cores": ("  cores of the disk emulator", ".2f"),
+    "link_emulator_cores": ("  cores of the link emulator", ".2f"),
     "highest_passing_rate": ("Highest passing rate, reads/s", ".0f"),
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
     "fraction_of_peak": ("Successful reads, relative to the peak", ".0%"),
     "needless_repair_mb": ("Repaired without a failure, MB", ".0f"),
+}
+# The short names of the figures in the summary line.
+SUMMARY_NAMES = {
+    "read_rate": "reads/s",
+    "read_p50_ms": "p50",
+    "read_p99_ms": "p99",
+    "read_worst_second_p99_ms": "worst_second",
+    "late_read_count": "late",
+    "read_failure_count": "refused",
+    "recovery_seconds": "recovery_s",
+    "write_mb_per_second": "ingest_MB/s",
+    "repair_mb_per_second": "repair_MB/s",
+    "disk_ms": "disk_ms",
+    "cross_site_mb": "cross_site_MB",
+    "cpu_ms": "cpu_ms",
+    "mean_disk_utilization": "disks",
+    "machine_cpu_utilization": "cpu",
+    "steal_fraction": "steal",
+}
+# The heading and format of each column of a timeline. The gateways' counters follow them.
+TIMELINE_COLUMNS = {
+    "second": ("s", "d"),
+    "scheduled_read_count": ("reads", "d"),
+    "read_p99_ms": ("p99", ".0f"),
+    "late_read_count": ("late", "d"),
+    "read_failure_count": ("refused", "d"),
+    "disk_read_count": ("disk_reads", ".0f"),
+    "disk_write_count": ("writes", ".0f"),
+    "mean_disk_utilization": ("disks", ".0%"),
+    "machine_cpu_utilization": ("cpu", ".0%"),
+    "steal_fraction": ("steal", ".1%"),
+    "page_faults": ("faults", ".0f"),
 }
 
 
@@ -60,10 +100,10 @@ def build_report(scenario_name: str, run: Run) -> Figures:
     }
 
 
-def format_figure(figures: Figures, key: str) -> str:
+def format_figure(figures: Figures, key: str, formats: dict[str, tuple[str, str]] = ROWS) -> str:
     if key not in figures:
         return ""
-    return "failed" if figures[key] is None else format(figures[key], ROWS[key][1])
+    return "failed" if figures[key] is None else format(figures[key], formats[key][1])
 
 
 def format_utilizations(measurement: Figures) -> list[str]:
@@ -79,6 +119,10 @@ def format_table(measurements: list[Figures]) -> list[str]:
     for key, (label, _) in ROWS.items():
         if any(cells := [format_figure(measurement, key) for measurement in measurements]):
             rows.append([label, *cells])
+    return align_columns(rows)
+
+
+def align_columns(rows: list[list[str]]) -> list[str]:
     label_width, *widths = (max(map(len, column)) for column in zip(*rows, strict=True))
     return [
         "  ".join([label.ljust(label_width), *map(str.rjust, cells, widths)])
@@ -86,10 +130,43 @@ def format_table(measurements: list[Figures]) -> list[str]:
     ]
 
 
-def format_report(report: dict[str, Any]) -> str:
+def format_timeline(measurement: Figures) -> list[str]:
+    """Number the gateways' counters, whose names are long, and omit those that stay constant."""
+    timeline = measurement.get("timeline", [])
+    counters = [second.get("read_counters", {}) for second in timeline]
+    names = sorted({name for values in counters for name, value in values.items() if value})
+    headings = {name: f"#{number}" for number, name in enumerate(names, 1)}
+    rows = [[*(heading for heading, _ in TIMELINE_COLUMNS.values()), *headings.values()]]
+    for second, values in zip(timeline, counters, strict=True):
+        cells = [format_figure(second, key, TIMELINE_COLUMNS) for key in TIMELINE_COLUMNS]
+        rows.append(cells + [format_count(values.get(name, 0)) for name in names])
+    legend = [f"{heading}: clast_read_{name}" for name, heading in headings.items()]
+    return [f"Each second ({measurement['name']}):", *legend, *align_columns(rows), ""]
+
+
+def format_count(value: float) -> str:
+    return f"{value / 1e6:.0f}M" if value >= 1e6 else f"{value:.0f}"
+
+
+def format_summary_line(report: dict[str, Any]) -> str:
+    sections = [f"{'FAIL' if report['missed_targets'] else 'PASS'} {report['scenario']}"]
+    for measurement in report["measurements"]:
+        cells = [
+            f"{name}={format_figure(measurement, key)}"
+            for key, name in SUMMARY_NAMES.items()
+            if key in measurement
+        ]
+        sections.append(f"{measurement['name']}: {' '.join(cells)}")
+    sections += [f"{key}={format_figure(report['summary'], key)}" for key in report["summary"]]
+    return " | ".join(sections)
+
+
+def format_report(report: dict[str, Any], has_timeline: bool) -> str:
     measurements = report["measurements"]
     cluster = measurements[0]["cluster"]
     lines = [line for measurement in measurements for line in format_utilizations(measurement)]
+    if has_timeline:
+        lines += [line for measurement in measurements for line in format_timeline(measurement)]
     lines.append(
         f"{report['scenario']}: {cluster['node_count']} nodes, {report['core_count']} cores, "
         f"{cluster['links']['round_trip_ms']:g} ms round trip, "
@@ -99,4 +176,4 @@ def format_report(report: dict[str, Any]) -> str:
     summary = report["summary"]
     lines += [f"{ROWS[key][0]}: {format_figure(summary, key)}" for key in summary]
     lines += [f"Missed target: {description}" for description in report["missed_targets"]]
-    return "\n".join(lines)
+    return "\n".join([*lines, format_summary_line(report)])

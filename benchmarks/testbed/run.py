@@ -12,6 +12,8 @@ from testbed.load import measure_load, store_dataset
 from testbed.outage import Outage
 
 MIN_FILE_SIZE, MAX_FILE_SIZE = 50_000_000, 120_000_000
+# Exceeds what the gateways queue, so that they, and not the client, have to shed the load.
+OVERLOAD_CONCURRENCY = 16_000
 GATEWAY_SETTINGS = {
     "cache_size": "0",
     "volume_size": "128MiB",
@@ -31,6 +33,8 @@ class Run:
     search_start_rate: float
     concurrency: int
     writer_count: int
+    part_size: str | None
+    failed_node_count: int | None
     command: Sequence[str]
     # One column of the report each.
     measurements: list[Figures] = field(default_factory=list)
@@ -41,6 +45,8 @@ class Run:
     def build_dataset_options(self) -> str:
         count = math.ceil(self.data_gibibytes * 2**30 / ((MIN_FILE_SIZE + MAX_FILE_SIZE) / 2))
         sizes = f"--object-size {MIN_FILE_SIZE} --max-object-size {MAX_FILE_SIZE}"
+        if self.part_size:
+            sizes += f" --part-size {self.part_size}"
         return f"--object-count {count} {sizes}"
 
     @contextmanager

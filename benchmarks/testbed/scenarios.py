@@ -6,22 +6,24 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from scenarios import SMALL_READS
+from systems import wait_until
 
-from testbed.cluster import Testbed
+from testbed.cluster import ClusterConfig, Testbed
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import Links
-from testbed.load import measure_load
-from testbed.main_scenario import MAX_P99_MS, P99_TARGET, is_within_limit, run_main
-from testbed.outage import Outage, run_outage
-from testbed.run import Run
+from testbed.load import MAX_P99_MS, measure_load
+from testbed.main_scenario import P99_TARGET, is_within_limit, run_burst, run_main
+from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, run_outage
+from testbed.run import OVERLOAD_CONCURRENCY, Run
 
 REPAIR_VOLUME_SIZE = "256MiB"
 NODE_FAILURE = Outage(killed_count=1)
 # One pass over a 20 TB disk in the default interval of 30 days.
 SCRUB_BYTES_PER_DISK_SECOND = 20e12 / (30 * 86_400)
 OVERLOAD_FACTOR = 3
-# Exceeds what the gateways queue, so that they, and not the client, have to shed the load.
-OVERLOAD_CONCURRENCY = 16_000
+OCCASIONAL_CHUNK_RATE = 3
+OCCASIONAL_SMALL_RATE = 10
+WHOLE_FILES_PER_GATEWAY = 4
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,7 @@ class Scenario:
     function: Callable[[Run], None]
     seconds: float = 30
     site_mbit: float = Links.site_mbit
+    node_count: int = ClusterConfig.node_count
 
 
 def run_chunk_reads(run: Run) -> None:
@@ -45,11 +48,33 @@ def run_small_reads(run: Run) -> None:
         run.measure_reads(testbed, "64 KiB", run.rate, SMALL_READS)
 
 
+def run_occasional_reads(run: Run) -> None:
+    """3 reads/s of 4 MiB, then 10 of 64 KiB, so that each finds its connections idle."""
+    with run.start_cluster() as testbed:
+        run.measure_reads(testbed, "4 MiB", run.rate or OCCASIONAL_CHUNK_RATE)
+        run.measure_reads(testbed, "64 KiB", run.rate or OCCASIONAL_SMALL_RATE, SMALL_READS)
+
+
+def run_degraded_reads(run: Run) -> None:
+    """Aligned, unaligned and whole-file reads while one site, or --failed-nodes of it, is down."""
+    with run.start_cluster(repair_delay="24h", site_outage_delay="24h") as testbed:
+        site_size = len(testbed.list_node_names(OUTAGE_SITE))
+        failed_count = site_size if run.failed_node_count is None else run.failed_node_count
+        fail_nodes(testbed, failed_count, 0)
+        wait_until(
+            "the failed nodes are down", lambda: testbed.get_status()["nodes_down"] == failed_count
+        )
+        run.measure_reads(testbed, "aligned", run.rate)
+        run.measure_reads(testbed, "unaligned", run.rate, "--unaligned")
+        run.concurrency = WHOLE_FILES_PER_GATEWAY * run.config.gateway_count
+        run.measure_reads(testbed, "whole files", None, "--whole-objects")
+
+
 def run_put(run: Run) -> None:
-    """PutObject of the dataset, as fast as possible."""
+    """Upload of the dataset, as fast as possible."""
     options = f"{run.build_dataset_options()} --workload put --writers {run.writer_count}"
     with run.start_cluster(has_dataset=False) as testbed:
-        run.record_measurement(testbed, "PutObject", measure_load(testbed, options))
+        run.record_measurement(testbed, "upload", measure_load(testbed, options))
 
 
 def check_repair(run: Run, figures: Figures) -> None:
@@ -145,8 +170,11 @@ def run_command(run: Run) -> None:
 
 SCENARIOS = {
     "main": Scenario(run_main, seconds=60),
+    "burst": Scenario(run_burst, seconds=60),
     "read-4mib": Scenario(run_chunk_reads),
     "read-64kib": Scenario(run_small_reads),
+    "occasional": Scenario(run_occasional_reads, seconds=60, node_count=180),
+    "degraded": Scenario(run_degraded_reads, seconds=15),
     "put": Scenario(run_put),
     "repair-idle": Scenario(run_idle_repair),
     "repair-saturated": Scenario(run_saturated_repair, seconds=90),
