@@ -71,6 +71,18 @@ impl DecodePlan {
         &self.symbols
     }
 
+    /// Iterates over the symbols, each with the slots that have a nonzero weight in it.
+    pub fn iter_inputs(&self) -> impl Iterator<Item = (usize, impl Iterator<Item = usize>)> {
+        let rows = self.coefficients.chunks(self.input_slots.len().max(1));
+        self.symbols.iter().zip(rows).map(|(&symbol, weights)| {
+            let inputs = self.input_slots.iter().zip(weights);
+            (
+                symbol,
+                inputs.filter_map(|(&slot, &weight)| (weight != 0).then_some(slot)),
+            )
+        })
+    }
+
     /// Computes one output per [symbol](Self::symbols) from one input per [slot](Self::input_slots).
     ///
     /// The inputs may be any byte range of the fragments; the outputs are that range of the symbols.

@@ -18,7 +18,8 @@ use crate::certifier::Certifier;
 use crate::config::GatewayConfig;
 use crate::integrity::FindingCounters;
 use crate::keys::Keys;
-use crate::read::{CircuitBreakers, FragmentLatency};
+use crate::peers::PeerHealth;
+use crate::read::FragmentLatency;
 use crate::recovery::HistoryWatch;
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
@@ -42,8 +43,8 @@ pub struct Context {
     pub keys: Keys,
     /// Certifies coefficient matrices.
     pub certifier: Certifier,
-    /// The nodes that recently failed a request of this gateway.
-    pub circuit_breakers: CircuitBreakers,
+    /// The health and load of each node, as this gateway has observed them.
+    pub peer_health: PeerHealth,
     /// The metrics of this gateway. Names get the prefix `clast_`.
     pub metrics: Mutex<Registry>,
     /// Cancelled when the gateway stops.

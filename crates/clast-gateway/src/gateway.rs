@@ -23,7 +23,7 @@ use crate::context::{Context, DamageReport};
 use crate::health;
 use crate::keys::Keys;
 use crate::object::Objects;
-use crate::read::CircuitBreakers;
+use crate::peers::PeerHealth;
 use crate::read::Reader;
 use crate::security::{self, AccessClock};
 use crate::session_lock::SessionLock;
@@ -278,6 +278,13 @@ pub(crate) async fn join_cluster(
         JoinMode::Recover => MetadataClient::for_recovery(raft),
     };
     let cluster = retry_while_unavailable(|| ClusterWatcher::start(metadata.clone())).await?;
+    let shutdown = CancellationToken::new();
+    let peer_health = PeerHealth::new(
+        rpc.clone(),
+        cluster.clone(),
+        shutdown.clone(),
+        profile.tolerance(),
+    );
     Ok(Context {
         config,
         profile,
@@ -287,10 +294,10 @@ pub(crate) async fn join_cluster(
         cluster,
         keys,
         certifier: Certifier::new(profile),
-        circuit_breakers: CircuitBreakers::default(),
+        peer_health,
         fragment_latency: Arc::default(),
         metrics: Mutex::new(Registry::with_prefix("clast")),
-        shutdown: CancellationToken::new(),
+        shutdown,
         abandoned_chunks: Default::default(),
         finding_counters: Default::default(),
         access_clock: AccessClock::default(),

@@ -22,6 +22,7 @@ pub mod keys;
 pub mod membership;
 mod metrics;
 pub mod object;
+pub mod peers;
 pub mod read;
 pub mod recovery;
 mod release;

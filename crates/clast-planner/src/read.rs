@@ -1,14 +1,19 @@
 //! Chooses the slots from which to read some symbols of a chunk.
 //!
-//! A symbol comes from its unit row if that slot responds. Otherwise it is decoded, and the cheapest
-//! inputs follow from the order in which rows are offered to the solver: rows that are fetched
-//! anyway, the symbol's own group, then the other groups. That yields one coded row when the rest
-//! of the chunk is fetched, the group's other rows for a small read, and k rows as the fallback.
+//! A symbol comes from its unit row if that slot responds. Otherwise it is decoded, from the rows
+//! that are fetched anyway and as few others as possible. That is one coded row when the rest of the
+//! chunk is fetched, the other rows of the symbol's group in a *local* recovery, and the k cheapest
+//! independent rows in a *global* one.
+
+use std::time::Duration;
 
 use clast_codec::{DecodePlan, Matrix, Profile, RankTracker};
 
-/// What one read knows about a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A global recovery would wait for the slowest of k disks, so it asks this many more.
+const SPARE_SLOT_COUNT: usize = 2;
+
+/// What one read knows about a slot, in descending order of preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SlotStatus {
     /// Its fragment has arrived or is expected on time.
     Requested,
@@ -23,31 +28,39 @@ pub enum SlotStatus {
 }
 
 /// A set of slots that yields the symbols of a read.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ReadPlan {
     /// Every slot whose fragment is needed, ascending, whether already requested or not.
     pub slots: Vec<usize>,
-    /// Computes the symbols that are not read from their unit rows, if there are any.
+    /// Each symbol that is read from its unit row, with the slot of that row.
+    pub direct_slots: Vec<(usize, usize)>,
+    /// Computes the other symbols, if there are any.
     pub decode_plan: Option<DecodePlan>,
+    /// Whether decoding adds slots outside the groups of its symbols.
+    pub is_global: bool,
+    /// Slots outside `slots`, each of which can replace an input of `decode_plan` that is slow.
+    pub spare_slots: Vec<usize>,
 }
 
 /// Plans the read of `symbols`, given one status for each row of `matrix`.
 ///
+/// `estimate_costs` returns the cost of reading each slot, and is called only for a recovery.
 /// Returns `None` if the slots that have not failed do not span `symbols`.
 pub fn plan_read(
     profile: Profile,
     matrix: &Matrix,
     statuses: &[SlotStatus],
     symbols: &[usize],
+    estimate_costs: impl Fn() -> Vec<Duration>,
 ) -> Option<ReadPlan> {
-    plan_without_late_slots(profile, matrix, statuses, symbols).or_else(|| {
+    plan_without_late_slots(profile, matrix, statuses, symbols, &estimate_costs).or_else(|| {
         // Replacing only some late slots would add load and still leave the read waiting.
         let await_late = |&status| match status {
             SlotStatus::Late => SlotStatus::Requested,
             other => other,
         };
         let statuses: Vec<_> = statuses.iter().map(await_late).collect();
-        plan_without_late_slots(profile, matrix, &statuses, symbols)
+        plan_without_late_slots(profile, matrix, &statuses, symbols, &estimate_costs)
     })
 }
 
@@ -56,6 +69,7 @@ fn plan_without_late_slots(
     matrix: &Matrix,
     statuses: &[SlotStatus],
     symbols: &[usize],
+    estimate_costs: &dyn Fn() -> Vec<Duration>,
 ) -> Option<ReadPlan> {
     let mut unit_slots = vec![None; profile.symbol_count()];
     for (slot, status) in statuses.iter().enumerate() {
@@ -65,51 +79,93 @@ fn plan_without_late_slots(
             unit_slots[symbol] = Some(slot);
         }
     }
-    let mut slots: Vec<_> = symbols
-        .iter()
-        .filter_map(|&symbol| unit_slots[symbol])
-        .collect();
-    let mut missing_symbols = symbols.to_vec();
-    missing_symbols.retain(|&symbol| unit_slots[symbol].is_none());
-    let mut decode_plan = None;
-    if !missing_symbols.is_empty() {
-        let candidates = order_candidates(profile, matrix, statuses, &slots, &missing_symbols);
-        let plan = DecodePlan::new(matrix, &candidates, &missing_symbols).ok()?;
-        slots.extend(plan.input_slots());
-        decode_plan = Some(plan);
+    let (mut plan, mut missing_symbols) = (ReadPlan::default(), Vec::new());
+    for &symbol in symbols {
+        match unit_slots[symbol] {
+            Some(slot) => plan.direct_slots.push((symbol, slot)),
+            None => missing_symbols.push(symbol),
+        }
     }
-    slots.sort_unstable();
-    slots.dedup();
-    Some(ReadPlan { slots, decode_plan })
+    plan.slots
+        .extend(plan.direct_slots.iter().map(|&(_, slot)| slot));
+    if !missing_symbols.is_empty() {
+        let mut statuses = statuses.to_vec();
+        plan.slots
+            .iter()
+            .for_each(|&slot| statuses[slot] = SlotStatus::Requested);
+        plan.add_recovery(
+            profile,
+            matrix,
+            &statuses,
+            &missing_symbols,
+            &estimate_costs(),
+        )?;
+    }
+    plan.slots.sort_unstable();
+    plan.slots.dedup();
+    Some(plan)
 }
 
-/// Lists the possible inputs for decoding `missing_symbols`, cheapest first.
-fn order_candidates(
-    profile: Profile,
-    matrix: &Matrix,
-    statuses: &[SlotStatus],
-    direct_slots: &[usize],
-    missing_symbols: &[usize],
-) -> Vec<usize> {
-    let is_home_group: Vec<_> = (0..profile.group_count())
-        .map(|group| spans_any_symbol(matrix, profile.group_slots(group), missing_symbols))
-        .collect();
-    let compute_cost = |slot: usize| {
-        let tier = match statuses[slot] {
-            SlotStatus::Requested => 0,
-            SlotStatus::Available if direct_slots.contains(&slot) => 0,
-            SlotStatus::Available => 1,
-            SlotStatus::Suspect => 2,
-            SlotStatus::Late | SlotStatus::Failed => return None,
+impl ReadPlan {
+    /// Adds the cheaper of a local and a global recovery of `symbols`.
+    fn add_recovery(
+        &mut self,
+        profile: Profile,
+        matrix: &Matrix,
+        statuses: &[SlotStatus],
+        symbols: &[usize],
+        costs: &[Duration],
+    ) -> Option<()> {
+        let is_home_group: Vec<_> = (0..profile.group_count())
+            .map(|group| spans_any_symbol(matrix, profile.group_slots(group), symbols))
+            .collect();
+        let is_foreign = |slot| !is_home_group[profile.group_of(slot)];
+        let list_new_slots = |plan: &DecodePlan| {
+            let slots = plan.input_slots().iter().copied();
+            Vec::from_iter(slots.filter(|&slot| statuses[slot] != SlotStatus::Requested))
         };
-        let is_coded = matrix.unit_symbol(slot).is_none();
-        Some((tier, !is_home_group[profile.group_of(slot)], is_coded))
-    };
-    let mut candidates: Vec<_> = (0..statuses.len())
-        .filter_map(|slot| Some((compute_cost(slot)?, slot)))
-        .collect();
-    candidates.sort_unstable();
-    candidates.into_iter().map(|(_, slot)| slot).collect()
+        // The solver prefers earlier candidates.
+        let mut candidates = Vec::from_iter(
+            (0..statuses.len()).filter(|&slot| statuses[slot] <= SlotStatus::Suspect),
+        );
+        candidates.sort_by_cached_key(|&slot| {
+            (
+                statuses[slot],
+                is_foreign(slot),
+                matrix.unit_symbol(slot).is_none(),
+            )
+        });
+        let mut plan = DecodePlan::new(matrix, &candidates, symbols).ok()?;
+        self.is_global = list_new_slots(&plan).into_iter().any(is_foreign);
+        if self.is_global {
+            candidates.sort_by_key(|&slot| (statuses[slot], costs[slot]));
+            plan = DecodePlan::new(matrix, &candidates, symbols).ok()?;
+        }
+        self.slots.extend(plan.input_slots());
+        if self.is_global
+            && 2 * list_new_slots(&plan).len() > profile.symbol_count().max(2 * symbols.len())
+        {
+            candidates.retain(|&slot| statuses[slot] == SlotStatus::Available);
+            self.add_spare_slots(profile, &candidates);
+        }
+        self.decode_plan = Some(plan);
+        Some(())
+    }
+
+    fn add_spare_slots(&mut self, profile: Profile, candidates: &[usize]) {
+        for &slot in candidates {
+            let is_unused =
+                |slot: &usize| !self.slots.contains(slot) && !self.spare_slots.contains(slot);
+            // The last row of a group could replace only the rows of that group.
+            let group_slots = profile.group_slots(profile.group_of(slot));
+            if self.spare_slots.len() < SPARE_SLOT_COUNT
+                && is_unused(&slot)
+                && group_slots.filter(is_unused).count() > 1
+            {
+                self.spare_slots.push(slot);
+            }
+        }
+    }
 }
 
 fn spans_any_symbol(
@@ -142,11 +198,34 @@ mod tests {
         draw_matrix(PROFILE, &mut ChaCha8Rng::seed_from_u64(1))
     }
 
+    fn get_equal_costs() -> Vec<Duration> {
+        vec![Duration::ZERO; PROFILE.slot_count()]
+    }
+
+    #[test]
+    fn global_recovery_avoids_expensive_slots_and_has_spares() {
+        let mut statuses = [Available; 48];
+        statuses[..2].fill(Failed);
+        let is_expensive = |slot: usize| slot < 8 || slot.is_multiple_of(8);
+        let get_costs =
+            || Vec::from_iter((0..48).map(|slot| Duration::from_secs(is_expensive(slot).into())));
+        let plan = plan_read(PROFILE, &create_matrix(), &statuses, &[0], get_costs).unwrap();
+        assert!(plan.is_global && plan.slots.len() <= 32);
+        assert_eq!(plan.spare_slots.len(), SPARE_SLOT_COUNT);
+        assert!(
+            !plan
+                .slots
+                .into_iter()
+                .chain(plan.spare_slots)
+                .any(is_expensive)
+        );
+    }
+
     /// Plans a healthy read, applies `changes`, and returns the slots that the next plan adds.
     fn find_added_slots(symbols: &[usize], changes: &[(usize, SlotStatus)]) -> Vec<usize> {
         let matrix = create_matrix();
         let mut statuses = [Available; 48];
-        let first_plan = plan_read(PROFILE, &matrix, &statuses, symbols).unwrap();
+        let first_plan = plan_read(PROFILE, &matrix, &statuses, symbols, get_equal_costs).unwrap();
         assert_eq!(first_plan.slots.len(), symbols.len());
         assert!(first_plan.decode_plan.is_none());
         first_plan
@@ -156,7 +235,7 @@ mod tests {
         changes
             .iter()
             .for_each(|&(slot, status)| statuses[slot] = status);
-        let mut slots = plan_read(PROFILE, &matrix, &statuses, symbols)
+        let mut slots = plan_read(PROFILE, &matrix, &statuses, symbols, get_equal_costs)
             .unwrap()
             .slots;
         slots.retain(|slot| !first_plan.slots.contains(slot));
@@ -194,7 +273,14 @@ mod tests {
         });
         let matrix = Matrix::from_rows(32, rows);
         for symbol in 0..32 {
-            let plan = plan_read(PROFILE, &matrix, &[Available; 48], &[symbol]).unwrap();
+            let plan = plan_read(
+                PROFILE,
+                &matrix,
+                &[Available; 48],
+                &[symbol],
+                get_equal_costs,
+            )
+            .unwrap();
             assert!(
                 plan.slots.len() <= 7,
                 "symbol {symbol} needs {:?}",
@@ -215,7 +301,7 @@ mod tests {
                 .collect();
             let symbols = [rng.random_range(0..32)];
             let unfailed_slots = (0..48).filter(|&slot| statuses[slot] != Failed);
-            let plan = plan_read(PROFILE, &matrix, &statuses, &symbols);
+            let plan = plan_read(PROFILE, &matrix, &statuses, &symbols, get_equal_costs);
             assert_eq!(
                 plan.is_some(),
                 spans_any_symbol(&matrix, unfailed_slots, &symbols)

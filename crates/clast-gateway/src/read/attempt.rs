@@ -1,29 +1,34 @@
-//! One attempt to fetch symbols of a chunk: requests fragments, and replans until a plan completes.
+//! One attempt to fetch the symbols of a window: requests runs, and replans until they suffice.
 //!
-//! A failed or corrupt slot is replaced at once. Open requests count as late only when no response
-//! at all has arrived for the hedge delay, so a read that merely queues behind others does not hedge.
-//! A hedge cancels nothing: whichever plan has all of its fragments first ends the attempt.
+//! A failed or corrupt slot is replaced at once, and so is one whose holder turns out to be
+//! unreachable. A busy holder is awaited. A hedge cancels nothing: the attempt ends as soon as the
+//! records that have arrived determine the symbols.
 
-use std::{pin::pin, sync::Arc};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use clast_planner::read::{ReadPlan, SlotStatus};
+use clast_codec::Matrix;
+use clast_node::record::Record;
+use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, sleep},
-};
+use tokio::time::sleep;
 
 use super::{
+    budget::{MemoryReservation, RecoveryBudget},
     fragments::{DecodeMismatch, FragmentSet},
-    hedge::MAX_HEDGE_DELAY,
-    request::{RecordBatch, RecordSource, RequestError, RequestResult},
+    metrics::{FetchCause, ReadMetrics},
+    window::{IndexSet, SymbolMap, Window, collect_indices, get_index_range, iter_indices},
 };
 
-#[derive(Debug, thiserror::Error)]
+/// The delay after which a hedge that exceeded a budget is tried again.
+const HEDGE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum AttemptError {
     #[error("the volume is not in this gateway's copy of the volume table")]
     UnknownVolume,
+    #[error("its space was released")]
+    Released,
     #[error("{failed_count} of its {slot_count} slots are unreachable or damaged")]
     InsufficientRank {
         failed_count: usize,
@@ -31,232 +36,358 @@ pub(super) enum AttemptError {
     },
     #[error("its fragments did not arrive in time")]
     Timeout,
+    #[error("a holder's disk or the recovery memory of this gateway is overloaded")]
+    Overloaded,
     #[error("fragments with valid tags decode to bytes that do not match the chunk hash")]
     UnexplainedMismatch,
 }
 
-pub(super) struct Attempt<'a> {
-    source: &'a RecordSource<'a>,
-    indices: &'a Arc<[usize]>,
-    statuses: Vec<SlotStatus>,
-    /// The plans whose slots have all been requested.
-    plans: Vec<Arc<ReadPlan>>,
-    requests: FuturesUnordered<BoxFuture<'a, (usize, RequestResult)>>,
-    fragments: FragmentSet<'a>,
-    extra_memory: Vec<SemaphorePermit<'a>>,
-    last_progress_at: Instant,
+/// For whom a fetch runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadOrigin {
+    /// The start of a client's request, which is cheap to refuse.
+    NewRequest,
+    /// A later part of a client's request.
+    Continuation,
+    /// The gateway's own work.
+    Internal,
 }
 
-impl<'a> Attempt<'a> {
-    pub fn new(source: &'a RecordSource<'a>, indices: &'a Arc<[usize]>) -> Self {
-        let profile = source.fetcher.context.profile;
+#[derive(Clone, Copy)]
+pub(super) enum RequestError {
+    /// The node or the slot file cannot be reached.
+    Unavailable,
+    /// The node has the slot file but did not supply a committed range of it.
+    Damaged,
+    /// The disk works, but has refused the request.
+    Overloaded,
+}
+
+pub(super) type RequestResult = Result<Bytes, RequestError>;
+
+/// Why an open request should no longer be awaited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// The holder does not answer probes.
+    Unreachable,
+    /// The holder's queue delay does not explain the age of the request.
+    Overdue,
+}
+
+/// The holders of one window. `chunks` and `chunk` are indices in that window.
+pub(super) trait Holders: Sync {
+    fn get_matrix(&self) -> &Matrix;
+    /// Returns the status of `slot` before any request.
+    fn assess_slot(&self, slot: usize) -> SlotStatus;
+    /// Returns, for each slot, the cost of using it as a source of a recovery.
+    fn estimate_costs(&self) -> Vec<Duration>;
+    /// Returns whether a new client request that needs `slot` should be refused.
+    fn is_backlogged(&self, slot: usize) -> bool;
+    /// Returns as many unverified bytes as the records of `chunks` have.
+    fn read_run(
+        &self,
+        slot: usize,
+        chunks: Range<usize>,
+    ) -> impl Future<Output = RequestResult> + Send;
+    /// Completes when a request to `slot` that starts now is late.
+    fn wait_until_late(&self, slot: usize) -> impl Future<Output = Lateness> + Send;
+    fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool;
+    /// Queues a record for repair.
+    fn report_damage(&self, slot: usize, chunk: usize, is_read_error: bool);
+    /// Reports that a hedge has overtaken an overdue request to `slot`.
+    fn report_stuck_slot(&self, slot: usize);
+}
+
+enum Event<'a> {
+    Response(usize, Range<usize>, RequestResult),
+    /// Contains the future of the response.
+    Late(usize, Lateness, BoxFuture<'a, Event<'a>>),
+    HedgeRetry,
+}
+
+/// The reason for a plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trigger {
+    Start,
+    Failure,
+    Late(Lateness),
+}
+
+pub(super) struct Attempt<'a, H> {
+    holders: &'a H,
+    window: Window<'a>,
+    origin: ReadOrigin,
+    budget: &'a RecoveryBudget,
+    metrics: &'a ReadMetrics,
+    statuses: Vec<SlotStatus>,
+    /// For each slot, the chunks whose records have been requested.
+    requested_chunks: Vec<IndexSet>,
+    overdue_slots: IndexSet,
+    /// The fewest records from which any plan so far decodes a symbol.
+    min_input_count: usize,
+    events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
+    fragments: FragmentSet<'a>,
+    memory: MemoryReservation<'a>,
+}
+
+impl<'a, H: Holders> Attempt<'a, H> {
+    pub fn new(
+        holders: &'a H,
+        window: Window<'a>,
+        origin: ReadOrigin,
+        budget: &'a RecoveryBudget,
+        metrics: &'a ReadMetrics,
+    ) -> Self {
+        let slot_count = window.profile.slot_count();
         Self {
-            source,
-            indices,
-            statuses: vec![SlotStatus::Available; profile.slot_count()],
-            plans: Vec::new(),
-            requests: FuturesUnordered::new(),
-            fragments: FragmentSet::new(profile, &source.volume.matrix, source.chunk, indices),
-            extra_memory: Vec::new(),
-            last_progress_at: Instant::now(),
+            holders,
+            window,
+            origin,
+            budget,
+            metrics,
+            statuses: vec![SlotStatus::Available; slot_count],
+            requested_chunks: vec![0; slot_count],
+            overdue_slots: 0,
+            min_input_count: usize::MAX,
+            events: FuturesUnordered::new(),
+            fragments: FragmentSet::new(window, holders.get_matrix()),
+            memory: MemoryReservation::new(budget),
         }
     }
 
-    /// Returns the verified symbols. Only the first plan uses `batch`: later ones differ by chunk.
-    pub async fn fetch_symbols(
-        mut self,
-        batch: Option<&'a RecordBatch>,
-    ) -> Result<Vec<Bytes>, AttemptError> {
-        self.start_plan(batch)?;
-        let mut timer = pin!(sleep(self.source.fetcher.hedge_policy.get_delay()));
-        loop {
-            tokio::select! {
-                biased;
-                Some((slot, result)) = self.requests.next() => self.handle_response(slot, result),
-                () = &mut timer => timer.as_mut().reset(self.handle_timer()?),
+    /// Returns the verified symbols. The caller applies the timeout.
+    pub async fn fetch_symbols(mut self) -> Result<SymbolMap, AttemptError> {
+        let mut trigger = Some(Trigger::Start);
+        while self.fragments.get_missing_symbols() != 0 {
+            if let Some(trigger) = trigger {
+                self.start_plan(trigger).await?;
             }
-            if let Some(symbols) = self.try_finish()? {
-                self.open_breakers_of_late_slots();
-                return Ok(symbols);
-            }
-        }
-    }
-
-    fn handle_response(&mut self, slot: usize, result: RequestResult) {
-        self.last_progress_at = Instant::now();
-        match result.map(|bytes| self.fragments.insert_record(slot, &bytes)) {
-            Ok(Ok(())) => self.statuses[slot] = SlotStatus::Requested,
-            Ok(Err(_)) => self.mark_damaged(slot),
-            Err(RequestError::Damaged) => {
-                self.source.report_damage(slot, true);
-                self.mark_failed(slot);
-            }
-            Err(RequestError::Unavailable) => self.mark_failed(slot),
-        }
-    }
-
-    /// Hedges if the open requests are late, and returns when to check again.
-    fn handle_timer(&mut self) -> Result<Instant, AttemptError> {
-        let (now, delay) = (Instant::now(), self.source.fetcher.hedge_policy.get_delay());
-        if now >= self.source.deadline {
-            return Err(AttemptError::Timeout);
-        }
-        if now < self.last_progress_at + delay {
-            return Ok(self.last_progress_at + delay);
-        }
-        for (slot, status) in self.statuses.iter_mut().enumerate() {
-            if *status == SlotStatus::Requested && !self.fragments.has_record(slot) {
-                *status = SlotStatus::Late;
+            let event = self.events.next().await;
+            trigger = self.handle_event(event.ok_or_else(|| self.build_rank_error())?)?;
+            if self.decode_symbols()? {
+                trigger = Some(Trigger::Failure);
             }
         }
-        self.start_plan(None)?;
-        Ok(now + delay)
+        iter_indices(self.overdue_slots).for_each(|slot| self.holders.report_stuck_slot(slot));
+        self.metrics
+            .decoded_symbols
+            .inc_by(self.fragments.decoded_count);
+        Ok(self.fragments.into_symbols())
     }
 
-    fn mark_failed(&mut self, slot: usize) {
-        self.statuses[slot] = SlotStatus::Failed;
-        self.plans.retain(|plan| !plan.slots.contains(&slot));
-    }
-
-    fn mark_damaged(&mut self, slot: usize) {
-        self.source.report_damage(slot, false);
-        self.mark_failed(slot);
-    }
-
-    /// Returns the symbols if a plan is complete. Replans if failures have left no plan.
-    fn try_finish(&mut self) -> Result<Option<Vec<Bytes>>, AttemptError> {
-        let fetcher = self.source.fetcher;
-        loop {
-            if self.plans.is_empty() {
-                self.start_plan(None)?;
+    /// Returns the reason for a new plan, if there is one.
+    fn handle_event(&mut self, event: Event<'a>) -> Result<Option<Trigger>, AttemptError> {
+        match event {
+            Event::Response(slot, chunks, result) => self.handle_response(slot, chunks, result),
+            Event::Late(slot, lateness, response) => {
+                self.events.push(response);
+                if self.statuses[slot] == SlotStatus::Failed {
+                    return Ok(None);
+                }
+                self.statuses[slot] = SlotStatus::Late;
+                if lateness == Lateness::Overdue {
+                    self.overdue_slots |= 1 << slot;
+                }
+                Ok(Some(Trigger::Late(lateness)))
             }
-            let is_complete = |plan: &&Arc<ReadPlan>| {
-                plan.slots
-                    .iter()
-                    .all(|&slot| self.fragments.has_record(slot))
-            };
-            let Some(plan) = self.plans.iter().find(is_complete) else {
+            Event::HedgeRetry => {
+                // Another read may have confirmed the suspicion, which lifts the budget.
+                let is_suspect = |slot| self.holders.assess_slot(slot) == SlotStatus::Suspect;
+                let is_confirmed = iter_indices(self.overdue_slots).all(is_suspect);
+                let lateness = if is_confirmed {
+                    Lateness::Unreachable
+                } else {
+                    Lateness::Overdue
+                };
+                Ok(Some(Trigger::Late(lateness)))
+            }
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        slot: usize,
+        chunks: Range<usize>,
+        result: RequestResult,
+    ) -> Result<Option<Trigger>, AttemptError> {
+        self.overdue_slots &= !(1 << slot);
+        if self.statuses[slot] == SlotStatus::Late {
+            self.statuses[slot] = SlotStatus::Requested;
+        }
+        match result.map(|bytes| self.fragments.insert_run(slot, chunks.clone(), &bytes)) {
+            Ok(0) => return Ok(None),
+            Ok(invalid_chunks) => {
+                iter_indices(invalid_chunks)
+                    .for_each(|chunk| self.holders.report_damage(slot, chunk, false));
+            }
+            Err(RequestError::Damaged) if chunks.len() > 1 => {
+                // The damage may be confined to one record, and only that one needs repair.
+                chunks
+                    .for_each(|chunk| self.send_request(slot, chunk..chunk + 1, FetchCause::Retry));
                 return Ok(None);
-            };
-            let Some(decode_plan) = &plan.decode_plan else {
-                break;
-            };
-            fetcher
-                .metrics
-                .decoded_symbols
-                .inc_by(decode_plan.symbols().len() as u64);
-            match self.fragments.decode_symbols(decode_plan, &fetcher.context) {
-                Ok(()) => break,
-                Err(DecodeMismatch { corrupt_slots }) if corrupt_slots.is_empty() => {
-                    return Err(AttemptError::UnexplainedMismatch);
-                }
-                Err(DecodeMismatch { corrupt_slots }) => {
-                    corrupt_slots
-                        .into_iter()
-                        .for_each(|slot| self.mark_damaged(slot));
-                }
             }
+            Err(RequestError::Damaged) => self.holders.report_damage(slot, chunks.start, true),
+            Err(RequestError::Unavailable) => {}
+            Err(RequestError::Overloaded) => return Err(AttemptError::Overloaded),
         }
-        Ok(self.fragments.get_symbols())
+        self.statuses[slot] = SlotStatus::Failed;
+        Ok(Some(Trigger::Failure))
     }
 
-    /// Plans for the current statuses and sends the missing requests. If the hedge or memory limit
-    /// forbids them, the timer tries again.
-    fn start_plan(&mut self, batch: Option<&'a RecordBatch>) -> Result<(), AttemptError> {
-        let (source, fetcher) = (self.source, self.source.fetcher);
+    /// Decodes what the records determine, and returns whether that exposed a corrupt one.
+    fn decode_symbols(&mut self) -> Result<bool, AttemptError> {
+        let (holders, mut has_failed) = (self.holders, false);
+        let has_valid_tag = |record: &Record, row: &[u8]| holders.has_valid_tag(record, row);
+        while let Err(DecodeMismatch {
+            chunk,
+            corrupt_slots,
+        }) = self
+            .fragments
+            .decode_chunks(self.min_input_count, has_valid_tag)
+        {
+            if corrupt_slots.is_empty() {
+                return Err(AttemptError::UnexplainedMismatch);
+            }
+            for slot in corrupt_slots {
+                holders.report_damage(slot, chunk, false);
+                self.statuses[slot] = SlotStatus::Failed;
+            }
+            has_failed = true;
+        }
+        Ok(has_failed)
+    }
+
+    /// Plans for the current statuses, and requests the records that have not been requested yet.
+    async fn start_plan(&mut self, trigger: Trigger) -> Result<(), AttemptError> {
         let plan = self.find_plan()?;
-        let mut new_slots = plan.slots.clone();
-        new_slots.retain(|&slot| is_unrequested(self.statuses[slot]));
-        let Some(memory) = self.reserve_memory(new_slots.len()) else {
-            return Ok(());
-        };
-        let is_hedge = !self.plans.is_empty();
-        if is_hedge {
-            let is_overdue = self.last_progress_at.elapsed() >= MAX_HEDGE_DELAY;
-            if !is_overdue && !fetcher.hedge_policy.try_spend_tokens(new_slots.len()) {
+        let runs = self.list_new_runs(&plan);
+        if (trigger, self.origin) == (Trigger::Start, ReadOrigin::NewRequest)
+            && plan
+                .slots
+                .iter()
+                .any(|&slot| self.holders.is_backlogged(slot))
+        {
+            return Err(AttemptError::Overloaded);
+        }
+        let extra_bytes = self.compute_extra_memory(&plan, &runs);
+        if trigger == Trigger::Late(Lateness::Overdue) {
+            if !(self.budget.try_spend_hedges(runs.len()) && self.memory.try_reserve(extra_bytes)) {
+                self.events
+                    .push(sleep(HEDGE_RETRY_DELAY).map(|()| Event::HedgeRetry).boxed());
                 return Ok(());
             }
-            fetcher
-                .metrics
-                .hedged_fragments
-                .inc_by(new_slots.len() as u64);
+        } else if !self.memory.reserve_bytes(extra_bytes).await {
+            return Err(AttemptError::Overloaded);
         }
-        if !new_slots.is_empty() {
-            fetcher
-                .metrics
-                .requested_fragments
-                .inc_by(new_slots.len() as u64);
-            self.extra_memory.push(memory);
-            self.last_progress_at = Instant::now();
+        for (slot, chunks) in runs {
+            self.send_request(slot, chunks, self.get_cause(trigger, &plan, slot));
         }
-        for slot in new_slots {
-            self.statuses[slot] = SlotStatus::Requested;
-            self.requests.push(
-                source
-                    .read_record(slot, batch)
-                    .map(move |result| (slot, result))
-                    .boxed(),
-            );
-        }
-        self.plans.retain(|earlier| !Arc::ptr_eq(earlier, &plan));
-        self.plans.push(plan);
         Ok(())
     }
 
-    fn find_plan(&mut self) -> Result<Arc<ReadPlan>, AttemptError> {
+    fn find_plan(&mut self) -> Result<ReadPlan, AttemptError> {
         for (slot, status) in self.statuses.iter_mut().enumerate() {
-            if is_unrequested(*status) {
-                *status = self.source.assess_slot(slot);
+            if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
+                *status = self.holders.assess_slot(slot);
             }
         }
-        let (plans, matrix) = (&self.source.fetcher.plans, &self.source.volume.matrix);
-        let plan = plans.get_plan(matrix, &self.statuses, self.indices);
-        plan.ok_or_else(|| AttemptError::InsufficientRank {
-            failed_count: self.count_slots(SlotStatus::Failed),
+        let symbols = Vec::from_iter(iter_indices(self.fragments.get_missing_symbols()));
+        let (profile, matrix) = (self.window.profile, self.holders.get_matrix());
+        let estimate_costs = || self.holders.estimate_costs();
+        let plan = plan_read(profile, matrix, &self.statuses, &symbols, estimate_costs)
+            .ok_or_else(|| self.build_rank_error())?;
+        for (_, inputs) in plan.decode_plan.iter().flat_map(|plan| plan.iter_inputs()) {
+            self.min_input_count = self.min_input_count.min(inputs.count());
+        }
+        Ok(plan)
+    }
+
+    fn build_rank_error(&self) -> AttemptError {
+        let failed_slots = self
+            .statuses
+            .iter()
+            .filter(|&&status| status == SlotStatus::Failed);
+        AttemptError::InsufficientRank {
+            failed_count: failed_slots.count(),
             slot_count: self.statuses.len(),
-        })
-    }
-
-    fn count_slots(&self, status: SlotStatus) -> usize {
-        self.statuses
-            .iter()
-            .filter(|&&other| other == status)
-            .count()
-    }
-
-    /// Reserves the memory that `request_count` more fragments need beyond what this attempt has.
-    fn reserve_memory(&self, request_count: usize) -> Option<SemaphorePermit<'a>> {
-        let held_count =
-            self.count_slots(SlotStatus::Requested) + self.count_slots(SlotStatus::Late);
-        let extra_count = (held_count + request_count).saturating_sub(self.indices.len());
-        let range = self.source.get_record_range();
-        let reserved_bytes = self
-            .extra_memory
-            .iter()
-            .map(SemaphorePermit::num_permits)
-            .sum();
-        let byte_count =
-            (extra_count * (range.end - range.start) as usize).saturating_sub(reserved_bytes);
-        self.source
-            .fetcher
-            .extra_memory
-            .try_acquire_many(byte_count.try_into().ok()?)
-            .ok()
-    }
-
-    fn open_breakers_of_late_slots(&self) {
-        for (slot, status) in self.source.volume.slots.iter().zip(&self.statuses) {
-            if *status == SlotStatus::Late {
-                self.source
-                    .fetcher
-                    .context
-                    .circuit_breakers
-                    .record_failure(slot.node);
-            }
         }
     }
-}
 
-fn is_unrequested(status: SlotStatus) -> bool {
-    matches!(status, SlotStatus::Available | SlotStatus::Suspect)
+    /// Returns each slot of `plan` that has unrequested records, with the chunks of those records.
+    fn list_new_runs(&self, plan: &ReadPlan) -> Vec<(usize, Range<usize>)> {
+        let mut chunks_by_slot = vec![0; self.statuses.len()];
+        for &(symbol, slot) in &plan.direct_slots {
+            chunks_by_slot[slot] = self.fragments.find_chunks_without(symbol);
+        }
+        for (symbol, inputs) in plan.decode_plan.iter().flat_map(|plan| plan.iter_inputs()) {
+            let chunks = self.fragments.find_chunks_without(symbol);
+            for slot in inputs.chain(plan.spare_slots.iter().copied()) {
+                chunks_by_slot[slot] |= chunks;
+            }
+        }
+        let runs = chunks_by_slot
+            .into_iter()
+            .enumerate()
+            .filter_map(|(slot, chunks)| {
+                let new_chunks = chunks & !self.requested_chunks[slot];
+                (new_chunks != 0).then(|| (slot, get_index_range(new_chunks)))
+            });
+        runs.collect()
+    }
+
+    /// Returns the record bytes that this attempt will hold beyond those of its symbols.
+    fn compute_extra_memory(&self, plan: &ReadPlan, runs: &[(usize, Range<usize>)]) -> usize {
+        if plan.decode_plan.is_none() {
+            return 0;
+        }
+        let slots = self.statuses.iter().zip(&self.requested_chunks);
+        let held_bytes: usize = slots
+            .filter_map(|(&status, &chunks)| (status != SlotStatus::Failed).then_some(chunks))
+            .chain(
+                runs.iter()
+                    .map(|(_, chunks)| collect_indices(chunks.clone())),
+            )
+            .map(|chunks| self.window.sum_record_lengths(chunks))
+            .sum();
+        let admitted_bytes = (self.window.reads.iter().enumerate())
+            .map(|(index, read)| {
+                read.symbols.count_ones() as usize * self.window.sum_record_lengths(1 << index)
+            })
+            .sum();
+        held_bytes.saturating_sub(admitted_bytes)
+    }
+
+    fn get_cause(&self, trigger: Trigger, plan: &ReadPlan, slot: usize) -> FetchCause {
+        let is_direct = plan.direct_slots.iter().any(|&(_, other)| other == slot);
+        match trigger {
+            _ if self.origin == ReadOrigin::Internal => FetchCause::Internal,
+            Trigger::Failure => FetchCause::Retry,
+            Trigger::Late(_) => FetchCause::Hedge,
+            Trigger::Start if is_direct => FetchCause::Direct,
+            Trigger::Start if plan.is_global => FetchCause::GlobalRecovery,
+            Trigger::Start => FetchCause::LocalRecovery,
+        }
+    }
+
+    fn send_request(&mut self, slot: usize, chunks: Range<usize>, cause: FetchCause) {
+        self.metrics.count_run(cause, chunks.len());
+        if matches!(
+            self.statuses[slot],
+            SlotStatus::Available | SlotStatus::Suspect
+        ) {
+            self.statuses[slot] = SlotStatus::Requested;
+        }
+        self.requested_chunks[slot] |= collect_indices(chunks.clone());
+        let holders = self.holders;
+        let mut response = (holders.read_run(slot, chunks.clone()))
+            .map(move |result| Event::Response(slot, chunks, result))
+            .boxed();
+        self.events.push(Box::pin(async move {
+            tokio::select! {
+                biased;
+                event = &mut response => event,
+                lateness = holders.wait_until_late(slot) => Event::Late(slot, lateness, response),
+            }
+        }));
+    }
 }

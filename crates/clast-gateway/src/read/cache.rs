@@ -1,14 +1,15 @@
 //! A RAM cache of verified symbols, with single flight.
 //!
-//! The unit is the symbol, so a small read neither fetches nor evicts a whole chunk. Entries are
-//! addressed by chunk hash and need no invalidation. A read claims all of its unclaimed symbols in
-//! one step: claiming them one by one would split a chunk between concurrent reads, and each of them
-//! would fetch k fragments if the chunk has to be decoded.
+//! An entry has the fetched symbols of one run. They share the buffer of their response, so they are
+//! evicted together and need no copy. Symbols are identified by chunk hash and need no invalidation.
+//! A read claims all of its unclaimed symbols in one step: claiming them one by one would split a
+//! stripe between concurrent reads, and each of them would fetch k runs if it has to be decoded.
 
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use clast_codec::{Buffer, Hash, Profile};
+use clast_planner::stripe::MAX_DEPTH;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
@@ -16,207 +17,274 @@ use futures::{
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 
-use super::ReadError;
+use super::{
+    ReadError,
+    window::{ChunkRead, SymbolMap, copy_symbol, iter_indices},
+};
 
 /// Covers the record header and padding that share a symbol's buffer.
 const RECORD_OVERHEAD: usize = 2 << 10;
+const ESTIMATED_SYMBOLS_PER_RUN: usize = 8;
 
-/// A chunk hash and a symbol index.
-type SymbolKey = (Hash, usize);
-type FetchFuture = BoxFuture<'static, Result<Arc<[(usize, Bytes)]>, ReadError>>;
+/// [`ChunkRead::stripe_key`] and a symbol index.
+type RunKey = (Hash, usize);
+/// Symbols with the hashes of their chunks.
+type CachedRun = Arc<[(Hash, Bytes)]>;
+type FetchFuture = BoxFuture<'static, Result<Arc<SymbolMap>, ReadError>>;
 
 #[derive(Clone)]
-struct SymbolWeighter;
+struct RunWeighter;
 
-impl Weighter<SymbolKey, Bytes> for SymbolWeighter {
-    fn weight(&self, _: &SymbolKey, symbol: &Bytes) -> u64 {
-        Buffer::get_allocation_size(symbol.len() + RECORD_OVERHEAD) as u64
+impl Weighter<RunKey, CachedRun> for RunWeighter {
+    fn weight(&self, _: &RunKey, run: &CachedRun) -> u64 {
+        let length = run
+            .iter()
+            .map(|(_, symbol)| symbol.len() + RECORD_OVERHEAD)
+            .sum();
+        Buffer::get_allocation_size(length) as u64
     }
 }
 
-pub(super) struct SymbolCache {
-    symbols: Cache<SymbolKey, Bytes, SymbolWeighter>,
-    /// Any waiting read drives a fetch, and the fetch is cancelled with the last of them.
+pub(super) struct RunCache {
+    runs: Cache<RunKey, CachedRun, RunWeighter>,
+    /// By stripe key. Any waiting read drives a fetch, and the last one to leave cancels it.
     fetches: Mutex<HashMap<Hash, Vec<RunningFetch>>>,
 }
 
+#[derive(Clone)]
 struct RunningFetch {
-    indices: Arc<[usize]>,
+    reads: Arc<[ChunkRead]>,
     future: WeakShared<FetchFuture>,
 }
 
 /// Unregisters a fetch when it completes or is cancelled.
 struct FetchRegistration {
-    cache: Arc<SymbolCache>,
-    chunk_hash: Hash,
-    indices: Arc<[usize]>,
+    cache: Arc<RunCache>,
+    reads: Arc<[ChunkRead]>,
+}
+
+fn split_stripes(reads: &[ChunkRead]) -> impl Iterator<Item = (Hash, &[ChunkRead])> {
+    let stripes = reads.chunk_by(|left, right| left.stripe_key == right.stripe_key);
+    stripes.map(|reads| (reads[0].stripe_key, reads))
 }
 
 impl Drop for FetchRegistration {
     fn drop(&mut self) {
         let mut fetches = self.cache.fetches.lock();
-        if let Some(running) = fetches.get_mut(&self.chunk_hash) {
-            running.retain(|fetch| !Arc::ptr_eq(&fetch.indices, &self.indices));
-            if running.is_empty() {
-                fetches.remove(&self.chunk_hash);
+        for (stripe_key, _) in split_stripes(&self.reads) {
+            if let Some(running) = fetches.get_mut(&stripe_key) {
+                running.retain(|fetch| !Arc::ptr_eq(&fetch.reads, &self.reads));
+                if running.is_empty() {
+                    fetches.remove(&stripe_key);
+                }
             }
         }
     }
 }
 
 impl FetchRegistration {
-    fn insert_symbols(self, symbols: Vec<Bytes>) -> Arc<[(usize, Bytes)]> {
-        let entries: Arc<[_]> = self.indices.iter().copied().zip(symbols).collect();
-        for (index, symbol) in entries.iter() {
-            self.cache
-                .symbols
-                .insert((self.chunk_hash, *index), symbol.clone());
+    fn insert_symbols(self, symbols: SymbolMap) -> Arc<SymbolMap> {
+        // The responses for merged plain stripes span several entries.
+        let needs_copy = split_stripes(&self.reads).count() > 1;
+        for (stripe_key, reads) in split_stripes(&self.reads) {
+            for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
+                let fetched = reads.iter().filter(|read| read.symbols & 1 << index != 0);
+                let mut run = Vec::from_iter(fetched.map(|read| {
+                    let symbol = &symbols[&(read.chunk.hash, index)];
+                    (
+                        read.chunk.hash,
+                        if needs_copy {
+                            copy_symbol(symbol)
+                        } else {
+                            symbol.clone()
+                        },
+                    )
+                }));
+                // Stripes that begin with equal chunks share an entry, which must not grow forever.
+                if let Some(cached) = self.cache.runs.peek(&(stripe_key, index))
+                    && cached.len() + run.len() <= MAX_DEPTH
+                {
+                    run.extend_from_slice(&cached);
+                }
+                self.cache.runs.insert((stripe_key, index), run.into());
+            }
         }
-        entries
+        Arc::new(symbols)
     }
 }
 
-impl SymbolCache {
+impl RunCache {
     pub fn new(profile: Profile, capacity: u64) -> Self {
-        let estimated_count = (capacity as usize).div_ceil(profile.max_symbol_length());
+        let run_length = ESTIMATED_SYMBOLS_PER_RUN * profile.max_symbol_length();
         Self {
-            symbols: Cache::with_weighter(estimated_count, capacity, SymbolWeighter),
+            runs: Cache::with_weighter(
+                (capacity as usize).div_ceil(run_length),
+                capacity,
+                RunWeighter,
+            ),
             fetches: Mutex::default(),
         }
     }
 
-    /// Returns whether the chunk's first symbol is cached or any of its symbols is being fetched.
-    pub fn has_chunk(&self, chunk_hash: Hash) -> bool {
-        self.symbols.contains_key(&(chunk_hash, 0)) || self.fetches.lock().contains_key(&chunk_hash)
-    }
-
-    /// Returns the symbols at the ascending `indices`. Calls `fetch` for those that are neither
-    /// cached nor being fetched.
+    /// Returns at least the symbols of `reads`. Calls `fetch` for those that are neither cached nor
+    /// being fetched.
     pub async fn get_or_fetch<F>(
         self: &Arc<Self>,
-        chunk_hash: Hash,
-        indices: &[usize],
-        fetch: impl FnOnce(Arc<[usize]>) -> F,
-    ) -> Result<Vec<Bytes>, ReadError>
+        reads: &[ChunkRead],
+        fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
+    ) -> Result<SymbolMap, ReadError>
     where
-        F: Future<Output = Result<Vec<Bytes>, ReadError>> + Send + 'static,
+        F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
-        let (mut symbols, futures) = self.claim_symbols(chunk_hash, indices, fetch);
-        for entries in try_join_all(futures).await? {
-            for (index, symbol) in entries.iter() {
-                if let Ok(position) = indices.binary_search(index) {
-                    symbols[position] = Some(symbol.clone());
+        let (mut symbols, futures) = self.claim_symbols(reads.to_vec(), fetch);
+        for fetched in try_join_all(futures).await? {
+            symbols.extend(Arc::unwrap_or_clone(fetched));
+        }
+        Ok(symbols)
+    }
+
+    /// Returns the cached symbols of `reads`, and removes them from `reads`.
+    fn take_cached_symbols(&self, reads: &mut [ChunkRead]) -> SymbolMap {
+        let mut symbols = SymbolMap::new();
+        for reads in reads.chunk_by_mut(|left, right| left.stripe_key == right.stripe_key) {
+            for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
+                let Some(run) = self.runs.get(&(reads[0].stripe_key, index)) else {
+                    continue;
+                };
+                for read in reads
+                    .iter_mut()
+                    .filter(|read| read.symbols & 1 << index != 0)
+                {
+                    if let Some((hash, symbol)) =
+                        run.iter().find(|(hash, _)| *hash == read.chunk.hash)
+                    {
+                        symbols.insert((*hash, index), symbol.clone());
+                        read.symbols &= !(1 << index);
+                    }
                 }
             }
         }
-        Ok(symbols
-            .into_iter()
-            .map(|symbol| symbol.expect("symbol is cached or fetched"))
-            .collect())
+        symbols
     }
 
     /// Returns the cached symbols, and the fetches that will supply the others.
     fn claim_symbols<F>(
         self: &Arc<Self>,
-        chunk_hash: Hash,
-        indices: &[usize],
-        fetch: impl FnOnce(Arc<[usize]>) -> F,
-    ) -> (Vec<Option<Bytes>>, Vec<Shared<FetchFuture>>)
+        mut unclaimed: Vec<ChunkRead>,
+        fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
+    ) -> (SymbolMap, Vec<Shared<FetchFuture>>)
     where
-        F: Future<Output = Result<Vec<Bytes>, ReadError>> + Send + 'static,
+        F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
         // No future may be dropped under the lock, because its registration takes the lock.
-        let mut futures = Vec::new();
+        let mut futures = HashMap::new();
         let mut fetches = self.fetches.lock();
-        let symbols: Vec<_> = indices
-            .iter()
-            .map(|&index| self.symbols.get(&(chunk_hash, index)))
-            .collect();
-        let misses = indices
-            .iter()
-            .zip(&symbols)
-            .filter(|(_, symbol)| symbol.is_none());
-        let mut unclaimed: Vec<_> = misses.map(|(&index, _)| index).collect();
-        for running in fetches.get(&chunk_hash).into_iter().flatten() {
-            if unclaimed
-                .iter()
-                .any(|index| running.indices.contains(index))
-                && let Some(future) = running.future.upgrade()
-            {
-                unclaimed.retain(|index| !running.indices.contains(index));
-                futures.push(future);
+        let symbols = self.take_cached_symbols(&mut unclaimed);
+        for read in &mut unclaimed {
+            for running in fetches.get(&read.stripe_key).into_iter().flatten() {
+                let others = running
+                    .reads
+                    .iter()
+                    .filter(|other| other.chunk.hash == read.chunk.hash);
+                let shared_symbols =
+                    read.symbols & others.fold(0, |set, other| set | other.symbols);
+                let id = running.reads.as_ptr();
+                if shared_symbols != 0 && !futures.contains_key(&id) {
+                    futures.extend(running.future.upgrade().map(|future| (id, future)));
+                }
+                if futures.contains_key(&id) {
+                    read.symbols &= !shared_symbols;
+                }
             }
         }
-        if !unclaimed.is_empty() {
-            let indices = Arc::<[usize]>::from(unclaimed);
+        if unclaimed.iter().any(|read| read.symbols != 0) {
+            let reads = Arc::<[ChunkRead]>::from(unclaimed);
             let registration = FetchRegistration {
                 cache: self.clone(),
-                chunk_hash,
-                indices: indices.clone(),
+                reads: reads.clone(),
             };
             let future =
-                fetch(indices.clone()).map(|result| Ok(registration.insert_symbols(result?)));
+                fetch(reads.clone()).map(|result| Ok(registration.insert_symbols(result?)));
             let shared = future.boxed().shared();
             let future = shared.downgrade().expect("future has not been polled");
-            fetches
-                .entry(chunk_hash)
-                .or_default()
-                .push(RunningFetch { indices, future });
-            futures.push(shared);
+            futures.insert(reads.as_ptr(), shared);
+            let running = RunningFetch { reads, future };
+            for (stripe_key, _) in split_stripes(&running.reads) {
+                fetches.entry(stripe_key).or_default().push(running.clone());
+            }
         }
-        (symbols, futures)
+        (symbols, futures.into_values().collect())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use clast_metadata::ChunkRef;
     use futures::poll;
 
     use super::*;
+    use crate::read::window::IndexSet;
 
-    type FetchLog = Mutex<Vec<Vec<usize>>>;
+    type FetchLog = Mutex<Vec<Vec<IndexSet>>>;
 
-    async fn read_symbols(cache: &Arc<SymbolCache>, log: &FetchLog, indices: &[usize]) {
-        let create_symbols = |indices: &[usize]| {
-            Vec::from_iter(indices.iter().map(|index| Bytes::from(index.to_string())))
+    /// Returns the reads of a stripe of two chunks.
+    fn create_reads(symbols: [IndexSet; 2]) -> [ChunkRead; 2] {
+        std::array::from_fn(|index| ChunkRead {
+            chunk: ChunkRef {
+                address: Default::default(),
+                hash: Hash([index as u8; Hash::LENGTH]),
+            },
+            symbols: symbols[index],
+            stripe_key: Hash::default(),
+        })
+    }
+
+    fn create_symbols(reads: &[ChunkRead]) -> SymbolMap {
+        let keys = reads
+            .iter()
+            .flat_map(|read| iter_indices(read.symbols).map(|index| (read.chunk.hash, index)));
+        keys.map(|key| (key, format!("{key:?}").into())).collect()
+    }
+
+    async fn read_symbols(cache: &Arc<RunCache>, log: &FetchLog, symbols: [IndexSet; 2]) {
+        let fetch = |reads: Arc<[ChunkRead]>| {
+            log.lock()
+                .push(reads.iter().map(|read| read.symbols).collect());
+            tokio::task::yield_now().map(move |()| Ok(create_symbols(&reads)))
         };
-        let fetch = |indices: Arc<[usize]>| {
-            log.lock().push(indices.to_vec());
-            tokio::task::yield_now().map(move |()| Ok(create_symbols(&indices)))
-        };
-        assert_eq!(
-            cache.get_or_fetch(Hash::default(), indices, fetch).await,
-            Ok(create_symbols(indices))
-        );
+        let reads = create_reads(symbols);
+        let actual = cache.get_or_fetch(&reads, fetch).await.unwrap();
+        for (key, expected) in create_symbols(&reads) {
+            assert_eq!(actual[&key], expected);
+        }
     }
 
     #[tokio::test]
     async fn each_symbol_is_fetched_once_even_if_its_first_reader_is_cancelled() {
         let (cache, log) = (
-            Arc::new(SymbolCache::new(Profile::DEFAULT, 64 << 20)),
+            Arc::new(RunCache::new(Profile::DEFAULT, 64 << 20)),
             FetchLog::default(),
         );
-        let mut first = Box::pin(read_symbols(&cache, &log, &[1, 2]));
-        let mut second = Box::pin(read_symbols(&cache, &log, &[0, 2, 3]));
+        let mut first = Box::pin(read_symbols(&cache, &log, [0b0110, 0b0010]));
+        let mut second = Box::pin(read_symbols(&cache, &log, [0b1101, 0b1101]));
         assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
         drop(first);
         second.await;
-        read_symbols(&cache, &log, &[0, 1, 2, 3]).await;
-        assert_eq!(*log.lock(), [[1, 2], [0, 3]]);
+        read_symbols(&cache, &log, [0b1111, 0b1111]).await;
+        assert_eq!(*log.lock(), [[0b0110, 0b0010], [0b1001, 0b1101]]);
     }
 
     #[tokio::test]
     async fn failed_or_cancelled_fetch_leaves_no_entry() {
         let (cache, log) = (
-            Arc::new(SymbolCache::new(Profile::DEFAULT, 1)),
+            Arc::new(RunCache::new(Profile::DEFAULT, 1)),
             FetchLog::default(),
         );
-        let failure = cache.get_or_fetch(Hash::default(), &[0], |_| async {
-            Err(ReadError::SlowDown)
-        });
+        let reads = create_reads([1, 0]);
+        let failure = cache.get_or_fetch(&reads, |_| async { Err(ReadError::SlowDown) });
         assert_eq!(failure.await, Err(ReadError::SlowDown));
-        assert!(read_symbols(&cache, &log, &[0]).now_or_never().is_none());
-        assert!(!cache.has_chunk(Hash::default()));
-        read_symbols(&cache, &log, &[0]).await;
+        assert!(read_symbols(&cache, &log, [1, 0]).now_or_never().is_none());
+        assert!(cache.fetches.lock().is_empty());
+        read_symbols(&cache, &log, [1, 0]).await;
     }
 }

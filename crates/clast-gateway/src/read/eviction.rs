@@ -12,12 +12,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use clast_metadata::ChunkRef;
+use clast_metadata::StripeList;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{ReadError, ReadStream, Reader, segment::SegmentCursor, stream::resume_stream};
+use super::{ReadError, ReadStream, Reader, stream::resume_stream};
 use crate::admission::{Admission, AdmissionLimits, Permit};
 
 const STALL_DURATION: Duration = Duration::from_millis(750);
@@ -62,11 +62,11 @@ impl DownloadRegistry {
 }
 
 impl Reader {
-    /// Makes `stream`, which yields `range` of `chunks`, subject to eviction.
+    /// Makes `stream`, which yields `range` of `stripes`, subject to eviction.
     pub(super) fn register_download(
         &self,
         stream: ReadStream,
-        chunks: Arc<[ChunkRef]>,
+        stripes: StripeList,
         range: Range<u64>,
         access_key: Arc<str>,
         send_buffer: Permit,
@@ -75,7 +75,7 @@ impl Reader {
         self.downloads.cells.lock().push(Arc::downgrade(&cell));
         let download = Download {
             reader: self.clone(),
-            chunks,
+            stripes,
             remaining: range,
             access_key,
             cell,
@@ -115,7 +115,7 @@ impl Reader {
 
 struct Download {
     reader: Reader,
-    chunks: Arc<[ChunkRef]>,
+    stripes: StripeList,
     remaining: Range<u64>,
     access_key: Arc<str>,
     cell: Arc<StreamCell>,
@@ -146,11 +146,12 @@ impl Download {
     fn resume_read(&mut self, length: u64) -> Result<ReadStream, ReadError> {
         self.resume_length = length;
         let Range { start, end } = self.remaining;
-        let Reader {
-            fetcher, admission, ..
-        } = self.reader.clone();
-        let segments =
-            SegmentCursor::new(fetcher, self.chunks.clone(), start..end.min(start + length))?;
-        Ok(resume_stream(segments, admission, self.access_key.clone()))
+        let range = start..end.min(start + length);
+        let segments = self.reader.split_segments(self.stripes.clone(), range)?;
+        Ok(resume_stream(
+            &self.reader,
+            segments,
+            self.access_key.clone(),
+        ))
     }
 }

@@ -1,166 +1,168 @@
-//! Gets verified symbols of one chunk from the cache or the nodes, and retries with a fresh volume
-//! entry when the known holders do not suffice.
+//! Gets the verified symbols of a segment from the cache or the nodes, and retries with a fresh
+//! volume entry when the known holders do not suffice.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use clast_metadata::ChunkRef;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout},
-};
+use clast_planner::VolumeId;
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     ReadError,
-    attempt::{Attempt, AttemptError},
-    cache::SymbolCache,
-    grouping::FetchGrouper,
-    hedge::HedgePolicy,
+    attempt::{Attempt, AttemptError, ReadOrigin},
+    budget::RecoveryBudget,
+    cache::RunCache,
     metrics::ReadMetrics,
-    plans::PlanCache,
-    request::{RecordBatch, RecordSource},
+    request::RecordSource,
+    segment::Segment,
+    window::{ChunkRead, SymbolMap, Window},
 };
 use crate::context::Context;
 
-/// How long a chunk waits for holders that neither answer nor refuse, if it cannot do without them.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a fetch waits for holders that neither answer nor refuse, if it cannot do without them.
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Short, because when many holders are down the `cluster` group may have no quorum either.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
-const PLAN_PRUNING_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a read that cannot be refused waits for an overload to end.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The state that all chunk fetches of a gateway share.
+/// The state that all fetches of a gateway share.
 pub(super) struct Fetcher {
     pub context: Arc<Context>,
     pub metrics: ReadMetrics,
-    pub hedge_policy: HedgePolicy,
-    /// Bytes for fragments beyond the one per symbol that admission accounts for.
-    pub extra_memory: Semaphore,
-    pub plans: PlanCache,
-    grouper: FetchGrouper,
-    cache: Option<Arc<SymbolCache>>,
+    budget: RecoveryBudget,
+    cache: Option<Arc<RunCache>>,
+}
+
+fn count_symbols(reads: &[ChunkRead]) -> u64 {
+    reads
+        .iter()
+        .map(|read| u64::from(read.symbols.count_ones()))
+        .sum()
 }
 
 impl Fetcher {
-    pub fn new(context: Arc<Context>, extra_memory_limit: usize) -> Self {
+    pub fn new(context: Arc<Context>, recovery_memory_limit: usize) -> Self {
         let metrics = ReadMetrics::register_in(&mut context.metrics.lock());
         let cache_size = context.config.cache_size;
         Self {
             metrics,
-            hedge_policy: HedgePolicy::new(context.fragment_latency.clone()),
-            extra_memory: Semaphore::new(extra_memory_limit),
-            grouper: FetchGrouper::default(),
-            plans: PlanCache::new(context.profile),
-            cache: (cache_size > 0)
-                .then(|| Arc::new(SymbolCache::new(context.profile, cache_size))),
+            budget: RecoveryBudget::new(recovery_memory_limit),
+            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(context.profile, cache_size))),
             context,
         }
     }
 
-    pub fn is_cached(&self, chunk: &ChunkRef) -> bool {
-        self.cache
-            .as_ref()
-            .is_some_and(|cache| cache.has_chunk(chunk.hash))
-    }
-
-    /// Counts the slots of the volume of `chunk` that are known to be lost, down or suspect.
-    pub fn count_suspect_slots(&self, chunk: &ChunkRef) -> usize {
+    /// Counts the slots of `volume` that are known to be lost, down or suspect.
+    pub fn count_suspect_slots(&self, volume: VolumeId) -> usize {
         let view = self.context.cluster.get_view();
-        let Some(volume) = view.get_volume(chunk.address.volume) else {
+        let Some(volume) = view.get_volume(volume) else {
             return 0;
         };
         let suspects = volume.slots.iter().filter(|slot| {
-            !slot.is_available(view.topology())
-                || self.context.circuit_breakers.is_suspect(slot.node)
+            !slot.is_available(view.topology()) || self.context.peer_health.is_suspect(slot.node)
         });
         suspects.count()
     }
 
-    pub async fn prune_plans_periodically(self: Arc<Self>) {
+    /// Returns the verified bytes of `segment`, in one buffer per symbol.
+    pub async fn read_segment(
+        self: Arc<Self>,
+        segment: Segment,
+        origin: ReadOrigin,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        self.metrics.symbols.inc_by(count_symbols(&segment.reads));
+        let deadline = Instant::now() + OVERLOAD_TIMEOUT;
         loop {
-            tokio::time::sleep(PLAN_PRUNING_INTERVAL).await;
-            self.plans.remove_obsolete_plans();
+            match self.get_symbols(&segment.reads, origin).await {
+                Err(ReadError::SlowDown)
+                    if origin != ReadOrigin::NewRequest && Instant::now() < deadline =>
+                {
+                    sleep(OVERLOAD_RETRY_DELAY.mul_f64(0.5 + rand::random::<f64>())).await;
+                }
+                result => return Ok(segment.assemble_buffers(&result?)),
+            }
         }
     }
 
-    /// Returns the verified symbols of `chunk` at the ascending `indices`.
-    pub async fn get_symbols(
+    async fn get_symbols(
         self: &Arc<Self>,
-        chunk: ChunkRef,
-        indices: Arc<[usize]>,
-        batch: Option<Arc<RecordBatch>>,
-    ) -> Result<Vec<Bytes>, ReadError> {
-        self.metrics.symbols.inc_by(indices.len() as u64);
+        reads: &[ChunkRead],
+        origin: ReadOrigin,
+    ) -> Result<SymbolMap, ReadError> {
         let Some(cache) = &self.cache else {
-            return self.fetch_symbols(&chunk, &indices, batch.as_deref()).await;
+            return self.fetch_symbols(reads, origin).await;
         };
         let fetcher = self.clone();
-        let fetch = move |indices| async move {
-            let mut symbols = fetcher
-                .fetch_symbols(&chunk, &indices, batch.as_deref())
-                .await?;
-            if batch.is_some() {
-                // A cached slice would keep the other records of its response allocated.
-                symbols
-                    .iter_mut()
-                    .for_each(|symbol| *symbol = Bytes::copy_from_slice(symbol));
-            }
-            Ok(symbols)
+        let fetch = move |reads: Arc<[ChunkRead]>| async move {
+            fetcher.fetch_symbols(&reads, origin).await
         };
-        cache.get_or_fetch(chunk.hash, &indices, fetch).await
+        cache.get_or_fetch(reads, fetch).await
     }
 
+    /// Fetches the symbols of `reads`, bypassing the cache.
+    pub async fn fetch_symbols(
+        &self,
+        reads: &[ChunkRead],
+        origin: ReadOrigin,
+    ) -> Result<SymbolMap, ReadError> {
+        self.metrics.fetched_symbols.inc_by(count_symbols(reads));
+        let windows = Window::split_reads(self.context.profile, reads).into_iter();
+        let fetches = Vec::from_iter(windows.map(|window| self.fetch_window(window, origin)));
+        Ok(merge_symbols(try_join_all(fetches).await?))
+    }
+
+    /// Fetches `window` from the holders of its own address.
     pub async fn fetch_from_holders(
         &self,
-        chunk: &ChunkRef,
-        indices: &Arc<[usize]>,
-        batch: Option<&RecordBatch>,
-    ) -> Result<Vec<Bytes>, AttemptError> {
-        self.metrics.fetched_symbols.inc_by(indices.len() as u64);
-        self.hedge_policy.add_tokens(indices.len());
-        let deadline = Instant::now() + FETCH_TIMEOUT;
-        let mut result = self.run_attempt(chunk, indices, batch, deadline).await;
-        if let Err(error) = &result
-            && Instant::now() < deadline
-        {
-            let refresh_timeout = match error {
-                AttemptError::UnknownVolume => FETCH_TIMEOUT,
-                _ => REFRESH_TIMEOUT,
-            };
-            // The retry is useful without a refresh too: it replaces connections that were stale.
-            let _ = timeout(refresh_timeout, Box::pin(self.context.cluster.refresh())).await;
-            result = self
-                .run_attempt(chunk, indices, None, deadline + REFRESH_TIMEOUT)
-                .await;
-        }
-        result
+        window: Window<'_>,
+        origin: ReadOrigin,
+        deadline: Instant,
+    ) -> Result<SymbolMap, AttemptError> {
+        let refresh_timeout = match self.run_attempt(window, origin, deadline).await {
+            Err(AttemptError::UnknownVolume) => FETCH_TIMEOUT,
+            Err(AttemptError::InsufficientRank { .. } | AttemptError::UnexplainedMismatch)
+                if window.reads.len() == 1 =>
+            {
+                REFRESH_TIMEOUT
+            }
+            result => return result,
+        };
+        // The retry is useful without a refresh too: it replaces connections that were stale.
+        let _ = timeout(refresh_timeout, Box::pin(self.context.cluster.refresh())).await;
+        self.run_attempt(window, origin, deadline + REFRESH_TIMEOUT)
+            .await
     }
 
     async fn run_attempt(
         &self,
-        chunk: &ChunkRef,
-        indices: &Arc<[usize]>,
-        batch: Option<&RecordBatch>,
+        window: Window<'_>,
+        origin: ReadOrigin,
         deadline: Instant,
-    ) -> Result<Vec<Bytes>, AttemptError> {
+    ) -> Result<SymbolMap, AttemptError> {
+        if Instant::now() >= deadline {
+            return Err(AttemptError::Timeout);
+        }
         let view = self.context.cluster.get_view();
         let volume = view
-            .get_volume(chunk.address.volume)
+            .get_volume(window.get_volume_id())
             .ok_or(AttemptError::UnknownVolume)?;
-        // Small reads have too few requests to share, and a batch already shares its own.
-        let _running = if batch.is_none() && 2 * indices.len() > self.context.profile.symbol_count()
-        {
-            let node_count = view.topology().nodes().len();
-            Some(self.grouper.wait_for_group(indices.len(), node_count).await)
-        } else {
-            None
-        };
         let source = RecordSource {
-            fetcher: self,
+            context: &self.context,
+            metrics: &self.metrics,
             topology: view.topology(),
             volume,
-            chunk,
-            deadline,
+            window,
         };
-        Attempt::new(&source, indices).fetch_symbols(batch).await
+        let attempt = Attempt::new(&source, window, origin, &self.budget, &self.metrics);
+        (timeout_at(deadline, attempt.fetch_symbols()).await).unwrap_or(Err(AttemptError::Timeout))
     }
+}
+
+pub(super) fn merge_symbols(mut maps: Vec<SymbolMap>) -> SymbolMap {
+    let mut symbols = maps.pop().unwrap_or_default();
+    symbols.extend(maps.into_iter().flatten());
+    symbols
 }

@@ -60,10 +60,10 @@ impl Default for FragmentLatency {
 }
 
 impl FragmentLatency {
-    pub fn get_p90(&self) -> Duration {
-        Duration::from_nanos(self.p90.load(Relaxed))
-    }
-
+    #[cfg_attr(
+        not(test),
+        expect(dead_code, reason = "disk queues now set priorities")
+    )]
     pub fn record_sample(&self, latency: Duration) {
         let estimate = self.p90.load(Relaxed);
         let step = (estimate / STEP_DIVISOR).max(MIN_STEP_NANOSECONDS);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
@@ -12,7 +13,32 @@ use crate::metrics::AddMetric;
 
 const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
 
+/// Why a run was requested from a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FetchCause {
+    Direct,
+    LocalRecovery,
+    GlobalRecovery,
+    /// It replaces a request that is still open.
+    Hedge,
+    /// It replaces a request that has failed.
+    Retry,
+    /// The gateway reads for itself, as in a relocation or a check.
+    Internal,
+}
+
+/// In the order of the variants of [`FetchCause`].
+const CAUSE_LABELS: [&str; 6] = [
+    "direct",
+    "local_recovery",
+    "global_recovery",
+    "hedge",
+    "retry",
+    "internal",
+];
+
 pub(crate) struct ReadMetrics {
+    fetched_runs: [Counter; CAUSE_LABELS.len()],
     latencies: Histogram,
     /// In microseconds, since the last call of `take_latencies`.
     recent_latencies: Mutex<hdrhistogram::Histogram<u32>>,
@@ -39,7 +65,14 @@ impl ReadMetrics {
         let help = "Time until the first bytes of a read were verified";
         registry.register("first_byte_seconds", help, latencies.clone());
         let recent_latencies = hdrhistogram::Histogram::new_with_max(MAX_LATENCY_MICROSECONDS, 2);
+        let runs = Family::<[(&str, &str); 1], Counter>::default();
+        registry.register(
+            "fetched_runs",
+            "Requests for adjacent records of one slot",
+            runs.clone(),
+        );
         Self {
+            fetched_runs: CAUSE_LABELS.map(|label| runs.get_or_create(&[("cause", label)]).clone()),
             latencies,
             recent_latencies: Mutex::new(recent_latencies.expect("the bounds are valid")),
             requests: registry.add_metric("requests", "Reads of a byte range"),
@@ -64,6 +97,15 @@ impl ReadMetrics {
             evictions: registry
                 .add_metric("evictions", "Stalled downloads whose buffers were freed"),
             refusals: registry.add_metric("refusals", "Reads refused with SlowDown"),
+        }
+    }
+
+    /// Counts one request for `record_count` records.
+    pub(super) fn count_run(&self, cause: FetchCause, record_count: usize) {
+        self.fetched_runs[cause as usize].inc();
+        self.requested_fragments.inc_by(record_count as u64);
+        if cause == FetchCause::Hedge {
+            self.hedged_fragments.inc_by(record_count as u64);
         }
     }
 

@@ -2,33 +2,32 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `segment` | Splits the range into segments of one or a few chunks, and reads one |
+//! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
 //! | `eviction` | Takes memory back from stalled downloads |
-//! | `cache` | Keeps verified symbols and merges concurrent fetches |
-//! | `fetch`, `attempt` | Get symbols of one chunk despite failed, late and corrupt holders |
-//! | `replacement` | Falls back to another address of a lost or released chunk |
-//! | `grouping` | Starts fetches together when the nodes are busy |
-//! | `plans` | Caches the choice of slots and the decoding weights |
-//! | `request` | Reads records from one holder |
+//! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
+//! | `window` | Groups the chunks that one request per holder can read |
+//! | `replacement` | Falls back to single chunks, and to another address of a lost or released one |
+//! | `attempt` | Gets the symbols of a window despite failed, late and corrupt holders |
+//! | `budget` | Limits the memory of recoveries and the rate of hedges |
+//! | `request` | Reads a run from one holder, and decides when that holder is late or backlogged |
 //! | `fragments` | Verifies and decodes fragments (I6) |
-//! | `latency`, `hedge`, `breaker` | Decide when a holder is late, and keep it out of later plans |
 
 mod attempt;
-mod breaker;
+mod budget;
 mod cache;
 mod eviction;
 mod fetch;
 mod fragments;
-mod grouping;
-mod hedge;
 mod latency;
 mod metrics;
-mod plans;
 mod replacement;
 mod request;
 mod segment;
 mod stream;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::{
     ops::Range,
@@ -38,20 +37,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use clast_metadata::{ChunkRef, StripeList};
+use clast_metadata::{ChunkRef, Stripe, StripeList};
 use futures::{Stream, TryStreamExt};
 
-pub use self::breaker::CircuitBreakers;
 pub(crate) use self::latency::{FragmentLatency, ReadLoad};
 pub(crate) use self::replacement::is_released;
-pub(crate) use self::request::get_record_range;
-use self::{eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor};
+pub(crate) use self::window::get_record_range;
+use self::window::{ChunkRead, collect_indices};
+use self::{
+    attempt::ReadOrigin, eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor,
+};
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
 use crate::context::Context;
 
 /// The memory of admitted reads grows with the threads, as the achievable read rate does.
 const MEMORY_PER_THREAD: usize = 48 << 20;
 const MIN_MEMORY: usize = 256 << 20;
+/// A stripe is read in parts if the memory would not hold this many.
+const MIN_CONCURRENT_SEGMENTS: usize = 4;
 const MAX_WAITERS_PER_KEY: usize = 1024;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -83,6 +86,7 @@ pub struct Reader {
     fetcher: Arc<Fetcher>,
     admission: Arc<Admission>,
     downloads: Arc<DownloadRegistry>,
+    max_segment_length: usize,
 }
 
 impl Reader {
@@ -101,9 +105,9 @@ impl Reader {
             fetcher: Arc::new(Fetcher::new(context.clone(), memory_limit / 2)),
             admission: Arc::new(Admission::new(limits)),
             downloads: Arc::new(DownloadRegistry::new(limits)),
+            max_segment_length: memory_limit / MIN_CONCURRENT_SEGMENTS,
         };
         context.spawn(reader.clone().evict_stalled_downloads());
-        context.spawn(reader.fetcher.clone().prune_plans_periodically());
         reader
     }
 
@@ -117,24 +121,35 @@ impl Reader {
         range: Range<u64>,
         access_key: &str,
     ) -> Result<ReadStream, ReadError> {
-        let chunks = Arc::from_iter(stripes.iter_chunks());
         let access_key = Arc::<str>::from(access_key);
-        let segments = SegmentCursor::new(self.fetcher.clone(), chunks.clone(), range.clone())?;
+        let segments = self.split_segments(stripes.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
         let open_download = async {
             let send_buffer = self
                 .downloads
                 .reserve_send_buffer(&access_key, range.end - range.start)?;
-            let stream =
-                stream::open_stream(segments, self.admission.clone(), access_key.clone()).await?;
-            Ok(self.register_download(stream, chunks, range, access_key, send_buffer))
+            let stream = stream::open_stream(self, segments, access_key.clone()).await?;
+            Ok(self.register_download(stream, stripes, range, access_key, send_buffer))
         };
         let result = open_download.await;
         if let Err(ReadError::SlowDown) = result {
             metrics.refusals.inc();
         }
         metrics.observe_stream(result, start_time.elapsed())
+    }
+
+    fn split_segments(
+        &self,
+        stripes: StripeList,
+        range: Range<u64>,
+    ) -> Result<SegmentCursor, ReadError> {
+        SegmentCursor::new(
+            self.fetcher.context.profile,
+            stripes,
+            range,
+            self.max_segment_length,
+        )
     }
 
     pub(crate) fn metrics(&self) -> &metrics::ReadMetrics {
@@ -158,12 +173,32 @@ impl Reader {
         chunk: ChunkRef,
         access_key: &str,
     ) -> Result<(), ReadError> {
-        let (length, access_key) = (chunk.address.length as usize, Arc::from(access_key));
-        let permit = self.admission.admit_request(&access_key, length).await;
+        self.check_stripe(&chunk.into(), access_key).await
+    }
+
+    /// Succeeds if the holders supply all chunks of `stripe` now, whatever the cache contains.
+    pub(crate) async fn check_stripe(
+        &self,
+        stripe: &Stripe,
+        access_key: &str,
+    ) -> Result<(), ReadError> {
+        let (profile, access_key) = (self.fetcher.context.profile, Arc::from(access_key));
+        let permit = self
+            .admission
+            .admit_request(&access_key, stripe.length() as usize)
+            .await;
         let _permit = permit.ok_or(ReadError::SlowDown)?;
-        let symbol_length = self.fetcher.context.profile.symbol_length(length);
-        let indices = (0..length.div_ceil(symbol_length)).collect();
-        self.fetcher.fetch_symbols(&chunk, &indices, None).await?;
+        let reads = Vec::from_iter(stripe.chunks().iter().map(|&chunk| {
+            let length = chunk.address.length as usize;
+            ChunkRead {
+                chunk,
+                symbols: collect_indices(0..length.div_ceil(profile.symbol_length(length))),
+                stripe_key: stripe.chunks()[0].hash,
+            }
+        }));
+        self.fetcher
+            .fetch_symbols(&reads, ReadOrigin::Internal)
+            .await?;
         Ok(())
     }
 
@@ -185,9 +220,8 @@ impl Reader {
         range: Range<u64>,
         access_key: &Arc<str>,
     ) -> Result<Bytes, ReadError> {
-        let segments =
-            SegmentCursor::new(self.fetcher.clone(), stripes.iter_chunks().collect(), range)?;
-        let stream = stream::resume_stream(segments, self.admission.clone(), access_key.clone());
+        let segments = self.split_segments(stripes, range)?;
+        let stream = stream::resume_stream(self, segments, access_key.clone());
         self.metrics().requests.inc();
         collect_bytes(self.metrics().count_stream(stream)).await
     }

@@ -1,21 +1,23 @@
-//! Reads a chunk from another address when its own is lost or released.
+//! Falls back from a window to its single chunks, and from a chunk's address to another one.
+//!
+//! An attempt drops a slot for its whole window, although the damage may concern one chunk. So each
+//! chunk of a failed window is tried by itself.
 //!
 //! A repeated write stores the degraded chunks of its key again. Cached manifests, reads in progress
 //! and server-side copies still have the old addresses, so the catalog lists the new ones by chunk
 //! hash. They need no authentication, because every symbol is verified against that hash (I6).
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use clast_metadata::{ChunkRef, ClusterView};
-use futures::future::{Either, select};
-use tokio::time::timeout;
+use futures::future::{Either, select, try_join_all};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ReadError;
-use super::fetch::Fetcher;
-use super::request::RecordBatch;
+use super::attempt::{AttemptError, ReadOrigin};
+use super::fetch::{FETCH_TIMEOUT, Fetcher, merge_symbols};
+use super::window::{ChunkRead, SymbolMap, Window};
 
 /// A fetch from a volume beyond its tolerance runs alone for this long.
 const LOOKUP_DELAY: Duration = Duration::from_millis(500);
@@ -24,17 +26,57 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CANDIDATE_COUNT: usize = 4;
 
 impl Fetcher {
-    /// Fetches the symbols of `chunk` at the ascending `indices`, bypassing the cache.
-    pub async fn fetch_symbols(
+    /// Fetches the symbols of `window` from any address that has them.
+    pub async fn fetch_window(
         &self,
-        chunk: &ChunkRef,
-        indices: &Arc<[usize]>,
-        batch: Option<&RecordBatch>,
-    ) -> Result<Vec<Bytes>, ReadError> {
-        let result = self.fetch_from_any_address(chunk, indices, batch).await;
+        window: Window<'_>,
+        origin: ReadOrigin,
+    ) -> Result<SymbolMap, ReadError> {
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        if window.reads.len() > 1
+            && !window
+                .reads
+                .iter()
+                .any(|read| self.is_released(&read.chunk))
+        {
+            tokio::select! {
+                biased;
+                result = self.fetch_from_holders(window, origin, deadline) => match result {
+                    Ok(symbols) => return Ok(symbols),
+                    Err(AttemptError::Overloaded) => return Err(ReadError::SlowDown),
+                    Err(_) => {}
+                },
+                () = self.wait_until_beyond_tolerance(window) => {}
+            }
+        }
+        let chunks = window.split_chunks().into_iter();
+        let fetches = Vec::from_iter(chunks.map(|chunk| self.fetch_chunk(chunk, origin, deadline)));
+        Ok(merge_symbols(try_join_all(fetches).await?))
+    }
+
+    async fn wait_until_beyond_tolerance(&self, window: Window<'_>) {
+        loop {
+            sleep(LOOKUP_DELAY).await;
+            if self.count_suspect_slots(window.get_volume_id()) > window.profile.tolerance() {
+                return;
+            }
+        }
+    }
+
+    /// Fetches a `window` of one chunk.
+    async fn fetch_chunk(
+        &self,
+        window: Window<'_>,
+        origin: ReadOrigin,
+        deadline: Instant,
+    ) -> Result<SymbolMap, ReadError> {
+        let result = self.fetch_from_any_address(window, origin, deadline).await;
         result.map_err(|cause| {
+            if cause == AttemptError::Overloaded {
+                return ReadError::SlowDown;
+            }
             self.metrics.unavailable_chunks.inc();
-            let (offset, volume) = (chunk.address.offset, chunk.address.volume);
+            let (offset, volume) = (window.reads[0].chunk.address.offset, window.get_volume_id());
             ReadError::Unavailable(format!(
                 "cannot read the chunk at offset {offset} of volume {volume}: {cause}"
             ))
@@ -43,47 +85,57 @@ impl Fetcher {
 
     async fn fetch_from_any_address(
         &self,
-        chunk: &ChunkRef,
-        indices: &Arc<[usize]>,
-        batch: Option<&RecordBatch>,
-    ) -> Result<Vec<Bytes>, String> {
-        let fetch_replacement = || Box::pin(self.fetch_from_replacement(chunk, indices));
-        if self.is_released(chunk) {
-            return (fetch_replacement().await).ok_or_else(|| "its space was released".to_owned());
+        window: Window<'_>,
+        origin: ReadOrigin,
+        deadline: Instant,
+    ) -> Result<SymbolMap, AttemptError> {
+        let read = window.reads[0];
+        let fetch_replacement = || Box::pin(self.fetch_from_replacement(read, origin));
+        if self.is_released(&read.chunk) {
+            return (fetch_replacement().await).unwrap_or(Err(AttemptError::Released));
         }
-        let mut original = pin!(self.fetch_from_holders(chunk, indices, batch));
-        let result = match timeout(LOOKUP_DELAY, &mut original).await {
-            Ok(result) => result,
-            Err(_) if self.count_suspect_slots(chunk) <= self.context.profile.tolerance() => {
-                original.await
+        let mut original = pin!(self.fetch_from_holders(window, origin, deadline));
+        let result = tokio::select! {
+            biased;
+            result = &mut original => result,
+            () = self.wait_until_beyond_tolerance(window) => {
+                match select(original, fetch_replacement()).await {
+                    Either::Left((result, _)) | Either::Right((Some(result), _)) => result,
+                    Either::Right((None, original)) => original.await,
+                }
             }
-            Err(_) => match select(original, fetch_replacement()).await {
-                Either::Left((result, _)) => result,
-                Either::Right((Some(symbols), _)) => Ok(symbols),
-                Either::Right((None, original)) => original.await,
-            },
         };
         match result {
-            Ok(symbols) => Ok(symbols),
-            Err(error) => (fetch_replacement().await).ok_or_else(|| error.to_string()),
+            Ok(_) | Err(AttemptError::Overloaded) => result,
+            Err(_) => (fetch_replacement().await).unwrap_or(result),
         }
     }
 
+    /// Returns `None` if no other address has the chunk. The only error is an overload.
     async fn fetch_from_replacement(
         &self,
-        chunk: &ChunkRef,
-        indices: &Arc<[usize]>,
-    ) -> Option<Vec<Bytes>> {
+        read: ChunkRead,
+        origin: ReadOrigin,
+    ) -> Option<Result<SymbolMap, AttemptError>> {
+        let (chunk, profile) = (read.chunk, self.context.profile);
         let lookup = self.context.metadata.find_replacement_chunks(chunk.hash);
         let addresses = timeout(LOOKUP_TIMEOUT, lookup).await.ok()?.ok()?;
         let mut candidates =
-            Vec::from_iter((addresses.into_iter()).map(|address| ChunkRef { address, ..*chunk }));
-        candidates.retain(|candidate| candidate != chunk && !self.is_released(candidate));
+            Vec::from_iter((addresses.into_iter()).map(|address| ChunkRef { address, ..chunk }));
+        candidates.retain(|candidate| *candidate != chunk && !self.is_released(candidate));
         candidates.retain(|candidate| candidate.address.length == chunk.address.length);
-        candidates.sort_by_cached_key(|candidate| self.count_suspect_slots(candidate));
-        for candidate in candidates.iter().take(MAX_CANDIDATE_COUNT) {
-            if let Ok(symbols) = self.fetch_from_holders(candidate, indices, None).await {
-                return Some(symbols);
+        candidates
+            .sort_by_cached_key(|candidate| self.count_suspect_slots(candidate.address.volume));
+        for chunk in candidates.into_iter().take(MAX_CANDIDATE_COUNT) {
+            let (reads, deadline) = (
+                &[ChunkRead { chunk, ..read }],
+                Instant::now() + FETCH_TIMEOUT,
+            );
+            let result = self
+                .fetch_from_holders(Window { profile, reads }, origin, deadline)
+                .await;
+            if let Ok(_) | Err(AttemptError::Overloaded) = result {
+                return Some(result);
             }
         }
         None

@@ -1,170 +1,146 @@
-//! Requests for one chunk's records, and what their outcomes say about the holders.
+//! Requests for the records of one window, and what their outcomes say about the holders.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{ops::Range, time::Duration};
 
-use bytes::Bytes;
-use clast_codec::Profile;
-use clast_metadata::ChunkRef;
+use clast_codec::Matrix;
 use clast_node::{
     protocol::{IoClass, Read, SlotError},
-    record::get_record_length,
+    record::Record,
 };
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_rpc::{CallError, Payload, TransportError};
-use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::time::{Instant, sleep_until};
 
-use super::fetch::Fetcher;
-use crate::context::{DamageReport, get_peer};
+use super::{
+    attempt::{Holders, Lateness, RequestError, RequestResult},
+    metrics::ReadMetrics,
+    window::Window,
+};
+use crate::context::{Context, DamageReport, get_peer};
+use crate::peers::PeerLoad;
 
-/// Returns the range that the record of `chunk` occupies in each slot file.
-pub(crate) fn get_record_range(profile: Profile, chunk: &ChunkRef) -> Range<u64> {
-    let length = get_record_length(&profile, chunk.address.length as usize);
-    chunk.address.offset..chunk.address.offset + length as u64
-}
+/// Longer than any attempt, whose own timeout cancels its requests.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request is overdue when it is this much older than twice its holder's queue delay.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
+/// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
+const MAX_SERVICE_TIME: Duration = Duration::from_millis(150);
+/// New client requests are refused at a disk with a longer queue, so that a backlog drains quickly.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// A gateway may always have this many reads at a node, which keeps a backlogged disk busy.
+const MIN_OPEN_REQUEST_COUNT: u32 = 4;
+/// The extra cost of a source in a site with an unavailable slot. Local recoveries have no other
+/// disks to choose, so those of that site are the bottleneck of an outage.
+const DAMAGED_SITE_COST: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy)]
-pub(super) enum RequestError {
-    /// The node or the slot file cannot be reached.
-    Unavailable,
-    /// The node has the slot file but did not supply a committed range of it.
-    Damaged,
-}
-
-pub(super) type RequestResult = Result<Bytes, RequestError>;
-
-/// Adjacent records whose fetches share one request per holder.
-pub(super) struct RecordBatch {
-    range: Range<u64>,
-    responses: Mutex<HashMap<SlotFileId, Arc<OnceCell<RequestResult>>>>,
-}
-
-impl RecordBatch {
-    pub fn new(range: Range<u64>) -> Self {
-        Self {
-            range,
-            responses: Mutex::default(),
-        }
-    }
-}
-
-/// The holders of one chunk, according to one view of the cluster.
+/// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {
-    pub fetcher: &'a Fetcher,
+    pub context: &'a Context,
+    pub metrics: &'a ReadMetrics,
     pub topology: &'a Topology,
     pub volume: &'a Volume,
-    pub chunk: &'a ChunkRef,
-    pub deadline: Instant,
+    pub window: Window<'a>,
 }
 
 impl RecordSource<'_> {
-    pub fn get_record_range(&self) -> Range<u64> {
-        get_record_range(self.fetcher.context.profile, self.chunk)
-    }
-
-    fn locate_record(&self, slot: usize) -> (SlotFileId, NodeId) {
+    fn locate_record(&self, slot: usize, chunk: usize) -> (SlotFileId, NodeId) {
+        let offset = self.window.reads[chunk].chunk.address.offset;
         self.volume
-            .locate_record(SlotIndex::from_usize(slot), self.chunk.address.offset)
-    }
-
-    fn get_slot_file(&self, slot: usize) -> SlotFileId {
-        self.locate_record(slot).0
+            .locate_record(SlotIndex::from_usize(slot), offset)
     }
 
     fn get_holder(&self, slot: usize) -> Option<&Node> {
-        self.topology.get_node(self.locate_record(slot).1)
+        self.topology.get_node(self.locate_record(slot, 0).1)
     }
 
-    fn build_request(&self, slot: usize, range: &Range<u64>) -> Read {
+    fn get_load(&self, slot: usize) -> PeerLoad {
+        self.context
+            .peer_health
+            .get_load(self.locate_record(slot, 0).1)
+    }
+
+    fn build_request(&self, slot: usize, chunks: Range<usize>) -> Read {
+        let range = self.window.get_record_range(chunks);
         Read {
-            slot_file: self.get_slot_file(slot),
+            slot_file: self.locate_record(slot, 0).0,
             offset: range.start,
             length: range.end - range.start,
             class: IoClass::ClientRead,
         }
     }
 
-    /// Returns the status of `slot` before any request, and starts a breaker trial if one is due.
-    ///
+    fn count_response(&self, holder: &Node, byte_count: u64) {
+        self.metrics.fetched_bytes.inc_by(byte_count);
+        let own_site = &self.context.config.bundle.identity().site;
+        if self.topology.get_site_name(holder.site) != Some(own_site) {
+            self.metrics.cross_site_bytes.inc_by(byte_count);
+        }
+    }
+}
+
+impl Holders for RecordSource<'_> {
+    fn get_matrix(&self) -> &Matrix {
+        &self.volume.matrix
+    }
+
     /// A down or quarantined node, a lost slot and a damaged range are only suspect: the view may be
-    /// stale, a disk may have returned, and whatever they return is verified.
-    pub fn assess_slot(&self, slot: usize) -> SlotStatus {
-        let entry = &self.volume.slots[slot];
-        let breakers = &self.fetcher.context.circuit_breakers;
-        if !entry.is_available(self.topology) || entry.damaged.overlaps(&self.get_record_range()) {
-            SlotStatus::Suspect
-        } else if breakers.is_suspect(entry.node) {
-            if breakers.claim_trial(entry.node) {
-                self.spawn_trial(slot);
+    /// stale, a disk may have returned, and whatever they return is verified. A slot whose records
+    /// are in several files cannot supply a run, but each chunk can still be read by itself.
+    fn assess_slot(&self, slot: usize) -> SlotStatus {
+        let (entry, chunk_count) = (&self.volume.slots[slot], self.window.reads.len());
+        if !entry.damaged.is_empty()
+            && entry
+                .damaged
+                .overlaps(&self.window.get_record_range(0..chunk_count))
+        {
+            let location = self.locate_record(slot, 0);
+            if (1..chunk_count).any(|chunk| self.locate_record(slot, chunk) != location) {
+                return SlotStatus::Failed;
             }
-            SlotStatus::Suspect
-        } else {
-            SlotStatus::Available
+        } else if entry.is_available(self.topology)
+            && !self.context.peer_health.is_suspect(entry.node)
+        {
+            return SlotStatus::Available;
         }
+        SlotStatus::Suspect
     }
 
-    /// Tests in the background whether the holder of `slot` answers within the hedge delay.
-    fn spawn_trial(&self, slot: usize) {
-        let Some(holder) = self.get_holder(slot) else {
-            return;
+    fn estimate_costs(&self) -> Vec<Duration> {
+        let slots = 0..self.volume.slots.len();
+        let get_site = |slot| self.get_holder(slot).map(|holder| holder.site);
+        let is_unavailable = |&slot: &usize| self.assess_slot(slot) != SlotStatus::Available;
+        let damaged_sites = Vec::from_iter(slots.clone().filter(is_unavailable).map(get_site));
+        let estimate_cost = |slot| {
+            let is_site_damaged = damaged_sites.contains(&get_site(slot));
+            self.get_load(slot).estimate_delay() + DAMAGED_SITE_COST * u32::from(is_site_damaged)
         };
-        let (node, peer) = (holder.id, get_peer(holder));
-        let request = self.build_request(slot, &self.get_record_range());
-        let timeout = self.fetcher.hedge_policy.get_delay();
-        let context = self.fetcher.context.clone();
-        tokio::spawn(async move {
-            match context
-                .rpc
-                .call(&peer, &request, Payload::empty(), timeout)
-                .await
-            {
-                Err(error) if is_node_failure(&error) => {
-                    context.circuit_breakers.record_failure(node)
-                }
-                _ => context.circuit_breakers.record_success(node),
-            }
-        });
+        slots.map(estimate_cost).collect()
     }
 
-    /// Reads the chunk's record from `slot`, as a part of `batch` if that is given.
-    pub async fn read_record(&self, slot: usize, batch: Option<&RecordBatch>) -> RequestResult {
-        let range = self.get_record_range();
-        if let Some(batch) = batch {
-            let response = batch
-                .responses
-                .lock()
-                .entry(self.get_slot_file(slot))
-                .or_default()
-                .clone();
-            let to_position = |offset| (offset - batch.range.start) as usize;
-            match response
-                .get_or_init(|| self.read_range(slot, &batch.range))
-                .await
-            {
-                Ok(bytes) => {
-                    return Ok(bytes.slice(to_position(range.start)..to_position(range.end)));
-                }
-                Err(RequestError::Unavailable) => return Err(RequestError::Unavailable),
-                // The damage may be confined to another record of the batch.
-                Err(RequestError::Damaged) => {}
-            }
-        }
-        self.read_range(slot, &range).await
+    fn is_backlogged(&self, slot: usize) -> bool {
+        let load = self.get_load(slot);
+        load.queue_delay > MAX_QUEUE_DELAY && load.open_request_count >= MIN_OPEN_REQUEST_COUNT
     }
 
-    async fn read_range(&self, slot: usize, range: &Range<u64>) -> RequestResult {
-        let context = &self.fetcher.context;
+    async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
+        let Context {
+            rpc, peer_health, ..
+        } = self.context;
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
-        let request = self.build_request(slot, range);
-        let started_at = Instant::now();
-        let timeout = self.deadline - started_at;
-        match context
-            .rpc
-            .call(&get_peer(holder), &request, Payload::empty(), timeout)
+        let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
+        let open_request = peer_health.open_request(holder.id);
+        match rpc
+            .call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT)
             .await
         {
-            Ok((_, bytes)) if bytes.len() as u64 == request.length => {
-                self.record_response(holder, started_at, request.length);
+            Ok((report, bytes)) if bytes.len() as u64 == request.length => {
+                open_request.record_report(report);
+                if report.service_time > MAX_SERVICE_TIME
+                    && self.get_load(slot).service_time > MAX_SERVICE_TIME
+                {
+                    self.report_stuck_slot(slot);
+                }
+                self.count_response(holder, request.length);
                 Ok(bytes)
             }
             Ok(_)
@@ -172,45 +148,53 @@ impl RecordSource<'_> {
             | Err(CallError::OutcomeUnknown(TransportError::Protocol(_))) => {
                 Err(RequestError::Damaged)
             }
+            Err(CallError::Remote(SlotError::Overloaded { .. })) => Err(RequestError::Overloaded),
             Err(error) => {
                 tracing::debug!(node = holder.name, file = ?request.slot_file, %error, "read failed");
                 if is_node_failure(&error) {
-                    context.circuit_breakers.record_failure(holder.id);
+                    peer_health.record_failure(holder);
                 }
                 Err(RequestError::Unavailable)
             }
         }
     }
 
-    fn record_response(&self, holder: &Node, started_at: Instant, byte_count: u64) {
-        let Fetcher {
-            context,
-            metrics,
-            hedge_policy,
-            ..
-        } = self.fetcher;
-        let latency = started_at.elapsed();
-        if latency <= hedge_policy.get_delay() {
-            context.circuit_breakers.record_success(holder.id);
-        }
-        hedge_policy.record_latency(latency);
-        metrics.fetched_bytes.inc_by(byte_count);
-        if self.topology.get_site_name(holder.site) != Some(&context.config.bundle.identity().site)
-        {
-            metrics.cross_site_bytes.inc_by(byte_count);
+    async fn wait_until_late(&self, slot: usize) -> Lateness {
+        let (Some(holder), start_time) = (self.get_holder(slot), Instant::now()) else {
+            return Lateness::Unreachable;
+        };
+        let wait_until_overdue = async {
+            let mut due_time = start_time + OVERDUE_MARGIN;
+            while Instant::now() < due_time {
+                sleep_until(due_time).await;
+                due_time = start_time + OVERDUE_MARGIN + 2 * self.get_load(slot).queue_delay;
+            }
+        };
+        tokio::select! {
+            () = self.context.peer_health.wait_until_suspect(holder) => Lateness::Unreachable,
+            () = wait_until_overdue => Lateness::Overdue,
         }
     }
 
-    /// Queues the chunk's record in `slot` for repair.
-    pub fn report_damage(&self, slot: usize, is_read_error: bool) {
+    fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool {
+        self.context.has_valid_tag(record, row)
+    }
+
+    fn report_damage(&self, slot: usize, chunk: usize, is_read_error: bool) {
         let report = DamageReport {
             is_read_error,
-            file: self.get_slot_file(slot),
-            range: self.get_record_range(),
+            file: self.locate_record(slot, chunk).0,
+            range: self.window.get_record_range(chunk..chunk + 1),
         };
         tracing::warn!(file = ?report.file, range = ?report.range, "a read found a damaged record");
-        self.fetcher.metrics.corrupt_fragments.inc();
-        self.fetcher.context.report_damage(report);
+        self.metrics.corrupt_fragments.inc();
+        self.context.report_damage(report);
+    }
+
+    fn report_stuck_slot(&self, slot: usize) {
+        if let Some(holder) = self.get_holder(slot) {
+            (self.context.peer_health).record_stuck_read(holder, self.build_request(slot, 0..1));
+        }
     }
 }
 

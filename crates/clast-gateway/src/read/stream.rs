@@ -4,38 +4,47 @@
 //! segments wait for the client, so a slow download holds little memory. Each segment that is read
 //! ahead has its own task, which spreads the hashing of one download over several cores.
 
-use std::{collections::VecDeque, iter::Peekable, sync::Arc};
+use std::{
+    collections::{HashSet, VecDeque},
+    iter::Peekable,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    ReadError, ReadStream,
+    ReadError, ReadStream, Reader,
+    attempt::ReadOrigin,
+    fetch::Fetcher,
     segment::{Segment, SegmentCursor},
 };
-use crate::admission::{Admission, Permit};
+use crate::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 
 const MIN_WINDOW: usize = 4 << 20;
 const INITIAL_WINDOW: usize = 8 << 20;
 const MAX_WINDOW: usize = 64 << 20;
 
 pub(super) async fn open_stream(
+    reader: &Reader,
     mut segments: SegmentCursor,
-    admission: Arc<Admission>,
     access_key: Arc<str>,
 ) -> Result<ReadStream, ReadError> {
     let Some(first_segment) = segments.next() else {
         return Ok(Box::pin(stream::empty()));
     };
-    let permit = admission
+    let permit = reader
+        .admission
         .admit_request(&access_key, first_segment.get_memory_cost())
         .await
         .ok_or(ReadError::SlowDown)?;
     let later_segments = segments.clone();
-    let mut read_ahead = ReadAhead::new(segments, admission, access_key);
+    let mut read_ahead = ReadAhead::new(reader, segments, access_key);
     read_ahead.fill_window();
-    let mut received = vec![(first_segment.read_buffers().await?, permit)];
+    let origin = read_ahead.get_origin(ReadOrigin::NewRequest);
+    let first_read = reader.fetcher.clone().read_segment(first_segment, origin);
+    let mut received = vec![(first_read.await?, permit)];
     received.extend(read_ahead.check_degraded_volumes(later_segments).await?);
     let first_buffers =
         stream::iter(received).flat_map(|(buffers, permit)| stream_buffers(buffers, permit));
@@ -44,11 +53,11 @@ pub(super) async fn open_stream(
 
 /// Continues a read whose response has begun, and which therefore cannot be refused.
 pub(super) fn resume_stream(
+    reader: &Reader,
     segments: SegmentCursor,
-    admission: Arc<Admission>,
     access_key: Arc<str>,
 ) -> ReadStream {
-    Box::pin(ReadAhead::new(segments, admission, access_key).into_stream())
+    Box::pin(ReadAhead::new(reader, segments, access_key).into_stream())
 }
 
 /// Releases `permit` in step with the buffers that the client takes.
@@ -74,6 +83,7 @@ fn adjust_window(window: usize, memory_cost: usize, is_finished: bool) -> usize 
 }
 
 struct ReadAhead {
+    fetcher: Arc<Fetcher>,
     segments: Peekable<SegmentCursor>,
     admission: Arc<Admission>,
     access_key: Arc<str>,
@@ -88,26 +98,57 @@ struct PendingSegment {
     permit: Permit,
 }
 
-impl PendingSegment {
-    fn spawn_read(segment: Segment, permit: Permit) -> Self {
-        let memory_cost = segment.get_memory_cost();
-        Self {
-            task: AbortOnDropHandle::new(tokio::spawn(segment.read_buffers())),
-            memory_cost,
-            permit,
-        }
-    }
-}
-
 impl ReadAhead {
-    fn new(segments: SegmentCursor, admission: Arc<Admission>, access_key: Arc<str>) -> Self {
+    fn new(reader: &Reader, segments: SegmentCursor, access_key: Arc<str>) -> Self {
         Self {
+            fetcher: reader.fetcher.clone(),
             segments: segments.peekable(),
-            admission,
+            admission: reader.admission.clone(),
             access_key,
             pending: VecDeque::new(),
             window: INITIAL_WINDOW,
         }
+    }
+
+    /// Returns `client_origin`, unless the gateway reads for itself.
+    fn get_origin(&self, client_origin: ReadOrigin) -> ReadOrigin {
+        if &*self.access_key == INTERNAL_ACCESS_KEY {
+            ReadOrigin::Internal
+        } else {
+            client_origin
+        }
+    }
+
+    fn spawn_read(&self, segment: Segment, permit: Permit) -> PendingSegment {
+        let (memory_cost, origin) = (
+            segment.get_memory_cost(),
+            self.get_origin(ReadOrigin::Continuation),
+        );
+        let task = tokio::spawn(self.fetcher.clone().read_segment(segment, origin));
+        PendingSegment {
+            task: AbortOnDropHandle::new(task),
+            memory_cost,
+            permit,
+        }
+    }
+
+    /// Returns, for each volume of `segments` with suspect slots, its first segment and whether the
+    /// suspects outnumber the losses that the volume is certified for.
+    fn find_degraded_volumes(&self, segments: &SegmentCursor) -> Vec<(Segment, bool)> {
+        let (mut visited, mut degraded) = (HashSet::new(), Vec::new());
+        for (offset, stripe) in segments.iter_stripes() {
+            let volume = stripe.chunks()[0].address.volume;
+            if visited.insert(volume)
+                && let suspect_count @ 1.. = self.fetcher.count_suspect_slots(volume)
+                && let Some(segment) = segments.find_segment(offset)
+            {
+                degraded.push((
+                    segment,
+                    suspect_count > self.fetcher.context.profile.tolerance(),
+                ));
+            }
+        }
+        degraded
     }
 
     fn into_stream(self) -> impl Stream<Item = Result<Bytes, ReadError>> {
@@ -131,8 +172,7 @@ impl ReadAhead {
             && let Some(permit) = self.admission.try_admit_read_ahead(&self.access_key, cost)
             && let Some(segment) = self.segments.next()
         {
-            self.pending
-                .push_back(PendingSegment::spawn_read(segment, permit));
+            self.pending.push_back(self.spawn_read(segment, permit));
         }
     }
 
@@ -145,7 +185,7 @@ impl ReadAhead {
         &mut self,
         segments: SegmentCursor,
     ) -> Result<Vec<(Vec<Bytes>, Permit)>, ReadError> {
-        let degraded = segments.find_degraded_volumes();
+        let degraded = self.find_degraded_volumes(&segments);
         let awaited_count = if degraded.is_empty() {
             0
         } else {
@@ -157,7 +197,8 @@ impl ReadAhead {
                     .admission
                     .try_admit_read_ahead(&self.access_key, segment.get_memory_cost())
             {
-                segment.read_buffers().await?;
+                let origin = self.get_origin(ReadOrigin::NewRequest);
+                self.fetcher.clone().read_segment(segment, origin).await?;
             }
         }
         let mut received = Vec::new();
@@ -179,7 +220,7 @@ impl ReadAhead {
                     .admission
                     .admit_continuation(&self.access_key, cost)
                     .await;
-                PendingSegment::spawn_read(segment, permit)
+                self.spawn_read(segment, permit)
             }
         };
         self.window = adjust_window(self.window, current.memory_cost, current.task.is_finished());

@@ -253,7 +253,7 @@ impl Opener {
             });
         }
         // A node that fails reads is the last choice in its site, but no reason to split a group.
-        let get_slot_count = |node| match self.context.circuit_breakers.is_suspect(node) {
+        let get_slot_count = |node| match self.context.peer_health.is_suspect(node) {
             true => usize::MAX,
             false => view.count_node_volumes(node),
         };

@@ -1,0 +1,314 @@
+//! This gateway's own record of each node's health and load, shared by reads, writes and repair.
+//!
+//! It reacts within a third of a second, where the committed node table takes several seconds. It
+//! only orders choices: a suspect is still asked when nothing else suffices, and is no reason to
+//! repair anything (I11).
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clast_metadata::ClusterWatcher;
+use clast_node::protocol::{IoReport, Probe, Read};
+use clast_planner::{Node, NodeId};
+use clast_rpc::{Client, Payload, Peer};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::get_peer;
+
+/// A node that is awaited, and has answered nothing for this long, gets a probe.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
+/// A node is silent if a probe takes this long, or three times as long as the previous one.
+const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Lets a gateway that was itself paused read the answers that arrived meanwhile.
+const GRACE_PERIOD: Duration = Duration::from_millis(20);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// If more than one in this many nodes are late at once, this gateway is probably the slow one.
+const NODES_PER_LATE_NODE: usize = 5;
+/// An older report says nothing about a queue.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// Limits the effect of a false report.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// Limits the effect of one long operation on the mean service time.
+const MAX_SERVICE_TIME: Duration = Duration::from_millis(400);
+/// The service time of a run on a hard disk.
+const INITIAL_SERVICE_TIME: Duration = Duration::from_millis(12);
+
+/// What this gateway has observed about the nodes. Clones share it.
+#[derive(Clone)]
+pub struct PeerHealth(Arc<Shared>);
+
+struct Shared {
+    rpc: Client,
+    cluster: ClusterWatcher,
+    shutdown: CancellationToken,
+    tolerance: usize,
+    records: RwLock<HashMap<NodeId, Arc<PeerRecord>>>,
+}
+
+#[derive(Default)]
+struct PeerRecord {
+    state: Mutex<PeerState>,
+    outage_start: Notify,
+}
+
+#[derive(Default)]
+struct PeerState {
+    outage_start_time: Option<Instant>,
+    /// The only evidence of the outage is a timeout.
+    is_silent: bool,
+    /// The node answers probes, but its reads hang or are very slow.
+    is_stuck: bool,
+    is_probing: bool,
+    probe_latency: Duration,
+    last_answer_time: Option<Instant>,
+    open_request_count: u32,
+    last_report: Option<(Instant, Duration)>,
+    service_time: Option<Duration>,
+}
+
+impl PeerState {
+    fn is_late(&self) -> bool {
+        self.is_silent || self.is_stuck
+    }
+}
+
+/// The load of a node's disks, as far as this gateway's reads show it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeerLoad {
+    /// The last reported queue delay, or zero if the report is old.
+    pub queue_delay: Duration,
+    /// The mean disk time of recent reads.
+    pub service_time: Duration,
+    /// The number of this gateway's unanswered reads.
+    pub open_request_count: u32,
+}
+
+impl PeerLoad {
+    /// Estimates the time that one more read would spend at the disk.
+    pub fn estimate_delay(&self) -> Duration {
+        self.queue_delay + self.service_time * (self.open_request_count + 1)
+    }
+}
+
+/// Counts a read as open until it is dropped.
+pub struct OpenRequest(Arc<PeerRecord>);
+
+impl OpenRequest {
+    /// Records the `report` in the response.
+    pub fn record_report(self, report: IoReport) {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        state.last_answer_time = Some(now);
+        state.last_report = Some((now, report.queue_delay.min(MAX_QUEUE_DELAY)));
+        let mean = state.service_time.unwrap_or(INITIAL_SERVICE_TIME);
+        state.service_time = Some((7 * mean + report.service_time.min(MAX_SERVICE_TIME)) / 8);
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        self.0.state.lock().open_request_count -= 1;
+    }
+}
+
+impl PeerHealth {
+    /// Creates an empty record for a code that tolerates `tolerance` losses.
+    pub fn new(
+        rpc: Client,
+        cluster: ClusterWatcher,
+        shutdown: CancellationToken,
+        tolerance: usize,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            rpc,
+            cluster,
+            shutdown,
+            tolerance,
+            records: RwLock::default(),
+        }))
+    }
+
+    /// Returns whether `node` is unreachable, or its reads hang.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.read_state(node, |state| {
+            state.outage_start_time.is_some() || state.is_stuck
+        })
+    }
+
+    /// Returns for how long `node` has been unreachable, if it is.
+    pub fn get_suspect_duration(&self, node: NodeId) -> Option<Duration> {
+        self.read_state(node, |state| Some(state.outage_start_time?.elapsed()))
+    }
+
+    /// Returns the load of `node`.
+    pub fn get_load(&self, node: NodeId) -> PeerLoad {
+        self.read_state(node, |state| PeerLoad {
+            queue_delay: (state.last_report)
+                .filter(|(time, _)| time.elapsed() < REPORT_LIFETIME)
+                .map_or(Duration::ZERO, |(_, queue_delay)| queue_delay),
+            service_time: state.service_time.unwrap_or(INITIAL_SERVICE_TIME),
+            open_request_count: state.open_request_count,
+        })
+    }
+
+    /// Estimates the time that one more read would spend at the disk of `node`.
+    pub fn get_expected_delay(&self, node: NodeId) -> Duration {
+        self.get_load(node).estimate_delay()
+    }
+
+    /// Registers a read from the disk of `node`.
+    pub fn open_request(&self, node: NodeId) -> OpenRequest {
+        let record = self.get_record(node);
+        record.state.lock().open_request_count += 1;
+        OpenRequest(record)
+    }
+
+    /// Makes `node` suspect after a connection error, until it answers a probe.
+    pub fn record_failure(&self, node: &Node) {
+        let record = self.get_record(node.id);
+        record.start_outage(false);
+        self.start_probing(node, &record);
+    }
+
+    /// Completes when `node` is unreachable, and never while it is only busy. Waiters share probes.
+    pub async fn wait_until_suspect(&self, node: &Node) {
+        let record = self.get_record(node.id);
+        let mut outage_start = pin!(record.outage_start.notified());
+        if record.state.lock().outage_start_time.is_some() {
+            return;
+        }
+        while timeout(SILENCE_THRESHOLD, &mut outage_start).await.is_err() {
+            let last_answer_time = record.state.lock().last_answer_time;
+            if last_answer_time.is_none_or(|time| time.elapsed() >= SILENCE_THRESHOLD) {
+                self.start_probing(node, &record);
+            }
+        }
+    }
+
+    /// Makes `node` suspect because a read hung or was very slow, until it answers `trial`.
+    pub fn record_stuck_read(&self, node: &Node, trial: Read) {
+        let (record, id) = (self.get_record(node.id), node.id);
+        let mut was_stuck = true;
+        self.mark_late(&record, || {
+            was_stuck = std::mem::replace(&mut record.state.lock().is_stuck, true);
+        });
+        if was_stuck {
+            return;
+        }
+        let health = self.clone();
+        self.spawn_task(async move {
+            sleep(TRIAL_INTERVAL).await;
+            while let Some(peer) = health.find_live_peer(id) {
+                let call = (health.0.rpc).call(&peer, &trial, Payload::empty(), TRIAL_INTERVAL);
+                if !call.await.is_err_and(|error| error.is_timeout()) {
+                    break;
+                }
+            }
+            record.state.lock().is_stuck = false;
+        });
+    }
+
+    fn read_state<T>(&self, node: NodeId, read: impl FnOnce(&PeerState) -> T) -> T {
+        match self.0.records.read().get(&node) {
+            Some(record) => read(&record.state.lock()),
+            None => read(&PeerState::default()),
+        }
+    }
+
+    fn get_record(&self, node: NodeId) -> Arc<PeerRecord> {
+        let record = self.0.records.read().get(&node).cloned();
+        record.unwrap_or_else(|| self.0.records.write().entry(node).or_default().clone())
+    }
+
+    /// Calls `mark` unless `record` would exceed the limit on late nodes.
+    fn mark_late(&self, record: &PeerRecord, mark: impl FnOnce()) {
+        let node_count = self.0.cluster.get_view().topology().nodes().len();
+        let limit = (node_count / NODES_PER_LATE_NODE).max(self.0.tolerance + 1);
+        // The exclusive lock makes counting and marking one step.
+        let records = self.0.records.write();
+        let is_late = |record: &PeerRecord| record.state.lock().is_late();
+        if is_late(record) || records.values().filter(|other| is_late(other)).count() < limit {
+            mark();
+        }
+    }
+
+    /// Returns `None` once the node table lists `node` as down, which makes this record redundant.
+    fn find_live_peer(&self, node: NodeId) -> Option<Peer> {
+        let view = self.0.cluster.get_view();
+        let node = view.topology().get_node(node)?;
+        node.is_up().then(|| get_peer(node))
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.0.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Probes `node` until it is ready or listed as down, unless a task already does.
+    fn start_probing(&self, node: &Node, record: &Arc<PeerRecord>) {
+        if std::mem::replace(&mut record.state.lock().is_probing, true) {
+            return;
+        }
+        let (health, record) = (self.clone(), record.clone());
+        let (id, mut next_peer) = (node.id, Some(get_peer(node)));
+        self.spawn_task(async move {
+            let mut interval = MIN_PROBE_INTERVAL;
+            while let Some(peer) = next_peer
+                && !health.probe_peer(&peer, &record).await
+            {
+                sleep(interval).await;
+                interval = (2 * interval).min(MAX_PROBE_INTERVAL);
+                next_peer = health.find_live_peer(id);
+            }
+            let mut state = record.state.lock();
+            (state.outage_start_time, state.is_silent, state.is_probing) = (None, false, false);
+        });
+    }
+
+    /// Returns whether `peer` is ready, and starts an outage as soon as it seems not to be.
+    async fn probe_peer(&self, peer: &Peer, record: &PeerRecord) -> bool {
+        let start_time = Instant::now();
+        let suspicion_timeout =
+            (3 * record.state.lock().probe_latency).clamp(MIN_SUSPICION_TIMEOUT, PROBE_TIMEOUT / 2);
+        let mut call = pin!((self.0.rpc).call(peer, &Probe, Payload::empty(), PROBE_TIMEOUT));
+        let wait_for_suspicion = async {
+            sleep(suspicion_timeout).await;
+            sleep(GRACE_PERIOD).await;
+        };
+        let result = tokio::select! {
+            biased;
+            result = &mut call => result,
+            () = wait_for_suspicion => {
+                tracing::debug!(%peer, "a node is silent");
+                self.mark_late(record, || record.start_outage(true));
+                call.await
+            }
+        };
+        match result {
+            Ok((report, _)) if report.ready => {
+                let mut state = record.state.lock();
+                state.last_answer_time = Some(Instant::now());
+                state.probe_latency = start_time.elapsed();
+                return true;
+            }
+            Err(error) if error.is_timeout() => {}
+            _ => record.start_outage(false),
+        }
+        false
+    }
+}
+
+impl PeerRecord {
+    fn start_outage(&self, is_silent: bool) {
+        let mut state = self.state.lock();
+        state.outage_start_time.get_or_insert_with(Instant::now);
+        state.is_silent = is_silent;
+        self.outage_start.notify_waiters();
+    }
+}

@@ -1,0 +1,94 @@
+//! Limits on the extra work of recoveries, which would otherwise feed an overload.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout},
+};
+
+/// A read that waits this long for recovery memory is refused.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Hedges around holders that answer probes may request one run in this time.
+const HEDGED_RUN_INTERVAL: Duration = Duration::from_millis(16);
+/// Unused hedges accumulate for this long.
+const HEDGE_BURST_DURATION: Duration = Duration::from_secs(8);
+
+pub(super) struct RecoveryBudget {
+    /// Bytes for records beyond the one per symbol that admission accounts for.
+    memory: Semaphore,
+    memory_limit: usize,
+    /// The time at which the token bucket of hedges was, or would have been, empty.
+    hedge_time: Mutex<Instant>,
+}
+
+impl RecoveryBudget {
+    pub fn new(memory_limit: usize) -> Self {
+        Self {
+            memory: Semaphore::new(memory_limit),
+            memory_limit,
+            hedge_time: Mutex::new(Instant::now() - HEDGE_BURST_DURATION),
+        }
+    }
+
+    pub fn try_spend_hedges(&self, run_count: usize) -> bool {
+        let (mut hedge_time, now) = (self.hedge_time.lock(), Instant::now());
+        let time =
+            (*hedge_time).max(now - HEDGE_BURST_DURATION) + HEDGED_RUN_INTERVAL * run_count as u32;
+        if time <= now {
+            *hedge_time = time;
+        }
+        time <= now
+    }
+}
+
+/// The recovery memory of one attempt. A recovery above the limit runs alone.
+pub(super) struct MemoryReservation<'a> {
+    budget: &'a RecoveryBudget,
+    permits: Vec<SemaphorePermit<'a>>,
+}
+
+impl<'a> MemoryReservation<'a> {
+    pub fn new(budget: &'a RecoveryBudget) -> Self {
+        Self {
+            budget,
+            permits: Vec::new(),
+        }
+    }
+
+    fn compute_shortfall(&self, byte_count: usize) -> u32 {
+        let reserved_bytes = self.permits.iter().map(SemaphorePermit::num_permits).sum();
+        let shortfall = byte_count
+            .min(self.budget.memory_limit)
+            .saturating_sub(reserved_bytes);
+        shortfall.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Grows the reservation to `byte_count` if that needs no waiting.
+    pub fn try_reserve(&mut self, byte_count: usize) -> bool {
+        let shortfall = self.compute_shortfall(byte_count);
+        shortfall == 0
+            || (self.budget.memory.try_acquire_many(shortfall))
+                .map(|permit| self.permits.push(permit))
+                .is_ok()
+    }
+
+    /// Grows the reservation to `byte_count`, or returns false after [`MEMORY_TIMEOUT`].
+    pub async fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        if self.try_reserve(byte_count) {
+            return true;
+        }
+        // Attempts that kept their permits while waiting could block each other.
+        self.permits.clear();
+        let acquisition = self
+            .budget
+            .memory
+            .acquire_many(self.compute_shortfall(byte_count));
+        let Ok(Ok(permit)) = timeout(MEMORY_TIMEOUT, acquisition).await else {
+            return false;
+        };
+        self.permits.push(permit);
+        true
+    }
+}

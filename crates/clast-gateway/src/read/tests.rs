@@ -1,0 +1,168 @@
+//! Segments, windows and attempts together, on a volume in memory.
+
+mod volume;
+
+use std::{sync::LazyLock, time::Duration};
+
+use clast_codec::{Matrix, Profile, draw_certified_matrix};
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::Instant;
+
+use self::volume::{Fault, MockVolume};
+use super::{
+    attempt::AttemptError,
+    budget::{MemoryReservation, RecoveryBudget},
+};
+
+const BLOCK_LENGTH: usize = 128;
+const RUN_LENGTH: usize = 8 * BLOCK_LENGTH;
+const CHUNK_SIZE: usize = 32 * BLOCK_LENGTH;
+
+/// The default code with small chunks.
+static CODE: LazyLock<(Profile, Matrix)> = LazyLock::new(|| {
+    let profile = Profile::new(32, 6, 8, 10, CHUNK_SIZE).unwrap();
+    (
+        profile,
+        draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1)),
+    )
+});
+
+fn store_random_file(rng: &mut impl Rng, size: usize, depth: usize) -> (MockVolume, Vec<u8>) {
+    let mut content = vec![0; size];
+    rng.fill(&mut content[..]);
+    (
+        MockVolume::store_file(CODE.0, CODE.1.clone(), &content, depth),
+        content,
+    )
+}
+
+/// Returns one stripe of depth 8, and the offset of the run that slot 0 holds.
+fn store_stripe(faults: &[(usize, Fault)]) -> (MockVolume, usize) {
+    let (mut volume, _) = store_random_file(&mut ChaCha8Rng::seed_from_u64(2), 8 * CHUNK_SIZE, 8);
+    volume.faults.extend(faults.iter().copied());
+    let rotation = volume.stripes.iter().next().unwrap().geometry().rotation();
+    (volume, (32 - rotation) % 32 * RUN_LENGTH)
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_size_depth_and_range_survives_any_ten_losses() {
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let depth = *[1, 2, 3, 5, 8, 8, 16, 32].choose(&mut rng).unwrap();
+        let size = rng.random_range(1..=3 * depth * CHUNK_SIZE);
+        let (mut volume, content) = store_random_file(&mut rng, size, depth);
+        let chunks = Vec::from_iter(volume.stripes.iter_chunks());
+        for max_length in [1, BLOCK_LENGTH, CHUNK_SIZE, size] {
+            volume.max_segment_length = rng.random_range(1..4 * depth * CHUNK_SIZE);
+            volume.faults.clear();
+            for slot in rand::seq::index::sample(&mut rng, 48, 10) {
+                let offset = chunks.choose(&mut rng).unwrap().address.offset;
+                let faults = [
+                    Fault::Down,
+                    Fault::Killed,
+                    Fault::Paused,
+                    Fault::HungDisk,
+                    Fault::Corrupt(offset),
+                    Fault::Unreadable(offset),
+                ];
+                volume
+                    .faults
+                    .insert(slot, *faults.choose(&mut rng).unwrap());
+            }
+            let length = max_length.min(size);
+            let start = rng.random_range(0..=size - length);
+            let actual = volume.read_range(start..start + length).await;
+            assert!(
+                actual.as_deref() == Ok(&content[start..][..length]),
+                "seed {seed}, length {length}: {:?}",
+                actual.err()
+            );
+            for (slot, offset) in volume.damage_reports.lock().drain(..) {
+                assert!(
+                    [Fault::Corrupt(offset), Fault::Unreadable(offset)]
+                        .contains(&volume.faults[&slot])
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_holder_gets_one_request_for_only_the_needed_records() {
+    for (faults, max_request_count) in [
+        (&[][..], 1),
+        (&[(0, Fault::Down)], 7),
+        (&[(0, Fault::Killed)], 8),
+        (&[(0, Fault::Paused)], 8),
+        (&[(0, Fault::Down), (1, Fault::Down)], 34),
+    ] {
+        let (volume, start) = store_stripe(faults);
+        for record_count in [1, 3, 8] {
+            volume
+                .read_range(start..start + record_count * BLOCK_LENGTH)
+                .await
+                .unwrap();
+            let requests = volume.take_requests();
+            assert!(
+                requests.len() <= max_request_count,
+                "{faults:?}: {requests:?}"
+            );
+            assert!(requests.iter().all(|&count| count == record_count));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_stripe_needs_one_run_for_each_lost_one() {
+    for loss_count in 0..=3 {
+        let (volume, _) = store_stripe(&Vec::from_iter(
+            (0..loss_count).map(|slot| (slot, Fault::Down)),
+        ));
+        volume.read_range(0..8 * CHUNK_SIZE).await.unwrap();
+        assert_eq!(volume.take_requests(), [8; 32]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_starts_no_recovery() {
+    for (fault, request_count) in [(Fault::Overloaded, 1), (Fault::Backlogged, 0)] {
+        let (volume, start) = store_stripe(&[(0, fault)]);
+        assert_eq!(
+            volume.read_range(start..start + 1).await,
+            Err(AttemptError::Overloaded)
+        );
+        assert_eq!(volume.take_requests().len(), request_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_without_memory_is_refused_and_a_direct_read_is_not() {
+    let (mut volume, start) = store_stripe(&[(0, Fault::Down)]);
+    volume.budget = RecoveryBudget::new(1);
+    let mut reservation = MemoryReservation::new(&volume.budget);
+    assert!(reservation.try_reserve(1));
+    assert_eq!(
+        volume.read_range(start..start + 1).await,
+        Err(AttemptError::Overloaded)
+    );
+    assert!(volume.take_requests().is_empty());
+    let other_start = (start + RUN_LENGTH) % (8 * CHUNK_SIZE);
+    volume
+        .read_range(other_start..other_start + 1)
+        .await
+        .unwrap();
+    drop(reservation);
+    volume.read_range(start..start + 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_hedges_around_a_responsive_holder_are_rate_limited() {
+    for (fault, is_limited) in [(Fault::HungDisk, true), (Fault::Paused, false)] {
+        let ((volume, start), start_time) = (store_stripe(&[(0, fault)]), Instant::now());
+        let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
+        assert!(results.iter().all(Result::is_ok));
+        assert_eq!(start_time.elapsed() > Duration::from_secs(1), is_limited);
+    }
+}
