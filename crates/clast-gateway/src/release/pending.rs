@@ -62,6 +62,10 @@ impl PendingChunk {
 
     /// Gives up the right to release the chunk.
     pub(crate) fn into_retained(mut self) -> ChunkRef {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("bug_release_retained_chunks") {
+            return self.chunk;
+        }
         self.owner = None;
         self.chunk
     }

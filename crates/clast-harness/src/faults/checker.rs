@@ -29,6 +29,8 @@ pub enum ViolationKind {
     LostFile,
     /// I2, I8: a crash lost slots whose holders had reported them as durable.
     LostSlot,
+    /// I10: a record of a visible key's current manifest was released, deallocated or truncated.
+    DestroyedRecord,
     /// I1, I3, I8: an invalid entry of the volume table.
     InvalidVolume,
     /// I2, I5, I8, I9: slot files that do not hold what the volume table and the history require.
@@ -109,7 +111,7 @@ impl Checker {
                 };
                 self.keys.insert(key.clone(), state);
                 match content_seeds.len() {
-                    0 => "interrupted uploads",
+                    0 => "interrupted or aborted uploads",
                     1 => return Ok(()),
                     _ => "keys with racing writers",
                 }
@@ -200,7 +202,7 @@ impl Checker {
     ) -> Result<&mut KeyState, Violation> {
         let state = self.get_key(key)?;
         ViolationKind::UnwrittenKey.require_that(!state.written_seeds.is_empty(), || {
-            format!("{key} exists, but its only upload was interrupted")
+            format!("{key} exists, but its only upload was interrupted or aborted")
         })?;
         state.visible_since.get_or_insert(time);
         state.candidate_seeds.retain(|&seed| is_possible(seed));

@@ -16,7 +16,7 @@ use super::checker::{Checker, Violation, ViolationKind};
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Event {
     /// Writes of `key` are about to be sent, one for each of `content_seeds`. An upload that its
-    /// client will interrupt has no seed.
+    /// client will interrupt or abort has no seed.
     WriteStart {
         key: String,
         length: u64,
@@ -117,6 +117,12 @@ impl History {
 
     pub fn record_note(&self, text: String) {
         self.record_event(None, self.get_time(), Event::Note { text });
+    }
+
+    /// Records a violation that no client request has shown.
+    pub fn record_violation(&self, violation: Violation) {
+        self.record_note(violation.to_string());
+        self.state.lock().violations.push(violation);
     }
 
     pub fn lock_checker(&self) -> MappedMutexGuard<'_, Checker> {

@@ -196,11 +196,9 @@ impl Testbed {
                 }
                 HealStep::Resume(names) => self.signal_processes(&names, Signal::CONT),
                 HealStep::Kill(names) => drop(self.kill_processes(&names)),
-                HealStep::DropUnsyncedWrites(names) => names.iter().try_for_each(|name| {
-                    self.get_machine(name)
-                        .drop_unsynced_writes(false, rng)
-                        .map(drop)
-                })?,
+                HealStep::DropUnsyncedWrites(names) => names
+                    .iter()
+                    .try_for_each(|name| self.drop_unsynced_writes(name, false, rng).map(drop))?,
                 HealStep::RestoreImages(names) => {
                     self.kill_processes(&names);
                     names

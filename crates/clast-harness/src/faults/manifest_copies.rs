@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use clast_rpc::encoding::decode;
 use serde::Deserialize;
 
 use super::history::History;
+use super::record_scanner::Address;
 use super::workload::TestFile;
+
+/// A big-endian address and a hash.
+const CHUNK_REFERENCE_LENGTH: usize = 24 + 32;
 
 #[derive(Deserialize)]
 struct Segment {
@@ -16,10 +20,54 @@ struct Segment {
     bytes: Bytes,
 }
 
+/// The packed chunk references of a manifest.
 #[derive(Deserialize)]
-struct Manifest {
-    key: String,
+#[serde(untagged)]
+enum Stripes {
+    Plain(Bytes),
+    Interleaved { chunks: Bytes },
+}
+
+#[derive(Deserialize)]
+pub(super) struct Manifest {
+    pub key: String,
     crc64: u64,
+    chunks: Stripes,
+    #[serde(default)]
+    recovery_epoch: u32,
+    #[serde(default)]
+    pub revision: u64,
+}
+
+impl Manifest {
+    /// Decodes the copy in `chunk`. Every manifest of the workload fits in one chunk.
+    pub fn from_chunk(chunk: &[u8]) -> anyhow::Result<Self> {
+        let Segment { count, bytes } = decode(chunk)?;
+        ensure!(count == 1, "the copy has {count} segments, expected 1");
+        Ok(decode(&bytes)?)
+    }
+
+    /// Returns whether this is a later write or revision of the key than `other`.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        (self.recovery_epoch, self.revision) > (other.recovery_epoch, other.revision)
+    }
+
+    pub fn is_interleaved(&self) -> bool {
+        matches!(self.chunks, Stripes::Interleaved { .. })
+    }
+
+    /// Iterates over the chunks of all stripes. No file of the workload has an attachment.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = Address> {
+        let (Stripes::Plain(chunks) | Stripes::Interleaved { chunks }) = &self.chunks;
+        chunks
+            .chunks(CHUNK_REFERENCE_LENGTH)
+            .map(|mut fields| Address {
+                volume: fields.get_u64(),
+                write_epoch: fields.get_u32(),
+                offset: fields.get_u64(),
+                chunk_length: fields.get_u32(),
+            })
+    }
 }
 
 /// The file checksums that the copies of each key state.
@@ -27,11 +75,9 @@ struct Manifest {
 pub(super) struct ManifestCopies(BTreeMap<String, BTreeSet<u64>>);
 
 impl ManifestCopies {
-    /// Adds the copy in `chunk`. Every manifest of the workload fits in one chunk.
+    /// Adds the copy in `chunk`.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
-        let Segment { count, bytes } = decode(chunk)?;
-        ensure!(count == 1, "the copy has {count} segments, expected 1");
-        let Manifest { key, crc64 } = decode(&bytes)?;
+        let Manifest { key, crc64, .. } = Manifest::from_chunk(chunk)?;
         self.0.entry(key).or_default().insert(crc64);
         Ok(())
     }

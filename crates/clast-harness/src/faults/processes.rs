@@ -139,9 +139,7 @@ impl Testbed {
         let killed = self.kill_processes(names);
         let is_partial = rng.random();
         for name in &killed {
-            let losses = self
-                .get_machine(name)
-                .drop_unsynced_writes(is_partial, rng)?;
+            let losses = self.drop_unsynced_writes(name, is_partial, rng)?;
             self.workload
                 .history
                 .record_note(format!("power loss of {name}: {losses:?}"));

@@ -14,6 +14,7 @@ use super::checker::{Violation, ViolationKind};
 use super::plan::{Fault, FaultKind};
 use super::reports::Status;
 use super::testbed::Testbed;
+use super::write_methods::WriteMethod;
 
 /// The number of stored files that are read while a tolerated fault is active.
 const SAMPLED_FILE_COUNT: usize = 40;
@@ -87,6 +88,8 @@ impl Testbed {
         }
         let mut rng = StdRng::seed_from_u64(schedule.seed);
         let mut clients = self.workload.spawn_clients(&mut rng);
+        self.spawn_retention_check(&mut clients);
+        self.store_large_files(&mut rng).await?;
         self.run_workload(Duration::from_secs(2)).await?;
         self.wait_until_healthy().await?;
         for round in &schedule.rounds {
@@ -106,7 +109,22 @@ impl Testbed {
             result?;
         }
         clients.shutdown().await;
-        self.check_final_state().await
+        self.check_final_state().await?;
+        self.finish_retention_check().await
+    }
+
+    /// Stores files that span volumes, and several stripes in the small profile, so that every fault
+    /// meets some. The clients rarely draw such a length.
+    async fn store_large_files(&self, rng: &mut StdRng) -> Result<(), Violation> {
+        let workload = &self.workload;
+        for (gateway, method) in [WriteMethod::Put, WriteMethod::Multipart]
+            .iter()
+            .enumerate()
+        {
+            let length = rng.random_range(self.volume_size * 5 / 4..self.volume_size * 3 / 2);
+            (workload.store_file(gateway, &workload.declare_file(length, 1), method)).await?;
+        }
+        Ok(())
     }
 
     async fn run_round(&mut self, round: &[Fault], rng: &mut StdRng) -> anyhow::Result<()> {

@@ -17,8 +17,8 @@ use super::reports::Volume;
 use super::shim::{DISK_COUNT, Machine};
 
 pub(super) const SLOT_HEADER_LENGTH: usize = 4096;
-const RECORD_ALIGNMENT: usize = 512;
-pub(super) const CHUNK_HASH_RANGE: Range<usize> = 40..72;
+pub(super) const RECORD_ALIGNMENT: usize = 512;
+const CHUNK_HASH_RANGE: Range<usize> = 40..72;
 const MANIFEST_COPY_KIND: u8 = 2;
 /// Up to this many slots, every set of losses is enumerated instead of trusting the certifier.
 const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
@@ -144,8 +144,7 @@ impl Volume {
             .map(read_file)
             .collect::<anyhow::Result<_>>()?;
         let matrix = self.build_matrix(profile);
-        let symbol_indices = Vec::from_iter(0..profile.symbol_count());
-        let plan = DecodePlan::new(&matrix, &Vec::from_iter(0..files.len()), &symbol_indices)?;
+        let plan = plan_decoding(profile, &matrix, files.len())?;
         let (mut offset, mut previous_write_epoch) = (0, 0);
         while offset < self.committed_length as usize {
             if let Some(range) = self
@@ -233,9 +232,47 @@ pub(super) fn get_payload_range(profile: Profile, chunk_length: usize) -> Range<
     header_length..header_length + chunk_length.div_ceil(symbol_count).next_multiple_of(64)
 }
 
-fn has_valid_checksum(record: &[u8]) -> bool {
+pub(super) fn has_valid_checksum(record: &[u8]) -> bool {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, &record[8..])
         == u64::from((&record[4..]).get_u32_le())
+}
+
+fn get_row_offset(profile: Profile) -> usize {
+    CHUNK_HASH_RANGE.end + 32 * profile.symbol_count()
+}
+
+/// Decodes a chunk by the rows in its intact `records`, unless their rank is too low.
+pub(super) fn decode_fragments(profile: Profile, records: &[Vec<u8>]) -> Option<Vec<u8>> {
+    let (symbol_count, chunk_length) = (profile.symbol_count(), get_chunk_length(&records[0]));
+    if records.len() < symbol_count {
+        return None;
+    }
+    let rows = (records.iter()).map(|record| &record[get_row_offset(profile)..][..symbol_count]);
+    let plan = plan_decoding(
+        profile,
+        &Matrix::from_rows(symbol_count, rows),
+        records.len(),
+    )
+    .ok()?;
+    let payload_range = get_payload_range(profile, chunk_length);
+    let payloads = Vec::from_iter(records.iter().map(|record| &record[payload_range.clone()]));
+    let mut chunk = decode_symbols(&plan, &payloads).concat();
+    chunk.truncate(chunk_length);
+    Some(chunk)
+}
+
+fn plan_decoding(
+    profile: Profile,
+    matrix: &Matrix,
+    row_count: usize,
+) -> anyhow::Result<DecodePlan> {
+    let [rows, symbols] = [row_count, profile.symbol_count()].map(|count| Vec::from_iter(0..count));
+    Ok(DecodePlan::new(matrix, &rows, &symbols)?)
+}
+
+fn decode_symbols(plan: &DecodePlan, payloads: &[&[u8]]) -> Vec<Vec<u8>> {
+    let inputs = Vec::from_iter(plan.input_slots().iter().map(|&slot| payloads[slot]));
+    Vec::from_iter(plan.decode(&inputs).iter().map(|symbol| symbol.to_vec()))
 }
 
 /// Decodes the chunk that each of `records` starts with, encodes it again to compare every payload,
@@ -246,9 +283,8 @@ fn decode_records(
     plan: &DecodePlan,
     records: &[&[u8]],
 ) -> anyhow::Result<(Vec<u8>, usize)> {
-    let symbol_count = profile.symbol_count();
     let chunk_length = get_chunk_length(records[0]);
-    let row_offset = 72 + 32 * symbol_count;
+    let row_offset = get_row_offset(profile);
     let payload_range = get_payload_range(profile, chunk_length);
     let length = payload_range.end.next_multiple_of(RECORD_ALIGNMENT);
     for (slot, record) in records.iter().enumerate() {
@@ -273,9 +309,7 @@ fn decode_records(
         .iter()
         .map(|record| &record[payload_range.clone()])
         .collect();
-    let symbols = plan.decode(&Vec::from_iter(
-        plan.input_slots().iter().map(|&slot| payloads[slot]),
-    ));
+    let symbols = decode_symbols(plan, &payloads);
     let symbols: Vec<_> = symbols.iter().map(|symbol| &symbol[..]).collect();
     for (slot, payload) in payloads.iter().enumerate() {
         ensure!(

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clast_client::{Client, ClientConfig};
 use clast_codec::Profile;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::process::{Child, Command};
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 use super::history::History;
 use super::reports::RaftGroup;
+use super::retention::RetentionChecker;
 use super::shim::{ControlField, DISK_COUNT, Machine, compile_shim};
 use super::workload::{BUCKET, Workload};
 use super::{Counts, FaultKind, LinkRule, Schedule};
@@ -33,6 +35,7 @@ pub(super) struct Testbed {
     /// File bytes per volume.
     pub volume_size: u64,
     pub workload: Arc<Workload>,
+    pub retention: Arc<Mutex<RetentionChecker>>,
     pub nodes: Vec<String>,
     pub gateways: Vec<String>,
     pub counts: Counts,
@@ -111,6 +114,7 @@ impl Testbed {
         .await;
         let history = History::create(&cluster.directory().join("logs/history.jsonl"))?;
         Ok(Self {
+            retention: RetentionChecker::new(schedule.profile, cluster.directory()),
             cluster,
             profile: schedule.profile,
             volume_size,

@@ -7,7 +7,6 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clast_codec::hash_chunk_bytes;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -16,11 +15,10 @@ use serde::de::IgnoredAny;
 use super::checker::{Violation, ViolationKind};
 use super::health::RECOVERY_TIMEOUT;
 use super::reports::{Status, UnreadableFiles, Volume};
-use super::storage::{CHUNK_HASH_RANGE, SLOT_HEADER_LENGTH, get_payload_range, is_manifest_copy};
+use super::storage::{SLOT_HEADER_LENGTH, get_payload_range, is_manifest_copy};
 use super::testbed::Testbed;
 use super::workload::TestFile;
 use super::write_methods::WriteMethod;
-use crate::Content;
 
 /// The record of one chunk, and the files that contain the chunk.
 struct Target {
@@ -93,6 +91,8 @@ impl Testbed {
             ranges.into_iter().map(move |range| (volume, range))
         });
         let (volume, range) = records.choose(rng).context("there is no manifest copy")?;
+        // The retention check needs this copy too.
+        self.retention.lock().scan_files()?;
         let slots = volume.draw_fatal_losses(self.profile, rng);
         self.corrupt_record(volume, &range, &slots, rng)
     }
@@ -103,9 +103,6 @@ impl Testbed {
         loop {
             let gateway = rng.random_range(0..self.gateways.len());
             let file = workload.declare_file(rng.random_range(1000..2 * chunk_size as u64), 1);
-            let bytes = Content::new(file.content_seeds[0]).generate_bytes(file.length as usize);
-            let chunk = bytes.chunks(chunk_size).choose(rng);
-            let hash = hash_chunk_bytes(self.profile, chunk.context("the file is empty")?);
             workload
                 .store_file(gateway, &file, &WriteMethod::Put)
                 .await?;
@@ -117,18 +114,18 @@ impl Testbed {
                 files.push(copy);
             }
             self.run_workload(Duration::from_secs(2)).await?;
-            let mut volume_ids = BTreeSet::new();
-            for file in &files {
-                volume_ids.extend(self.fetch_volume_ids(file).await?);
-            }
-            let volume = self.find_volume(&files[0]).await?;
-            let ranges = volume.find_records(self.cluster.directory(), self.profile, |header| {
-                header[CHUNK_HASH_RANGE] == *hash.as_bytes()
-            });
-            // A retry or a relocation stores a chunk twice, and no report says which record a key has.
-            if let (1, [range]) = (volume_ids.len(), &ranges[..]) {
+            let addresses = {
+                let mut retention = self.retention.lock();
+                retention.scan_files()?;
+                Vec::from_iter(files.iter().map(|file| retention.list_addresses(&file.key)))
+            };
+            let address =
+                (addresses[0].iter().choose(rng)).context("the file has no manifest copy")?;
+            // A copy does not share a chunk that was degraded at the time.
+            if addresses.iter().all(|chunks| chunks.contains(address)) {
+                let volume = self.fetch_volume(address.volume).await?;
+                let range = address.get_range(self.profile);
                 self.undecodable_volume = Some(volume.id);
-                let range = range.clone();
                 return Ok(Target {
                     volume,
                     range,

@@ -39,7 +39,7 @@ pub(super) struct TestFile {
 /// A multipart upload whose parts are stored.
 #[derive(Clone, Debug)]
 pub(super) struct PendingUpload {
-    id: String,
+    pub id: String,
     parts: Vec<UploadedPart>,
 }
 
@@ -108,7 +108,8 @@ impl Workload {
     async fn run_write(&self, gateway: usize, own_files: &mut Vec<TestFile>, rng: &mut StdRng) {
         let length = match rng.random_range(0..500) {
             0 => rng.random_range(5 << 20..6 << 20),
-            1..40 => rng.random_range(20_000..700_000),
+            1..3 => rng.random_range(700_000..3 << 20),
+            3..42 => rng.random_range(20_000..700_000),
             _ => rng.random_range(16..20_000),
         };
         let gateway_count = self.clients.len();
@@ -119,6 +120,12 @@ impl Workload {
                 let _ = self.interrupt_upload(gateway, &file, sent_length).await;
             }
             1..3 => self.race_writers(length).await,
+            17 => {
+                if let Some((key, upload)) = self.start_unused_upload(gateway, length).await {
+                    self.abort_upload(rng.random_range(0..gateway_count), &key, &upload)
+                        .await;
+                }
+            }
             18.. if !own_files.is_empty() => {
                 let file = &own_files[rng.random_range(0..own_files.len())];
                 let (file, method) = match rng.random_range(0..3) {

@@ -62,6 +62,28 @@ impl Workload {
             .await
     }
 
+    /// Stores the parts of an upload that will never be completed, and returns it with its key.
+    pub async fn start_unused_upload(
+        &self,
+        gateway: usize,
+        length: u64,
+    ) -> Option<(String, PendingUpload)> {
+        // The checker knows no writer of the key, so the key must never exist.
+        let mut file = self.declare_file(length, 0);
+        file.content_seeds.push(u64::MAX);
+        let upload = self.upload_parts(gateway, &file).await?;
+        Some((file.key, upload))
+    }
+
+    /// Returns whether the abort was acknowledged.
+    pub async fn abort_upload(&self, gateway: usize, key: &str, upload: &PendingUpload) -> bool {
+        let result = self.clients[gateway]
+            .abort_upload(BUCKET, key, &upload.id)
+            .await;
+        (self.history).record_note(format!("abort of the upload of {key}: {result:?}"));
+        result.is_ok()
+    }
+
     async fn copy_object(
         &self,
         gateway: usize,

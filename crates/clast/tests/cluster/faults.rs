@@ -128,3 +128,12 @@ fn checker_catches_a_vote_from_an_old_disk() {
         ViolationKind::MissingKey,
     );
 }
+
+#[test]
+fn checker_catches_the_release_of_a_referenced_chunk() {
+    verify_bug_is_caught(
+        "bug_release_retained_chunks",
+        FaultKind::KillNodes,
+        ViolationKind::DestroyedRecord,
+    );
+}
