@@ -80,6 +80,8 @@ pub(super) struct KeyState {
     pub last_error: String,
     /// The end of the first response that showed the key to exist.
     pub visible_since: Option<Duration>,
+    /// A request that starts earlier may miss the key, because a recovery has accepted a loss.
+    required_since: Duration,
     written_seeds: Vec<u64>,
     /// Those of `written_seeds` that agree with every response.
     candidate_seeds: Vec<u64>,
@@ -106,6 +108,7 @@ impl Checker {
                     length: *length,
                     last_error: String::new(),
                     visible_since: None,
+                    required_since: Duration::ZERO,
                     written_seeds: content_seeds.clone(),
                     candidate_seeds: content_seeds.clone(),
                 };
@@ -162,6 +165,17 @@ impl Checker {
         };
         *self.event_counts.entry(label).or_default() += 1;
         Ok(())
+    }
+
+    /// Lets requests miss the keys that are declared by now, until [`Self::forbid_absences`].
+    pub fn allow_absences(&mut self) {
+        (self.keys.values_mut()).for_each(|state| state.required_since = Duration::MAX);
+    }
+
+    /// Requires every visible key in the responses to requests that start after `time`.
+    pub fn forbid_absences(&mut self, time: Duration) {
+        (self.keys.values_mut())
+            .for_each(|state| state.required_since = state.required_since.min(time));
     }
 
     fn check_listing(
@@ -229,7 +243,7 @@ impl KeyState {
         response: &str,
     ) -> Result<(), Violation> {
         match self.visible_since {
-            Some(time) if time < start_time => Err(ViolationKind::MissingKey.with_message(format!("{key} existed at {time:?}, but a {response} requested at {start_time:?} denies it"))),
+            Some(time) if time.max(self.required_since) < start_time => Err(ViolationKind::MissingKey.with_message(format!("{key} existed at {time:?}, but a {response} requested at {start_time:?} denies it"))),
             _ => Ok(()),
         }
     }

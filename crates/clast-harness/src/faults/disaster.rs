@@ -15,6 +15,7 @@ use super::plan::FaultKind;
 use super::reports::{RaftGroup, Volume};
 use super::schedule::draw_duration;
 use super::testbed::Testbed;
+use super::unfinished_work::DEFAULT_REPAIR_RATE;
 use super::write_methods::WriteMethod;
 use crate::process::Signal;
 
@@ -22,6 +23,8 @@ use crate::process::Signal;
 const DEFAULT_BOOTSTRAP: [(&str, &str); 1] = [("CLAST_MAY_BOOTSTRAP", "true")];
 /// The time that nodes without a `raft` directory get to create a new cluster, which they must not.
 const BOOTSTRAP_PERIOD: Duration = Duration::from_secs(6);
+/// The time that gateways get to restart and to act on a volume that they cannot read.
+const ABSENCE_PERIOD: Duration = Duration::from_secs(20);
 /// Faults that stop a write before and after its manifest copy.
 const FAILED_WRITE_STEPS: [&str; 2] = ["fail_manifest_copy", "fail_publication"];
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,17 +44,26 @@ impl Testbed {
     pub async fn run_disaster(&mut self, kind: FaultKind, rng: &mut StdRng) -> anyhow::Result<()> {
         let loses_directories = kind == FaultKind::LostRaftDirectories;
         let lost_names = self.choose_lost_groups(kind, rng);
+        let uploads = self.start_unused_uploads().await;
         let survivors = match rng.random_range(0..3) {
             _ if loses_directories => Survivors::Nothing,
             0 => Survivors::Nothing,
             1 => Survivors::Minority,
             _ => Survivors::Stale(self.save_stale_voter(&lost_names[0], rng).await?),
         };
-        let (lost_groups, kept_groups): (Vec<_>, Vec<_>) = (self.get_raft_groups().await)
-            .into_iter()
-            .partition(|group| lost_names.contains(&group.name));
+        self.abort_uploads(&uploads).await;
+        let mut kept_groups = self.get_raft_groups().await;
+        kept_groups.retain(|group| !lost_names.contains(&group.name));
         let absent = self.choose_absent_holders(&kept_groups, rng).await?;
         self.damaged.extend(absent.clone());
+        if !absent.is_empty() && rng.random() {
+            self.start_slow_repairs(&absent).await?;
+        } else {
+            // The releases of the aborted uploads may then be queued, under way or complete.
+            self.run_workload(draw_duration(3000, rng)).await?;
+        }
+        let mut lost_groups = self.get_raft_groups().await;
+        lost_groups.retain(|group| lost_names.contains(&group.name));
         self.workload.history.record_note(format!(
             "lose {lost_names:?} with survivors {survivors:?} and without {absent:?}"
         ));
@@ -88,6 +100,8 @@ impl Testbed {
             })?;
         }
         self.resume_service(&absent, gateway_steps, rng).await?;
+        self.set_repair_rate(DEFAULT_REPAIR_RATE).await?;
+        self.wait_for_absent_keys().await?;
         self.wait_until_healthy().await?;
         Ok(self.check_all_keys().await?)
     }
@@ -243,6 +257,8 @@ impl Testbed {
         let is_tolerated = absent.len() <= self.profile.tolerance();
         if is_tolerated {
             self.wait_for_write(ViolationKind::Unavailable).await?;
+        } else if self.find_running(absent).is_empty() {
+            self.run_workload(ABSENCE_PERIOD).await?;
         }
         self.run_workload(draw_duration(6000, rng)).await?;
         self.heal_fault(gateway_steps, rng).await?;

@@ -24,6 +24,7 @@ mod shim;
 mod storage;
 mod testbed;
 mod undecodable;
+mod unfinished_work;
 mod workload;
 mod write_methods;
 

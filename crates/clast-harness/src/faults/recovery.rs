@@ -11,8 +11,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::checker::{Violation, ViolationKind};
+use super::health::RECOVERY_TIMEOUT;
 use super::schedule::draw_duration;
 use super::testbed::Testbed;
+use super::workload::BUCKET;
 
 /// Longer than the command's own timeout for a group, so that it reports its error.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(240);
@@ -71,12 +73,15 @@ impl Testbed {
         let label = if absent.len() > self.profile.tolerance() {
             match self.run_recovery_command::<Report>(&options).await {
                 Ok(Some(report)) if report.is_complete => "recoveries without some holders",
-                // The files of an unreadable volume are kept, and the shards still have its keys.
-                Ok(Some(report))
-                    if report.recovered_groups == ["cluster"] && rng.random_ratio(3, 4) =>
-                {
+                Ok(Some(report)) if rng.random_ratio(3, 4) => {
                     options.push("--accept-data-loss");
-                    "recoveries that accepted an unreadable volume"
+                    // The files of an unreadable volume are kept, and only lost shards lack its keys.
+                    if report.recovered_groups == ["cluster"] {
+                        "recoveries that accepted an unreadable volume"
+                    } else {
+                        self.workload.history.lock_checker().allow_absences();
+                        "recoveries that accepted absent keys"
+                    }
                 }
                 _ => {
                     self.start_processes(absent);
@@ -125,6 +130,28 @@ impl Testbed {
             .wait_until(ViolationKind::NoRecovery, RETRY_TIMEOUT, complete_recovery)
             .await?;
         self.counts.add_observations(label, 1);
+        Ok(())
+    }
+
+    /// Waits until the keys whose loss a recovery has accepted have returned with their holders.
+    pub async fn wait_for_absent_keys(&self) -> Result<(), Violation> {
+        let (history, files) = (&self.workload.history, self.workload.list_visible_files());
+        let check_listing = async || {
+            let entries = self.workload.clients[0].list_objects(BUCKET, "").await?;
+            for file in &files {
+                let position = entries.binary_search_by(|entry| entry.key.cmp(&file.key));
+                ensure!(
+                    position.is_ok(),
+                    "{} has not returned with its holders",
+                    file.key
+                );
+            }
+            Ok(())
+        };
+        history
+            .wait_until(ViolationKind::MissingKey, RECOVERY_TIMEOUT, check_listing)
+            .await?;
+        history.lock_checker().forbid_absences(history.get_time());
         Ok(())
     }
 

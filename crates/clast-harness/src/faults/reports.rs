@@ -94,6 +94,13 @@ pub(super) struct Volume {
     pub is_unreconciled: bool,
     pub owner: Option<String>,
     pub slots: Vec<Slot>,
+    pub transfers: Vec<Transfer>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Transfer {
+    pub slot: usize,
+    pub node: String,
 }
 
 #[derive(Deserialize)]

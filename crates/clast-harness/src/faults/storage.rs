@@ -11,9 +11,10 @@ use clast_codec::{DecodePlan, Matrix, Profile, certify, combine_rows, hash_chunk
 use crc_fast::CrcAlgorithm;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use walkdir::WalkDir;
 
 use super::manifest_copies::ManifestCopies;
-use super::reports::Volume;
+use super::reports::{Transfer, Volume};
 use super::shim::{DISK_COUNT, Machine};
 
 pub(super) const SLOT_HEADER_LENGTH: usize = 4096;
@@ -30,6 +31,21 @@ impl Volume {
         let name = format!("volumes/{}-{index}-{}.slot", self.id, slot.generation);
         let get_path = |disk| machine.get_disk_directory(disk).join(&name);
         ((0..DISK_COUNT).map(get_path).find(|path| path.exists())).unwrap_or_else(|| get_path(0))
+    }
+
+    /// Counts the files that transfers have begun to fill, and that lack committed records.
+    pub fn count_partial_files(&self, cluster_directory: &Path) -> usize {
+        let partial_lengths =
+            SLOT_HEADER_LENGTH as u64 + 1..SLOT_HEADER_LENGTH as u64 + self.committed_length;
+        let has_partial_file = |transfer: &&Transfer| {
+            let prefix = format!("{}-{}-", self.id, transfer.slot);
+            let directory = Machine::new(cluster_directory, &transfer.node).data_directory;
+            (WalkDir::new(directory).into_iter().flatten())
+                .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix))
+                .filter_map(|entry| entry.metadata().ok())
+                .any(|metadata| partial_lengths.contains(&metadata.len()))
+        };
+        self.transfers.iter().filter(has_partial_file).count()
     }
 
     pub fn build_matrix(&self, profile: Profile) -> Matrix {
