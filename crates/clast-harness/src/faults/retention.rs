@@ -5,11 +5,11 @@
 //! catalog lacks and holders that are stopped. The copy of a revision is stored before the chunks that
 //! it replaces may be released (I8). A removal is therefore judged only after one more whole scan.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clast_codec::Profile;
@@ -33,22 +33,31 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 struct Removals {
     /// What happened to a record, and in which file.
     records: BTreeMap<Address, String>,
-    /// Each start and end that the volume table has listed as released, by volume.
-    released: BTreeMap<u64, BTreeSet<(u64, u64)>>,
+    /// The released ranges of each volume, with the start time of the request that returned them.
+    released: BTreeMap<u64, (Instant, Vec<Range<u64>>)>,
 }
 
 impl Removals {
     fn add_removals(&mut self, other: Self) {
         self.records.extend(other.records);
-        for (volume, ranges) in other.released {
-            self.released.entry(volume).or_default().extend(ranges);
-        }
+        self.released.extend(other.released);
     }
 
-    fn describe_removal(&self, profile: Profile, address: &Address) -> Option<&str> {
-        let range = address.get_range(profile);
-        let mut released = self.released.get(&address.volume).into_iter().flatten();
-        if released.any(|&(start, end)| start < range.end && range.start < end) {
+    /// A recovery may reuse the offsets of a released tail under a later write epoch. A range therefore
+    /// counts only if it was requested after `known_since`, a time at which the record was committed.
+    fn describe_removal(
+        &self,
+        profile: Profile,
+        address: &Address,
+        known_since: Instant,
+    ) -> Option<&str> {
+        let record = address.get_range(profile);
+        if let Some((request_time, ranges)) = self.released.get(&address.volume)
+            && known_since < *request_time
+            && ranges
+                .iter()
+                .any(|range| range.start < record.end && record.start < range.end)
+        {
             return Some("released in the volume table");
         }
         self.records.get(address).map(String::as_str)
@@ -58,7 +67,8 @@ impl Removals {
 /// The latest manifest of each key that any slot files have held.
 #[derive(Default)]
 struct Manifests {
-    by_key: BTreeMap<String, Manifest>,
+    /// Each manifest, and when it was decoded.
+    by_key: BTreeMap<String, (Manifest, Instant)>,
     /// The records of each copy, or `None` once it is decoded.
     fragments: BTreeMap<Address, Option<Vec<Vec<u8>>>>,
 }
@@ -81,8 +91,9 @@ impl Manifests {
         *entry = None;
         let manifest = Manifest::from_chunk(&chunk)
             .with_context(|| format!("invalid manifest copy at {address:?}"))?;
-        if (self.by_key.get(&manifest.key)).is_none_or(|known| manifest.supersedes(known)) {
-            self.by_key.insert(manifest.key.clone(), manifest);
+        if (self.by_key.get(&manifest.key)).is_none_or(|(known, _)| manifest.supersedes(known)) {
+            self.by_key
+                .insert(manifest.key.clone(), (manifest, Instant::now()));
         }
         Ok(())
     }
@@ -109,12 +120,9 @@ impl RetentionChecker {
         }))
     }
 
-    fn add_released_ranges(&mut self, volumes: Vec<Volume>) {
+    fn add_released_ranges(&mut self, request_time: Instant, volumes: Vec<Volume>) {
         for Volume { id, released, .. } in volumes {
-            let ranges = released
-                .into_iter()
-                .map(|Range { start, end }| (start, end));
-            (self.recent_removals.released.entry(id).or_default()).extend(ranges);
+            (self.recent_removals.released).insert(id, (request_time, released));
         }
     }
 
@@ -145,16 +153,17 @@ impl RetentionChecker {
 
     /// Returns the chunks of `key` as of the last scan.
     pub fn list_addresses(&self, key: &str) -> Vec<Address> {
-        let manifest = self.manifests.by_key.get(key);
+        let manifest = self.manifests.by_key.get(key).map(|(manifest, _)| manifest);
         Vec::from_iter(manifest.into_iter().flat_map(Manifest::iter_addresses))
     }
 
     /// Blocks.
     fn check_keys(&mut self, history: &History) -> Result<(), Violation> {
         self.scan_files()?;
-        for (key, manifest) in &self.manifests.by_key {
+        for (key, (manifest, known_since)) in &self.manifests.by_key {
             for address in manifest.iter_addresses() {
-                if let Some(removal) = self.removals.describe_removal(self.profile, &address)
+                if let Some(removal) =
+                    (self.removals).describe_removal(self.profile, &address, *known_since)
                     && history.lock_checker().keys[key].visible_since.is_some()
                 {
                     return Err(ViolationKind::DestroyedRecord.with_message(format!(
@@ -176,9 +185,13 @@ impl Testbed {
             let checker = self.retention.clone();
             tasks.spawn(async move {
                 loop {
+                    let request_time = Instant::now();
                     if let Ok(volumes) = client.get_report("volumes", &[]).await {
                         let checker = checker.clone();
-                        run_blocking(move || checker.lock().add_released_ranges(volumes)).await;
+                        run_blocking(move || {
+                            checker.lock().add_released_ranges(request_time, volumes)
+                        })
+                        .await;
                     }
                     sleep(report_interval).await;
                 }
@@ -199,14 +212,16 @@ impl Testbed {
 
     /// Judges the removals that the tasks have not, and checks that no visible key was left out.
     pub async fn finish_retention_check(&mut self) -> anyhow::Result<()> {
+        self.retention.lock().scan_files()?;
+        let request_time = Instant::now();
         let volumes = self.wait_for_report("volumes", &[]).await?;
         let files = self.workload.list_visible_files();
         let mut checker = self.retention.lock();
-        checker.add_released_ranges(volumes);
+        checker.add_released_ranges(request_time, volumes);
         checker.scan_files()?;
         checker.check_keys(&self.workload.history)?;
         for file in files {
-            let manifest = (checker.manifests.by_key.get(&file.key))
+            let (manifest, _) = (checker.manifests.by_key.get(&file.key))
                 .with_context(|| format!("no scan has found a manifest copy of {}", file.key))?;
             let label = match manifest.iter_addresses().count() {
                 _ if manifest.is_interleaved() => "keys with interleaved stripes",
