@@ -33,8 +33,7 @@ impl Testbed {
         rng: &mut StdRng,
     ) -> anyhow::Result<Vec<HealStep>> {
         for name in &victims {
-            // The first disk has the Raft store.
-            let disk = usize::from(rng.random_ratio(1, 3)) * rng.random_range(1..DISK_COUNT);
+            let disk = draw_disk(rng);
             let machine = self.get_machine(name);
             let delay_ms = rng.random_range(50..1500);
             (self.workload.history).record_note(format!("disk {disk} of {name}: {delay_ms} ms"));
@@ -119,6 +118,11 @@ impl Testbed {
             .add_observations("unreadable ranges rewritten in place", is_rewritten.into());
         Ok(machine.set_control(ControlField::BadSectorMask, 0)?)
     }
+}
+
+/// Prefers the first disk, which has the Raft store.
+pub(super) fn draw_disk(rng: &mut StdRng) -> usize {
+    usize::from(rng.random_ratio(1, 3)) * rng.random_range(1..DISK_COUNT)
 }
 
 /// Returns whether the block at the file offset `offset` is committed, and no part of it is released.

@@ -57,13 +57,17 @@ impl Testbed {
 
     /// Stands in for the periodic scrub, without which undetected damage would add up beyond the tolerance.
     pub async fn run_scrub(&self) -> Result<(), Violation> {
+        self.retry_command(&["scrub", "--wait"]).await
+    }
+
+    /// Repeats a command of the CLI until it succeeds.
+    pub async fn retry_command(&self, arguments: &[&str]) -> Result<(), Violation> {
         let run_command = async || {
-            let output = self
-                .run_command(&["scrub", "--wait"], RECOVERY_TIMEOUT)
-                .await?;
+            let output = self.run_command(arguments, RECOVERY_TIMEOUT).await?;
             ensure!(
                 output.status.success(),
-                "the scrub failed: {}",
+                "`{}` failed: {}",
+                arguments.join(" "),
                 String::from_utf8_lossy(&output.stderr)
             );
             Ok(())
@@ -135,6 +139,12 @@ impl Testbed {
                     logs[&node.name].contains(&field),
                     "{} is registered at the address of another process",
                     node.name
+                );
+            }
+            for disk in &status.faulty_disks {
+                ensure!(
+                    ["healthy", "slow"].contains(&&*disk.state),
+                    "{disk:?} is not in use"
                 );
             }
             for group in &status.raft_groups {

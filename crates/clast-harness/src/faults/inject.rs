@@ -7,6 +7,7 @@ use rustix::io::Errno;
 use tokio::process::Child;
 
 use super::LinkRule;
+use super::disk_outages::Disk;
 use super::plan::{Fault, FaultKind::*};
 use super::reports::Volume;
 use super::schedule::draw_duration;
@@ -28,6 +29,8 @@ pub(super) enum HealStep {
     RestoreImages(Vec<String>),
     ClearControl(Vec<String>, ControlField),
     ClearFault(Vec<String>, &'static str),
+    RepairDeadDisk(Disk),
+    RemountDisk(Disk),
     RemoveLinkRule(usize),
     KillExtraProcess(Box<Child>),
 }
@@ -74,6 +77,9 @@ impl Testbed {
                 vec![HealStep::Resume(victims)]
             }
             SlowDisk => self.delay_disks(victims, rng)?,
+            HungDisk | DeadDisk | UnmountedDisk | ReplacedDisk => {
+                self.start_disk_outage(fault.kind, victims, rng).await?
+            }
             FullDisks => self.fill_disks(rng).await?,
             SlowBadSectors | UnreadableBlock => {
                 self.fail_sectors(fault.kind, rng).await?;
@@ -212,6 +218,8 @@ impl Testbed {
                 HealStep::ClearFault(names, fault) => names
                     .iter()
                     .for_each(|name| self.cluster.clear_fault(name, fault)),
+                HealStep::RepairDeadDisk(disk) => self.repair_dead_disk(disk, rng)?,
+                HealStep::RemountDisk(disk) => self.remount_disk(&disk)?,
                 HealStep::RemoveLinkRule(id) => self.remove_link_rule(id),
                 HealStep::KillExtraProcess(mut child) => child.kill().await?,
             }

@@ -5,6 +5,7 @@
 
 mod checker;
 mod disaster;
+mod disk_outages;
 mod disks;
 mod health;
 mod history;

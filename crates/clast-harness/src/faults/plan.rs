@@ -106,6 +106,14 @@ declare_fault_kinds! {
     UnreadableBlock,
     /// Holders of open volumes are paused with appends in flight.
     PauseHolders,
+    /// No operation on one disk ends until the fault does.
+    HungDisk,
+    /// Every operation on one disk fails.
+    DeadDisk,
+    /// One disk leaves an empty mount point behind, and is later mounted again.
+    UnmountedDisk,
+    /// An empty disk is mounted in place of one with slots.
+    ReplacedDisk,
 }
 
 /// A fault that needs a round of its own counts as this many, because it has several steps.
@@ -141,7 +149,14 @@ impl FaultKind {
         use FaultKind::*;
         matches!(
             self,
-            SlowDisk | FullDisks | SlowBadSectors | UnreadableBlock
+            HungDisk
+                | DeadDisk
+                | UnmountedDisk
+                | ReplacedDisk
+                | SlowDisk
+                | FullDisks
+                | SlowBadSectors
+                | UnreadableBlock
         )
     }
 
@@ -175,7 +190,11 @@ impl FaultKind {
     /// Whether a victim may lose slots.
     pub(super) fn destroys_data(self) -> bool {
         use FaultKind::*;
-        self.replaces_disk() || matches!(self, WriteError | ReadError | SyncError | BitRot)
+        self.replaces_disk()
+            || matches!(
+                self,
+                WriteError | ReadError | SyncError | BitRot | DeadDisk | ReplacedDisk
+            )
     }
 
     /// Whether reads and writes must continue while this is the only fault.
@@ -207,6 +226,10 @@ impl FaultKind {
                 | PowerLoss
                 | SlowDisk
                 | PauseHolders
+                | HungDisk
+                | DeadDisk
+                | UnmountedDisk
+                | ReplacedDisk
         )
     }
 }

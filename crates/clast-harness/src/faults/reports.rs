@@ -1,7 +1,7 @@
 //! The parts of the admin API's reports that the checks use, and the requests for them.
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clast_codec::Profile;
@@ -29,6 +29,13 @@ pub(super) struct Status {
     pub raft_groups: Vec<RaftGroup>,
     pub nodes: Vec<Member>,
     pub gateways: Vec<Member>,
+    pub faulty_disks: Vec<FaultyDisk>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct FaultyDisk {
+    pub directory: PathBuf,
+    pub state: String,
 }
 
 #[derive(Debug, Deserialize)]

@@ -146,6 +146,10 @@ impl Testbed {
                 self.inject_fault(fault, &mut fault_rng).await?,
                 fault_rng,
             ));
+            // After another fault, no gateway may be able to report or repair.
+            if index == 0 && !self.unusable_disks.is_empty() && (round.len() == 1 || rng.random()) {
+                self.check_disk_reports().await?;
+            }
         }
         self.run_workload(draw_duration(8000, rng)).await?;
         if let [(kind, _, fault_rng)] = &mut active_faults[..]
@@ -160,7 +164,8 @@ impl Testbed {
             self.run_workload(draw_duration(1000, rng)).await?;
         }
         self.reserved.clear();
-        Ok(())
+        self.unusable_disks.clear();
+        Ok(self.confirm_replacements().await?)
     }
 
     /// Lets the clients run for `duration`, or until the history has a violation.

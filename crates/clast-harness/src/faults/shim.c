@@ -59,6 +59,8 @@ struct control {
     int64_t bad_offset;
     int64_t bad_sector_delay_ms;
     int64_t bad_sector_mask;
+    /* The error of every operation on `faulty_disk`. */
+    int64_t disk_errno;
 };
 
 struct undo_header {
@@ -139,12 +141,17 @@ static int find_disk(const char *path) {
 
 static int is_on_faulty_disk(const char *path) { return find_disk(path) == control->faulty_disk; }
 
-/* Clearing the delay also ends the operations that are waiting. */
-static void delay_operation(const char *path) {
-    if (!control || !control->disk_delay_ms || !path || !is_on_faulty_disk(path)) return;
+/* Delays an operation on `path`, and returns whether it must fail with `errno`. Clearing the delay
+ * also ends the operations that are waiting. */
+static int apply_disk_fault(const char *path) {
+    if (!control || !(control->disk_delay_ms || control->disk_errno)) return 0;
+    if (!path || !is_on_faulty_disk(path)) return 0;
     for (int64_t time_ms = 0; time_ms < control->disk_delay_ms; time_ms += DELAY_STEP_MS) {
         usleep(DELAY_STEP_MS * 1000);
     }
+    int64_t error = control->disk_errno;
+    if (error) errno = error;
+    return error != 0;
 }
 
 /* Returns the bits of the bad sectors that overlap `length` bytes at `offset`. */
@@ -163,7 +170,7 @@ int open64(const char *path, int flags, ...) {
     va_start(arguments, flags);
     mode_t mode = va_arg(arguments, mode_t);
     va_end(arguments);
-    delay_operation(path);
+    if (apply_disk_fault(path)) return -1;
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 
@@ -178,7 +185,7 @@ static int find_mounted_disk(const char *path) {
 int statx(int directory, const char *path, int flags, unsigned mask, struct statx *status) {
     /* Rust probes for this call with a null path, which the declaration rules out. */
     const char *volatile nullable_path = path;
-    delay_operation(nullable_path);
+    if (apply_disk_fault(nullable_path)) return -1;
     int result = syscall(SYS_statx, directory, path, flags, mask, status);
     if (result != 0 || !control || control->disk_count < 2) return result;
     struct target target;
@@ -247,7 +254,7 @@ static ssize_t write_buffers(int descriptor, const struct iovec *buffers, int co
     struct target target;
     int is_target = find_target(descriptor, &target);
     if (is_target) {
-        delay_operation(target.path);
+        if (apply_disk_fault(target.path)) return -1;
         if (inject_error(&target, control->write_errno)) return -1;
         int64_t error = control->disk_write_errno;
         if (error && is_on_faulty_disk(target.path)) return errno = error, -1;
@@ -277,9 +284,10 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
 
 ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
     struct target target;
-    int has_fault = control && (control->read_errno || control->disk_delay_ms || control->bad_sector_mask);
+    int has_fault = control && (control->read_errno || control->disk_delay_ms || control->disk_errno ||
+                                control->bad_sector_mask);
     if (has_fault && find_target(descriptor, &target)) {
-        delay_operation(target.path);
+        if (apply_disk_fault(target.path)) return -1;
         if (inject_error(&target, control->read_errno)) return -1;
         int64_t mask = find_bad_sectors(&target, offset, length);
         if (mask) {
@@ -330,7 +338,7 @@ off64_t lseek64(int descriptor, off64_t offset, int whence) {
 int fsync(int descriptor) {
     struct target target;
     if (!find_target(descriptor, &target)) return 0;
-    delay_operation(target.path);
+    if (apply_disk_fault(target.path)) return -1;
     if (inject_error(&target, control->sync_errno)) return -1;
     char name[32];
     pthread_mutex_lock(target.lock);

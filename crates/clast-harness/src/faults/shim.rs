@@ -9,11 +9,16 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use bytes::Buf;
 use rand::Rng;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use walkdir::WalkDir;
 
 const UNDO_HEADER_LENGTH: usize = 24;
-const CONTROL_LENGTH: usize = 8 * (ControlField::BadSectorMask as usize + 1);
+const CONTROL_LENGTH: usize = 8 * (ControlField::DiskErrno as usize + 1);
 /// The disks of a node that has several.
 pub(super) const DISK_COUNT: usize = 3;
+/// The entry that makes the library show a disk's directory as a mount point.
+const MOUNT_MARKER: &str = "lost+found";
+const UNMOUNTED_EXTENSION: &str = "unmounted";
 
 /// The fields of `struct control`, in order.
 #[derive(Clone, Copy)]
@@ -31,6 +36,7 @@ pub(super) enum ControlField {
     BadOffset,
     BadSectorDelayMs,
     BadSectorMask,
+    DiskErrno,
 }
 
 /// What a power loss has undone.
@@ -106,6 +112,54 @@ impl Machine {
         }
     }
 
+    /// Returns where the files of the disk `index` are while it is unmounted.
+    pub fn get_unmounted_directory(&self, index: usize) -> PathBuf {
+        self.get_disk_directory(index)
+            .with_extension(UNMOUNTED_EXTENSION)
+    }
+
+    /// Leaves an empty directory in place of a further disk. Open files keep working, as after a lazy unmount.
+    pub fn unmount_disk(&self, index: usize) -> io::Result<()> {
+        fs::create_dir(self.get_unmounted_directory(index))?;
+        self.exchange_directories(index)
+    }
+
+    /// Undoes [`Self::unmount_disk`], and returns the files that were created in the mount point.
+    pub fn remount_disk(&self, index: usize) -> io::Result<Vec<PathBuf>> {
+        self.exchange_directories(index)?;
+        self.record_entries(&self.get_disk_directory(index))?;
+        let mount_point = self.get_unmounted_directory(index);
+        let entries = WalkDir::new(&mount_point)
+            .min_depth(1)
+            .into_iter()
+            .flatten();
+        let paths = entries.map(walkdir::DirEntry::into_path).collect();
+        fs::remove_dir_all(mount_point)?;
+        Ok(paths)
+    }
+
+    /// Mounts an empty disk in place of a further disk, whose files are deleted.
+    pub fn replace_disk(&self, index: usize) -> io::Result<()> {
+        let directory = self.get_unmounted_directory(index);
+        fs::create_dir_all(directory.join(MOUNT_MARKER))?;
+        self.exchange_directories(index)?;
+        fs::remove_dir_all(directory)
+    }
+
+    fn exchange_directories(&self, index: usize) -> io::Result<()> {
+        let (mounted, unmounted) = (
+            self.get_disk_directory(index),
+            self.get_unmounted_directory(index),
+        );
+        Ok(renameat_with(
+            CWD,
+            mounted,
+            CWD,
+            unmounted,
+            RenameFlags::EXCHANGE,
+        )?)
+    }
+
     /// Copies the data directory of a stopped or paused server.
     pub fn save_image(&self) -> anyhow::Result<()> {
         run_program(
@@ -162,7 +216,14 @@ impl Machine {
             for entry in fs::read_dir(&directory)? {
                 let entry = entry?;
                 let (path, metadata) = (entry.path(), entry.metadata()?);
-                let is_lost = synced_names.lines().all(|name| entry.file_name() != name)
+                // An unmount syncs its disk, and the server did not create the mount points.
+                if path.extension() == Some(UNMOUNTED_EXTENSION.as_ref()) {
+                    continue;
+                }
+                let is_permanent = path.ends_with(MOUNT_MARKER)
+                    || (1..DISK_COUNT).any(|index| path == self.get_disk_directory(index));
+                let is_lost = !is_permanent
+                    && synced_names.lines().all(|name| entry.file_name() != name)
                     && (!is_partial || rng.random());
                 counts.entry_count += usize::from(is_lost);
                 match (is_lost, metadata.is_dir()) {

@@ -29,8 +29,23 @@ impl Volume {
         let slot = &self.slots[index];
         let machine = Machine::new(cluster_directory, &slot.node);
         let name = format!("volumes/{}-{index}-{}.slot", self.id, slot.generation);
-        let get_path = |disk| machine.get_disk_directory(disk).join(&name);
-        ((0..DISK_COUNT).map(get_path).find(|path| path.exists())).unwrap_or_else(|| get_path(0))
+        let has_file = |&disk: &usize| {
+            let directories = [
+                machine.get_disk_directory(disk),
+                machine.get_unmounted_directory(disk),
+            ];
+            directories
+                .iter()
+                .any(|directory| directory.join(&name).exists())
+        };
+        machine
+            .get_disk_directory((0..DISK_COUNT).find(has_file).unwrap_or(0))
+            .join(name)
+    }
+
+    pub fn has_records(&self) -> bool {
+        let released_lengths = self.released.iter().map(|range| range.end - range.start);
+        released_lengths.sum::<u64>() < self.committed_length
     }
 
     /// Counts the files that transfers have begun to fill, and that lack committed records.

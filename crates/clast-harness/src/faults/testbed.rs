@@ -16,6 +16,7 @@ use rand::seq::SliceRandom;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
+use super::disk_outages::Disk;
 use super::history::History;
 use super::reports::RaftGroup;
 use super::retention::RetentionChecker;
@@ -48,6 +49,10 @@ pub(super) struct Testbed {
     pub nodes_with_raft_rot: Vec<String>,
     /// A volume that counts as healthy although one of its records cannot be repaired.
     pub undecodable_volume: Option<u64>,
+    /// Disks that the current round has left hung, dead or unmounted.
+    pub unusable_disks: Vec<Disk>,
+    /// Disks whose replacement an operator must confirm after the current round.
+    pub replaced_disks: Vec<Disk>,
     pub last_round: Vec<FaultKind>,
     /// The length up to which each log has been checked.
     pub log_offsets: BTreeMap<String, usize>,
@@ -127,6 +132,8 @@ impl Testbed {
             duplicated_gateways: BTreeSet::new(),
             nodes_with_raft_rot: Vec::new(),
             undecodable_volume: None,
+            unusable_disks: Vec::new(),
+            replaced_disks: Vec::new(),
             last_round: Vec::new(),
             log_offsets: BTreeMap::new(),
             raft_groups: Vec::new(),
