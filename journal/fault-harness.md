@@ -48,6 +48,24 @@ expire by wall clock, which costs only the help of a node whose clock is 15 minu
 - That fix missed `SharedNodeCertificate`, where the killed second process counted as up. The harness now also compares
   each node's registered address with its own, and checks health again after a write.
 
+## Destroyed records
+
+The harness passed 198 of 200 schedules on a program whose recovery could release a whole volume of acknowledged files. Its clients
+never aborted an upload, it accepted an unreadable volume only if no shard was lost, and it trusted the list of released ranges.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A key's current manifest | The latest revision among the copies in slot files, decoded by the rows in their records | `clast stat` has no offsets, and no answer while the catalog lacks the key, which is when a wrong release happens. A hook in the gateway trusts the code under test |
+| Holes and truncations | Each second, compare every modified file with the records that it had | The preloaded library cannot see `fallocate`, which rustix calls without the C library. Zeros alone prove nothing, because repair leaves a hole for an undecodable record |
+| A release that no holder has carried out | Poll the volume table too | |
+
+The first version kept every range that had ever been released, and failed seed 2 of `LostAllGroups`. The final table did not list that range,
+and the record had a write epoch from after the recovery. A recovery without survivors can end a volume before a released tail, so those
+offsets are used again. A range now counts only if it was requested after the manifest was decoded.
+
+The faults that destroy one record found it by the hash of a range of its file, which matches no chunk of an interleaved stripe. They
+now take its address from the manifest.
+
 ## Long runs
 
 All used the small profile on a 32-core machine that also ran a churn test. The first three were stopped for a fix.
