@@ -11,6 +11,7 @@
 #include <err.h>
 #include <errno.h>
 #include <fuse.h>
+#include <malloc.h>
 #include <math.h>
 #include <pthread.h>
 #include <signal.h>
@@ -125,18 +126,12 @@ static int hdd_release(UNUSED const char *path, struct fuse_file_info *info) {
     free(HANDLE(info));
     return 0;
 }
-// Returns the range as a descriptor, which libfuse splices into the reply without a copy in this process.
-static int hdd_read(UNUSED const char *path, struct fuse_bufvec **result, size_t length, off_t offset,
-                    struct fuse_file_info *info) {
+static int hdd_read(UNUSED const char *path, char *buffer, size_t length, off_t offset, struct fuse_file_info *info) {
     struct stat status;
     if (fstat(HANDLE(info)->fd, &status)) return -errno;
-    length = fmin(length, fmax(0, status.st_size - offset));
-    if (length) wait_for_disk(HANDLE(info), READ, offset, length);
-    if (!(*result = malloc(sizeof **result))) return -ENOMEM;
-    **result = FUSE_BUFVEC_INIT(length);
-    (*result)->buf[0] =
-        (struct fuse_buf){.size = length, .flags = FUSE_BUF_IS_FD | FUSE_BUF_FD_SEEK, .fd = HANDLE(info)->fd, .pos = offset};
-    return 0;
+    if (offset < status.st_size) wait_for_disk(HANDLE(info), READ, offset, fmin(length, status.st_size - offset));
+    // After the delay, so that the reply copies `buffer` from the CPU's cache.
+    return to_status(pread(HANDLE(info)->fd, buffer, length, offset));
 }
 static int hdd_write(UNUSED const char *path, const char *buffer, size_t length, off_t offset,
                      struct fuse_file_info *info) {
@@ -177,8 +172,7 @@ static int hdd_rename(const char *source, const char *target, unsigned flags) {
 }
 
 // fuse_main changes to the root directory before it calls this.
-static void *hdd_init(struct fuse_conn_info *connection, UNUSED struct fuse_config *config) {
-    connection->want |= connection->capable & FUSE_CAP_SPLICE_WRITE;
+static void *hdd_init(UNUSED struct fuse_conn_info *connection, UNUSED struct fuse_config *config) {
     if (chdir(fuse_get_context()->private_data)) abort();
     return NULL;
 }
@@ -209,6 +203,9 @@ int main(int argc, char **argv) {
         fputs("usage: hdd BACKING_DIRECTORY MOUNT_DIRECTORY STATS_FILE (absolute paths)\n", stderr);
         return 2;
     }
+    // libfuse allocates a buffer of up to 1 MiB for each read. Keep those mapped.
+    mallopt(M_MMAP_THRESHOLD, 4 << 20);
+    mallopt(M_TRIM_THRESHOLD, 1 << 30);
     struct rlimit limit;
     getrlimit(RLIMIT_NOFILE, &limit);
     limit.rlim_cur = limit.rlim_max;
@@ -219,7 +216,7 @@ int main(int argc, char **argv) {
     pthread_t thread;
     pthread_create(&thread, NULL, handle_signals, argv[3]);
     struct fuse_operations operations = {
-        .create = hdd_create, .open = hdd_open, .release = hdd_release, .read_buf = hdd_read, .write = hdd_write,
+        .create = hdd_create, .open = hdd_open, .release = hdd_release, .read = hdd_read, .write = hdd_write,
         .fsync = hdd_fsync, .getattr = hdd_getattr, .truncate = hdd_truncate, .fallocate = hdd_fallocate,
         .readdir = hdd_readdir, .readlink = hdd_readlink, .mkdir = hdd_mkdir, .rmdir = hdd_rmdir,
         .unlink = hdd_unlink, .statfs = hdd_statfs, .rename = hdd_rename, .init = hdd_init,
