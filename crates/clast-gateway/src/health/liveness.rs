@@ -4,6 +4,8 @@
 //! its probers suspect it. All probers evaluate that rule on the same committed votes, so gateways
 //! that disagree reach a stable state instead of overwriting each other.
 
+use std::time::Duration;
+
 use clast_metadata::{NodeUpdate, NodeUsage};
 use clast_planner::{GatewayId, Liveness, Node, Timestamp};
 
@@ -27,7 +29,8 @@ pub(super) enum ProbeOutcome {
 /// What one gateway concludes from its recent probes of a node.
 pub(super) enum Verdict {
     Healthy(NodeUsage),
-    Suspect,
+    /// The node has failed at least this long ago.
+    Suspect(Duration),
     /// The node says so itself, which needs no majority.
     Stopping,
 }
@@ -37,11 +40,19 @@ pub(super) enum Verdict {
 pub(super) struct ProbeHistory {
     failure_count: u32,
     not_ready_count: u32,
+    /// How long the previous probe took, if it failed.
+    failure_duration: Duration,
 }
 
 impl ProbeHistory {
-    /// Records `outcome` and returns the verdict, or `None` while the evidence is insufficient.
-    pub(super) fn record_outcome(&mut self, outcome: ProbeOutcome) -> Option<Verdict> {
+    /// Records the `outcome` of a probe that took `duration`, and returns the verdict, or `None` while
+    /// the evidence is insufficient.
+    pub(super) fn record_outcome(
+        &mut self,
+        outcome: ProbeOutcome,
+        duration: Duration,
+    ) -> Option<Verdict> {
+        let failure_age = std::mem::take(&mut self.failure_duration) + duration;
         match outcome {
             ProbeOutcome::Ready(usage) => {
                 *self = Self::default();
@@ -52,10 +63,13 @@ impl ProbeHistory {
                 self.not_ready_count = self.not_ready_count.saturating_add(1);
             }
             ProbeOutcome::Stopping => return Some(Verdict::Stopping),
-            ProbeOutcome::Failed => self.failure_count = self.failure_count.saturating_add(1),
+            ProbeOutcome::Failed => {
+                self.failure_count = self.failure_count.saturating_add(1);
+                self.failure_duration = duration;
+            }
         }
         (self.failure_count >= FAILURE_THRESHOLD || self.not_ready_count >= NOT_READY_THRESHOLD)
-            .then_some(Verdict::Suspect)
+            .then_some(Verdict::Suspect(failure_age))
     }
 
     pub(super) fn is_failing(&self) -> bool {
@@ -85,13 +99,18 @@ pub(super) fn plan_update(
             update.liveness = (!node.is_up() && votes.len() < majority).then_some(Liveness::Up);
             update.usage = has_usage_changed(node, &usage).then_some(usage);
         }
-        Verdict::Suspect | Verdict::Stopping => {
+        Verdict::Suspect(_) | Verdict::Stopping => {
+            // A node that hangs is then due for repair with one that crashed at the same time.
+            let since = match verdict {
+                Verdict::Suspect(age) => Timestamp(now.0.saturating_sub(age.as_millis() as u64)),
+                _ => now,
+            };
             votes.insert(observer);
             let is_confirmed = votes.len() >= majority || matches!(verdict, Verdict::Stopping);
             let is_postdated = matches!(node.liveness, Liveness::Down { since }
                 if is_postdated(since, now));
             update.liveness = (is_postdated || (node.is_up() && is_confirmed))
-                .then_some(Liveness::Down { since: now });
+                .then_some(Liveness::Down { since });
         }
     }
     update.suspected_by = (votes != node.suspected_by).then_some(votes);
@@ -126,6 +145,7 @@ mod tests {
 
     use super::*;
 
+    const SUSPECT: Verdict = Verdict::Suspect(Duration::ZERO);
     const CAPACITY_BYTES: u64 = 1 << 40;
 
     fn create_node() -> Node {
@@ -152,7 +172,7 @@ mod tests {
             let verdict = if is_reachable {
                 Verdict::Healthy(create_usage(CAPACITY_BYTES))
             } else {
-                Verdict::Suspect
+                SUSPECT
             };
             if let Some(update) = plan_update(node, &probers, observer, verdict, Timestamp(1)) {
                 node.liveness = update.liveness.unwrap_or(node.liveness);
@@ -205,13 +225,13 @@ mod tests {
         let mut node = create_node();
         run_rounds(&mut node, &[false]);
         let probers = [0, 1, 2].map(GatewayId);
-        assert!(plan_update(&node, &probers, probers[0], Verdict::Suspect, Timestamp(2)).is_none());
+        assert!(plan_update(&node, &probers, probers[0], SUSPECT, Timestamp(2)).is_none());
     }
 
     #[test]
     fn one_prober_marks_a_stopping_node_as_down() {
         let verdict = ProbeHistory::default()
-            .record_outcome(ProbeOutcome::Stopping)
+            .record_outcome(ProbeOutcome::Stopping, Duration::ZERO)
             .unwrap();
         let (probers, since) = ([0, 1, 2].map(GatewayId), Timestamp(1));
         let update = plan_update(&create_node(), &probers, probers[0], verdict, since);
@@ -234,18 +254,43 @@ mod tests {
     #[test]
     fn single_failure_and_restart_give_no_verdict() {
         let mut history = ProbeHistory::default();
-        assert!(history.record_outcome(ProbeOutcome::Failed).is_none());
+        assert!(
+            history
+                .record_outcome(ProbeOutcome::Failed, Duration::ZERO)
+                .is_none()
+        );
         assert!(matches!(
-            history.record_outcome(ProbeOutcome::Failed),
-            Some(Verdict::Suspect)
+            history.record_outcome(ProbeOutcome::Failed, Duration::ZERO),
+            Some(Verdict::Suspect(_))
         ));
         for _ in 1..NOT_READY_THRESHOLD {
-            assert!(history.record_outcome(ProbeOutcome::NotReady).is_none());
+            assert!(
+                history
+                    .record_outcome(ProbeOutcome::NotReady, Duration::ZERO)
+                    .is_none()
+            );
         }
         assert!(matches!(
-            history.record_outcome(ProbeOutcome::NotReady),
-            Some(Verdict::Suspect)
+            history.record_outcome(ProbeOutcome::NotReady, Duration::ZERO),
+            Some(Verdict::Suspect(_))
         ));
+    }
+
+    #[test]
+    fn the_failure_time_precedes_the_probes_that_timed_out() {
+        let (mut history, observer) = (ProbeHistory::default(), GatewayId(0));
+        let record_timeout =
+            |_| history.record_outcome(ProbeOutcome::Failed, Duration::from_secs(2));
+        let verdict = (0..2).find_map(record_timeout).unwrap();
+        let update = plan_update(
+            &create_node(),
+            &[observer],
+            observer,
+            verdict,
+            Timestamp(9000),
+        );
+        let since = Timestamp(5000);
+        assert_eq!(update.unwrap().liveness, Some(Liveness::Down { since }));
     }
 
     #[test]
@@ -255,7 +300,7 @@ mod tests {
             since: Timestamp(3_600_000),
         };
         let (observer, now) = (GatewayId(0), Timestamp(1000));
-        let update = plan_update(&node, &[observer], observer, Verdict::Suspect, now);
+        let update = plan_update(&node, &[observer], observer, SUSPECT, now);
         assert_eq!(
             update.unwrap().liveness,
             Some(Liveness::Down { since: now })

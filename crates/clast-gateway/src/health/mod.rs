@@ -8,6 +8,7 @@ mod disks;
 mod lease;
 mod liveness;
 mod probe;
+mod timeout;
 
 use std::sync::Arc;
 

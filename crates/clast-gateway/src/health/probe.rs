@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clast_metadata::{NodeUpdate, NodeUsage};
 use clast_node::protocol::Probe;
@@ -20,14 +20,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::damage::commit_lost_slots;
 use super::disks::commit_disks;
 use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
+use super::timeout::ProbeTimeout;
 use crate::context::{Context, get_peer};
 
 const PROBERS_PER_NODE: usize = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval while probes of a node fail and the node table still lists it as up.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(300);
-/// Long enough for an overloaded machine. A dead process refuses the connection at once.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UPDATES_PER_COMMIT: usize = 1024;
 /// The pause between two commits, in which the updates of a mass failure accumulate.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,13 +35,15 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) async fn probe_nodes(context: Arc<Context>) {
     let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
     context.spawn(commit_updates(context.clone(), receiver));
+    let timeout = Arc::new(ProbeTimeout::new(Instant::now()));
     let mut monitors = HashMap::new();
     loop {
         let topology = Arc::clone(context.cluster.get_view().topology());
         monitors.retain(|&id, _| topology.get_node(id).is_some());
         for node in topology.nodes() {
             monitors.entry(node.id).or_insert_with(|| {
-                let monitor = monitor_node(context.clone(), node.id, sender.clone());
+                let monitor =
+                    monitor_node(context.clone(), node.id, timeout.clone(), sender.clone());
                 AbortOnDropHandle::new(tokio::spawn(monitor))
             });
         }
@@ -50,7 +51,12 @@ pub(super) async fn probe_nodes(context: Arc<Context>) {
     }
 }
 
-async fn monitor_node(context: Arc<Context>, id: NodeId, updates: mpsc::Sender<NodeUpdate>) {
+async fn monitor_node(
+    context: Arc<Context>,
+    id: NodeId,
+    timeout: Arc<ProbeTimeout>,
+    updates: mpsc::Sender<NodeUpdate>,
+) {
     let mut history = ProbeHistory::default();
     // A random phase spreads the probes of all nodes over the interval.
     let mut delay = PROBE_INTERVAL.mul_f64(rand::random());
@@ -61,7 +67,9 @@ async fn monitor_node(context: Arc<Context>, id: NodeId, updates: mpsc::Sender<N
             history = ProbeHistory::default();
             continue;
         };
-        let verdict = history.record_outcome(probe_node(&context, &node).await);
+        let start_time = Instant::now();
+        let outcome = probe_node(&context, &node, &timeout).await;
+        let verdict = history.record_outcome(outcome, start_time.elapsed());
         if let Some(current) = context.cluster.get_view().topology().get_node(id)
             && has_only_gained_votes(&node, current)
         {
@@ -91,12 +99,20 @@ fn find_assignment(context: &Context, id: NodeId) -> Option<(Node, Vec<GatewayId
     is_assigned.then(|| (node.clone(), probers))
 }
 
-async fn probe_node(context: &Context, node: &Node) -> ProbeOutcome {
-    let peer = get_peer(node);
+async fn probe_node(context: &Context, node: &Node, timeout: &ProbeTimeout) -> ProbeOutcome {
+    let (peer, start_time) = (get_peer(node), Instant::now());
     let result = context
         .rpc
-        .call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT)
+        .call(
+            &peer,
+            &Probe,
+            Payload::empty(),
+            timeout.get_timeout(start_time),
+        )
         .await;
+    if result.is_ok() {
+        timeout.record_latency(start_time.elapsed(), Instant::now());
+    }
     if let Ok((report, _)) = &result
         && let Err(error) = commit_disks(context, node, report).await
     {
