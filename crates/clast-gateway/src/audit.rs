@@ -34,16 +34,19 @@ pub struct AuditSubject<'a> {
     pub row: &'a [u8],
     /// The volume that the file belongs to.
     pub volume: &'a Volume,
+    /// The class in which the node reads the file.
+    pub class: IoClass,
 }
 
 impl<'a> AuditSubject<'a> {
-    /// Describes the committed file of `slot`, which is on `holder`.
+    /// Describes the committed file of `slot`, which is on `holder`, in the class of repair.
     pub fn for_slot(volume: &'a Volume, slot: SlotIndex, holder: &Node) -> Self {
         Self {
             peer: get_peer(holder),
             slot_file: volume.get_slot_file(slot),
             row: volume.matrix.row(slot.as_usize()),
             volume,
+            class: IoClass::Repair,
         }
     }
 }
@@ -130,7 +133,7 @@ pub async fn audit_batch(
         },
         seed: AuditSeed::generate(),
         omits_proof: false,
-        class: IoClass::Repair,
+        class: subject.class,
     };
     let (report, proof) = context
         .rpc

@@ -168,15 +168,12 @@ impl StorageNode {
             #[cfg(feature = "fault-injection")]
             let records = crate::forgery::intercept_delivery(node.get_profile(), records);
             let slot = node.get_slot(request.slot_file)?;
-            let storing = slot.run_operation(IoClass::Repair, move |slot| {
-                slot.store_delivery(&caller.name, request, records)
-            });
-            add_empty_payload(storing.await)
+            add_empty_payload(slot.store_delivery(caller, request, records).await)
         });
         self.register_method(router, async |node, _, request: FinishTransfer, _| {
             let slot = node.get_slot(request.slot_file)?;
             add_empty_payload(
-                slot.run_operation(IoClass::Repair, move |slot| slot.finish_transfer(request))
+                slot.run_operation(request.class, move |slot| slot.finish_transfer(request))
                     .await,
             )
         });
@@ -323,7 +320,7 @@ impl StorageNode {
         let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
         #[cfg(feature = "fault-injection")]
         crate::forgery::intercept_transfer(&slot).await;
-        slot.run_operation(IoClass::Repair, move |slot| {
+        slot.run_operation(request.class, move |slot| {
             slot.begin_transfer(request, validator)
         })
         .await

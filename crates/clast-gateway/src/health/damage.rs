@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
+use clast_node::protocol::IoClass;
 use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
 use futures::future::join_all;
 use tokio::sync::mpsc;
@@ -81,6 +82,7 @@ async fn classify_report(
         view: &view,
         volume: &volume,
         slot: report.file.slot,
+        class: IoClass::Repair,
     };
     let kind = match observed
         .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)

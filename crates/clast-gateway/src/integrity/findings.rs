@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use clast_metadata::{ClusterView, Finding, FindingKind, MetadataError};
+use clast_node::protocol::IoClass;
 use clast_planner::{SlotIndex, Timestamp, Volume};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -44,6 +45,8 @@ pub(crate) struct ObservedSlot<'a> {
     pub view: &'a ClusterView,
     pub volume: &'a Volume,
     pub slot: SlotIndex,
+    /// The class of its audits.
+    pub class: IoClass,
 }
 
 impl ObservedSlot<'_> {

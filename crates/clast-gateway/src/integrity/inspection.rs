@@ -155,7 +155,10 @@ impl ObservedSlot<'_> {
         let Some(node) = self.view.topology().get_node(self.volume.slots[index].node) else {
             return Ok(None);
         };
-        let subject = &AuditSubject::for_slot(self.volume, self.slot, node);
+        let subject = &AuditSubject {
+            class: self.class,
+            ..AuditSubject::for_slot(self.volume, self.slot, node)
+        };
         let mut inspection = inspect_file(self.context, subject, range, min_length, timeout)
             .await
             .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError, ScrubProgress, ScrubRequest};
+use clast_node::protocol::IoClass;
 use clast_planner::repair::find_unreferenced_holes;
-use clast_planner::{Timestamp, Volume, VolumeId};
+use clast_planner::{Node, Timestamp, Volume, VolumeId};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -20,8 +21,12 @@ use crate::Gateway;
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
 use crate::context::{Context, is_assigned, wait_for_view};
 use crate::metrics::AddMetric;
+use crate::repair::count_disks_per_gateway;
 
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
+/// The mean number of concurrent audits of one disk, from all gateways. A saturated disk gives the
+/// background class 11 MB/s, so more would not finish a batch within [`AUDIT_TIMEOUT`].
+const AUDITS_PER_DISK: usize = 2;
 /// How often progress is committed, which bounds the work that a takeover repeats.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between scans of the volume table is a hundredth of the interval, within these bounds.
@@ -46,8 +51,11 @@ pub(super) async fn run_scrubber(context: Arc<Context>) {
         let assignment = get_assignment(&view);
         let scan_time = Instant::now()
             + (context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
+        let audit_count = AUDITS_PER_DISK * count_disks_per_gateway(&view);
+        let volume_limit =
+            (audit_count / context.profile.slot_count()).clamp(1, MAX_RUNNING_VOLUME_COUNT);
         loop {
-            while tasks.len() < MAX_RUNNING_VOLUME_COUNT
+            while tasks.len() < volume_limit
                 && let Some(id) = due_volumes.pop_front()
             {
                 if running_volumes.insert(id) {
@@ -153,6 +161,7 @@ async fn scrub_batch(
             view,
             volume,
             slot,
+            class: IoClass::Background,
         };
         let inspections = try_join_all(volume.iter_slots().map(|(slot, entry)| async move {
             if !entry.is_available(view.topology()) {
@@ -163,9 +172,17 @@ async fn scrub_batch(
             } else {
                 AUDIT_TIMEOUT
             };
-            observe_slot(slot)
-                .inspect_unmarked_range(range.clone(), get_batch_length(context.profile), timeout)
-                .await
+            let length = get_batch_length(context.profile);
+            let inspecting =
+                observe_slot(slot).inspect_unmarked_range(range.clone(), length, timeout);
+            let detect_failure = |view: &ClusterView| {
+                let holder = view.topology().get_node(entry.node);
+                (!holder.is_some_and(Node::is_up)).then_some(())
+            };
+            tokio::select! {
+                result = inspecting => result,
+                () = wait_for_view(context, detect_failure) => Ok(None),
+            }
         }))
         .await?;
         if volume.count_available_slots(view.topology()) >= context.profile.symbol_count()

@@ -11,7 +11,7 @@ use std::time::Duration;
 use clast_codec::Matrix;
 use clast_metadata::ClusterView;
 use clast_node::protocol::{
-    ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
+    IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
 use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch};
 use clast_rpc::{CallError, Payload};
@@ -176,6 +176,7 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
                 slot_file,
                 row: &file.row,
                 volume: &volume,
+                class: IoClass::Repair,
             };
             let (mut start, mut valid) = (range.start, RangeSet::default());
             while start < range.end {

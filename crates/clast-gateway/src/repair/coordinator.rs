@@ -11,14 +11,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError, Rejection, RepairCounters, TransferTarget};
+use clast_node::protocol::IoClass;
 use clast_planner::repair::{Newcomer, Target};
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
 use parking_lot::Mutex;
 
+use super::concurrency::SpanWindow;
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
 use super::omission::{Omissions, has_restored_nothing};
-use super::pacer::Pacer;
 use super::planning::{TargetPlanner, has_new_damage, is_plan_obsolete};
 use super::throttle::Throttle;
 use super::transfer::run_transfers;
@@ -39,7 +40,8 @@ pub(super) struct Coordinator {
     /// Traffic that the next commit or abort adds to the cluster's counters.
     pub unreported_traffic: Mutex<RepairCounters>,
     pub throttle: Throttle,
-    pub pacer: Pacer,
+    /// Indexed by class.
+    pub span_windows: [SpanWindow; IoClass::ALL.len()],
     pub planner: TargetPlanner,
     /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
     /// all correct the same imbalance.
@@ -52,7 +54,7 @@ impl Coordinator {
         Self {
             planner: TargetPlanner::new(context.clone()),
             context,
-            pacer: Pacer::new(),
+            span_windows: Default::default(),
             throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
             move_planning: tokio::sync::Mutex::default(),
             metrics,
@@ -142,7 +144,7 @@ impl Coordinator {
             biased;
             () = wait_for_view(context, detect_obsolescence) => return Err(RepairError::PlanObsolete),
             () = self.wait_until_repair_is_due(&planned), if is_move => return Err(RepairError::PlanObsolete),
-            result = run_transfers(self, &planned, &reverified) => result?,
+            result = run_transfers(self, &planned, &reverified, is_move) => result?,
         };
         self.commit_transfers(&planned, &omitted).await?;
         let slot_count = planned.transfers.len();

@@ -6,6 +6,7 @@
 //! its receiver, so one of those two is faulty.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use clast_codec::AuditSeed;
 use clast_metadata::{Finding, FindingKind, MetadataError};
@@ -16,7 +17,8 @@ use clast_rpc::Payload;
 use futures::future::try_join_all;
 
 use super::failures::Suspect;
-use super::span::{HOP_TIMEOUT, Span, SpanFailure};
+use super::span::{Span, SpanFailure};
+use super::stalls::HOP_TIMEOUT;
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length, verify_proof};
 use crate::integrity::ObservedSlot;
 
@@ -40,9 +42,14 @@ impl Span<'_> {
         failure: &SpanFailure,
     ) -> Result<Diagnosis, MetadataError> {
         let chain = &self.plan.chains[failure.chain_index];
+        // A helper that withholds its batches can also withhold its audit.
+        let timeout = match failure.error {
+            ChainError::HopUnreachable { .. } if failure.is_stall => self.hop_timeout,
+            _ => AUDIT_TIMEOUT,
+        };
         let diagnosis = async {
             let damage = self
-                .find_damage(self.select_audited_hops(chain, failure))
+                .find_damage(self.select_audited_hops(chain, failure), timeout)
                 .await?;
             Ok(match self.traces.get(failure.chain_index) {
                 _ if !damage.is_empty() => Diagnosis::Damage(damage),
@@ -83,11 +90,12 @@ impl Span<'_> {
     async fn find_damage(
         &self,
         hops: &[Hop],
+        timeout: Duration,
     ) -> Result<Vec<(SlotIndex, Range<u64>)>, MetadataError> {
         let min_length = get_batch_length(self.coordinator.context.profile);
         let inspections = try_join_all(hops.iter().map(|hop| {
             self.observe_slot(hop)
-                .inspect_range(self.plan.range.clone(), min_length, AUDIT_TIMEOUT)
+                .inspect_range(self.plan.range.clone(), min_length, timeout)
         }));
         let mut damage = Vec::new();
         for (inspection, hop) in inspections.await?.into_iter().zip(hops) {
@@ -198,6 +206,7 @@ impl Span<'_> {
             view: &self.view,
             volume: &self.volume,
             slot: hop.slot,
+            class: self.class,
         }
     }
 }

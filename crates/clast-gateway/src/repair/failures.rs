@@ -21,6 +21,15 @@ pub(super) enum Suspect {
     Edge { sender: NodeId, receiver: NodeId },
 }
 
+impl Suspect {
+    pub fn get_nodes(self) -> [NodeId; 2] {
+        match self {
+            Self::Node(node) => [node, node],
+            Self::Edge { sender, receiver } => [sender, receiver],
+        }
+    }
+}
+
 /// Adds `suspect` to `exclusions`, with any node that then has more than `tolerance` failed peers.
 pub(super) fn exclude_suspect(exclusions: &mut Exclusions, suspect: Suspect, tolerance: usize) {
     match suspect {

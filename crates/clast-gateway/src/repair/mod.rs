@@ -9,30 +9,33 @@
 //! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
-//! | `throttle`, `pacer` | Bound the traffic per node and per pair of sites, and yield to reads |
+//! | `throttle` | Bound the traffic per node and per pair of sites |
+//! | `concurrency` | Bound the running volumes and spans |
 //! | `coordinator` | One volume: begin, transfer, commit, and retry |
 //! | `planning` | Choose its newcomers and certified rows |
 //! | `reverification` | Audit its lost, damaged and retained files, if the others do not suffice |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
+//! | `stalls` | Avoid helpers that delay a transfer |
 //! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
 //! | `salvage` | Keep those of them that have fragments of an undecodable range |
 
 mod collector;
+mod concurrency;
 mod coordinator;
 mod diagnosis;
 mod failures;
 mod metrics;
 mod omission;
-mod pacer;
 mod planning;
 mod queue;
 mod reverification;
 mod salvage;
 mod scheduler;
 mod span;
+mod stalls;
 mod stuck;
 mod sweep;
 mod throttle;
@@ -46,6 +49,7 @@ use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
 use clast_rpc::FormatVersion;
 
+pub(crate) use self::concurrency::count_disks_per_gateway;
 pub(crate) use self::sweep::get_sweep_pause;
 pub(crate) use self::undecodable::spawn_range_examiner;
 use crate::context::{Context, is_assigned, wait_for_view};

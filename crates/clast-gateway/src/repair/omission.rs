@@ -9,7 +9,7 @@ use clast_node::protocol::Deallocate;
 use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
 use clast_rpc::Payload;
 
-use super::span::HOP_TIMEOUT;
+use super::stalls::HOP_TIMEOUT;
 use crate::context::{Context, get_peer};
 
 /// The omitted ranges of each staged generation that has any.

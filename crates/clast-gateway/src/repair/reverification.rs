@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use clast_node::protocol::IoClass;
 use clast_planner::repair::{AuditedFiles, find_ranges_beyond_tolerance};
 use clast_planner::{
     NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Topology, Volume,
@@ -78,6 +79,7 @@ impl Reverifier {
                 ),
                 slot_file,
                 row: &row,
+                class: IoClass::Repair,
                 volume,
             };
             self.find_valid_ranges(context, &subject, ranges.intersection(needed))

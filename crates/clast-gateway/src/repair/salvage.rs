@@ -4,7 +4,7 @@
 //! neither the file nor its row. The node names the row, and an audit proves it.
 
 use clast_metadata::ClusterView;
-use clast_node::protocol::{SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
+use clast_node::protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
 use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_ranges};
 use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
 use clast_rpc::{Payload, Peer};
@@ -49,6 +49,7 @@ pub(super) async fn salvage_file(
         peer,
         slot_file: id,
         row: &row,
+        class: IoClass::Repair,
         volume,
     };
     let (needed, mut verified) = (

@@ -15,6 +15,7 @@ use clast_planner::{Node, NodeId, Timestamp, VolumeId};
 use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
+use super::concurrency::get_volume_limit;
 use super::coordinator::Coordinator;
 use super::planning::has_new_damage;
 use super::queue::RepairQueue;
@@ -23,9 +24,7 @@ use super::sweep::Sweep;
 use super::{RepairError, build_schedule, is_assigned};
 use crate::context::Context;
 
-/// The number of volumes that one gateway repairs at a time.
-const MAX_RUNNING_VOLUME_COUNT: usize = 8;
-/// Further workers for critical volumes. The others may be paced by reads for hours.
+/// Further workers for critical volumes, because each of the others may run for hours.
 const RESERVED_WORKER_COUNT: usize = 8;
 /// A move starts only while fewer volumes are running, which leaves workers free for repair.
 const MAX_MOVING_VOLUME_COUNT: usize = 4;
@@ -186,8 +185,15 @@ impl Scheduler {
 
     /// Fills the free workers, and returns when the next volume is due.
     fn start_due_repairs(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let view = Arc::clone(&self.view);
+        let volume_limit = LazyCell::new(|| get_volume_limit(&view));
         while let Some(volume) = self.queue.pop_due_volume(now, |priority| {
-            has_free_worker(self.context.profile, priority, self.tasks.len())
+            has_free_worker(
+                self.context.profile,
+                priority,
+                self.tasks.len(),
+                *volume_limit,
+            )
         }) {
             self.spawn_worker(volume);
         }
@@ -285,13 +291,18 @@ impl Scheduler {
     }
 }
 
-fn has_free_worker(profile: Profile, priority: &RepairPriority, running_count: usize) -> bool {
+fn has_free_worker(
+    profile: Profile,
+    priority: &RepairPriority,
+    running_count: usize,
+    volume_limit: usize,
+) -> bool {
     let reserved_count = if priority.is_critical(profile) {
         RESERVED_WORKER_COUNT
     } else {
         0
     };
-    running_count < MAX_RUNNING_VOLUME_COUNT + reserved_count
+    running_count < volume_limit + reserved_count
 }
 
 /// Returns the nodes that are new in `view`, or whose liveness, membership or quarantine changed.
@@ -331,7 +342,7 @@ mod tests {
         }
         let started = [16, 8, 8, 7].map(|running_count| {
             queue.pop_due_volume(Timestamp(0), |priority| {
-                has_free_worker(Profile::DEFAULT, priority, running_count)
+                has_free_worker(Profile::DEFAULT, priority, running_count, 8)
             })
         });
         assert_eq!(started, [None, Some(VolumeId(2)), None, Some(VolumeId(1))]);

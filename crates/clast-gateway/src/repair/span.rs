@@ -1,25 +1,25 @@
 //! The network steps of a transfer, for one span of records: stream it, and audit it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, RepairCounters};
 use clast_node::protocol::{
-    BeginTrace, ChainError, ChainHop, ChainPlan, ChainTarget, EndTrace, RecordSpan, TraceId,
-    run_chain,
+    BeginTrace, ChainError, ChainHop, ChainPlan, ChainTarget, EndTrace, IoClass, RecordSpan,
+    TraceId, run_chain,
 };
 use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::future::try_join_all;
 
+use super::concurrency::get_volume_limit;
 use super::coordinator::Coordinator;
-use super::pacer::SpanPermit;
-use super::{build_schedule, wait_for_view};
+use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
+use super::wait_for_view;
 use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
 use crate::context::get_peer;
 
-pub(super) const HOP_TIMEOUT: Duration = Duration::from_secs(15);
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;
 
@@ -29,6 +29,8 @@ pub(super) struct SpanFailure {
     pub error: ChainError,
     /// A node that failed a request which involves no other node.
     pub unreachable_node: Option<NodeId>,
+    /// Whether the chains ran for long enough that a timeout may have expired.
+    pub is_stall: bool,
 }
 
 impl SpanFailure {
@@ -38,6 +40,16 @@ impl SpanFailure {
             ChainError::BadEdge { .. } | ChainError::BadDelivery { .. }
         )
     }
+}
+
+/// The unaudited result of a span's chains.
+pub(super) struct StreamReport {
+    /// The offset at which each chain ended.
+    pub ends: Vec<u64>,
+    /// The bytes that all targets received.
+    pub length: u64,
+    /// Excludes the wait for this gateway's limits.
+    pub duration: Duration,
 }
 
 /// A prefix of `plan.range`. The helpers choose its end, because only they know record boundaries.
@@ -52,6 +64,8 @@ pub(super) struct Span<'a> {
     pub omitted_slots: Vec<SlotIndex>,
     /// One for each chain if the span is traced, otherwise empty.
     pub traces: Vec<TraceId>,
+    pub class: IoClass,
+    pub hop_timeout: Duration,
 }
 
 impl Span<'_> {
@@ -59,50 +73,49 @@ impl Span<'_> {
         !self.traces.is_empty()
     }
 
-    /// Runs the chains within the rate limits, and returns the unverified offset at which each ended.
-    pub async fn stream_records(&self) -> Result<Vec<u64>, SpanFailure> {
+    /// Runs the chains within the limits on rates and concurrency.
+    pub async fn stream_records(&self) -> Result<StreamReport, SpanFailure> {
         let Coordinator {
-            context, throttle, ..
+            context,
+            throttle,
+            span_windows,
+            metrics,
+            ..
         } = self.coordinator;
-        if self.plan.chains.is_empty() {
-            return Ok(Vec::new());
-        }
-        let permit = self.yield_to_reads().await;
+        let RangePlan { range, chains } = &self.plan;
         let length_limit = throttle
             .acquire_tokens(
                 context,
                 self.view.topology(),
                 &self.plan,
-                permit
-                    .as_ref()
-                    .map_or(self.get_length_limit(), |permit| permit.length),
+                self.get_length_limit(),
             )
             .await;
-        try_join_all(
-            (0..self.plan.chains.len()).map(|index| self.stream_chain(index, length_limit)),
-        )
-        .await
-        .inspect_err(|_| {
-            self.coordinator.metrics.chain_failures.inc();
-        })
-    }
-
-    /// Waits until reads leave room for this span, unless its volume is close to its tolerance.
-    async fn yield_to_reads(&self) -> Option<SpanPermit<'_>> {
-        let Coordinator { context, pacer, .. } = self.coordinator;
-        let assessment = build_schedule(context, &self.view).assess_volume(&self.volume);
-        if self.plan.range.is_empty() || assessment.is_some_and(|assessment| assessment.is_critical)
-        {
-            return None;
+        let window = &span_windows[self.class as usize];
+        let permit = window.acquire_permit(get_volume_limit(&self.view)).await;
+        let start_time = Instant::now();
+        let runs = (0..chains.len()).map(|index| self.stream_chain(index, length_limit));
+        let (result, duration) = (try_join_all(runs).await, start_time.elapsed());
+        let length = (result.iter().flatten().zip(chains))
+            .map(|(end, chain)| (end - range.start) * chain.targets.len() as u64)
+            .sum();
+        permit.record_span(length, duration);
+        tracing::debug!(volume = %self.volume.id, offset = range.start, length, ?duration, "span streamed");
+        match result {
+            Ok(ends) => Ok(StreamReport {
+                ends,
+                length,
+                duration,
+            }),
+            Err(failure) => {
+                metrics.chain_failures.inc();
+                let is_stall = duration >= MIN_HOP_TIMEOUT;
+                Err(SpanFailure {
+                    is_stall,
+                    ..failure
+                })
+            }
         }
-        let max_length = self
-            .get_length_limit()
-            .min(self.plan.range.end - self.plan.range.start);
-        Some(
-            pacer
-                .acquire_permit(&context.fragment_latency, max_length)
-                .await,
-        )
     }
 
     /// Audits every target up to the end of its own chain (I5), so that a false end fails only the
@@ -196,6 +209,7 @@ impl Span<'_> {
             slot_file: self.get_staged_file(entry),
             row: &entry.row,
             volume: &self.volume,
+            class: self.class,
         };
         let range = self.plan.range.start..end;
         let message = match audit_range(&self.coordinator.context, &subject, range, u64::MAX).await
@@ -230,6 +244,7 @@ impl Span<'_> {
             chain_index,
             error,
             unreachable_node: unreachable_target.map(|target| targets[target].node),
+            is_stall: false,
         }
     }
 
@@ -238,6 +253,7 @@ impl Span<'_> {
             chain_index,
             error: ChainError::HopUnreachable { hop, message },
             unreachable_node: Some(self.plan.chains[chain_index].hops[hop].node),
+            is_stall: false,
         }
     }
 
@@ -265,7 +281,8 @@ impl Span<'_> {
                 length_limit: self.get_length_limit(),
                 write_epochs: self.volume.write_epochs.clone(),
             },
-            hop_timeout: HOP_TIMEOUT,
+            hop_timeout: self.hop_timeout,
+            class: self.class,
             trace: self.traces.get(chain_index).copied(),
         }
     }

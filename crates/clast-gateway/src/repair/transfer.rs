@@ -15,9 +15,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::TraceId;
+use clast_node::protocol::{ChainError, IoClass, TraceId};
 use clast_planner::repair::{
-    Chain, ChainPlanner, Exclusions, PartialPlan, RangePlan, Target, find_ranges_beyond_tolerance,
+    Chain, ChainPlanner, Exclusions, PartialPlan, RangePlan, RepairPriority, Target,
+    find_ranges_beyond_tolerance,
 };
 use clast_planner::{NodeId, Transfer, Volume};
 use futures::future::OptionFuture;
@@ -27,7 +28,8 @@ use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
 use super::omission::{Omissions, deallocate_omitted_ranges};
 use super::reverification::ReverifiedRanges;
-use super::span::{Span, SpanFailure};
+use super::span::{Span, SpanFailure, StreamReport};
+use super::stalls::StallHistory;
 use super::{RepairError, may_omit_ranges};
 use crate::audit::get_batch_length;
 
@@ -45,6 +47,7 @@ pub(super) async fn run_transfers(
     coordinator: &Coordinator,
     volume: &Arc<Volume>,
     reverified: &ReverifiedRanges,
+    is_move: bool,
 ) -> Result<Omissions, RepairError> {
     // An audited prefix is never written again, so only transfers with equal ones share a chain.
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
@@ -70,6 +73,8 @@ pub(super) async fn run_transfers(
             coordinator,
             volume,
             reverified,
+            is_move,
+            stalls: StallHistory::default(),
             transfers,
             audited_length,
             checkpoint_time: Instant::now(),
@@ -88,6 +93,8 @@ struct GroupTransfer<'a> {
     coordinator: &'a Coordinator,
     volume: &'a Arc<Volume>,
     reverified: &'a ReverifiedRanges,
+    is_move: bool,
+    stalls: StallHistory,
     transfers: Vec<&'a Transfer>,
     audited_length: u64,
     /// The ranges below `audited_length` that have no records.
@@ -137,10 +144,33 @@ impl<'a> GroupTransfer<'a> {
                 None => {}
             }
             match next_span.zip(stream_result) {
-                Some((span, Ok(ends))) => unaudited = Some((span, ends)),
+                Some((span, Ok(report))) => {
+                    self.record_rate(&span, &report);
+                    unaudited = Some((span, report.ends));
+                }
                 Some((span, Err(failure))) => self.handle_failure(&span, failure).await?,
                 None => {}
             }
+        }
+    }
+
+    fn record_rate(&mut self, span: &Span<'_>, report: &StreamReport) {
+        // A move gets little of a busy disk, and the hops of a traced span read one after another.
+        if !self.is_move && !span.is_traced() {
+            let chains = span.plan.chains.iter();
+            let last_hops = chains.filter_map(|chain| Some(chain.hops.last()?.node));
+            (self.stalls).record_span(report.length, report.duration, last_hops);
+        }
+    }
+
+    fn select_class(&self, view: &ClusterView, volume: &Volume) -> IoClass {
+        let profile = self.coordinator.context.profile;
+        if self.is_move {
+            IoClass::Background
+        } else if RepairPriority::new(volume, view.topology()).is_urgent(profile) {
+            IoClass::UrgentRepair
+        } else {
+            IoClass::Repair
         }
     }
 
@@ -184,6 +214,8 @@ impl<'a> GroupTransfer<'a> {
             traces: traced_chains.map(|_| TraceId(rand::random())).collect(),
             substitutions: partial.substitutions,
             omitted_slots: partial.omitted_slots,
+            class: self.select_class(&view, &volume),
+            hop_timeout: self.stalls.get_hop_timeout(),
             volume,
             view,
             plan,
@@ -235,10 +267,13 @@ impl<'a> GroupTransfer<'a> {
                 .flat_map(|findings| &findings.bad_peers);
             exclusions.edges.extend(peers.map(|&peer| (node, peer)));
         }
-        // An edge that failed in another transfer is better than no repair.
+        let mut preferred = exclusions.clone();
+        preferred.helpers.extend(&self.stalls.avoided_helpers);
+        // A slow helper, or an edge that failed in another transfer, is better than no repair.
         let planner = build_planner(&self.exclusions);
-        build_planner(&exclusions)
+        build_planner(&preferred)
             .plan_range(targets, range.clone())
+            .or_else(|_| build_planner(&exclusions).plan_range(targets, range.clone()))
             .or_else(|_| planner.plan_range(targets, range.clone()))
             .map(PartialPlan::from)
             .or_else(|error| {
@@ -271,6 +306,8 @@ impl<'a> GroupTransfer<'a> {
         self.audited_length = audited_length;
         self.failure_count = 0;
         if self.failure_time.elapsed() > EXCLUSION_DURATION {
+            self.failure_time = Instant::now();
+            self.stalls = StallHistory::default();
             self.exclusions = Exclusions::default();
         }
         if self.checkpoint_time.elapsed() < CHECKPOINT_INTERVAL {
@@ -331,9 +368,22 @@ impl<'a> GroupTransfer<'a> {
             }
             Diagnosis::Released => {}
             Diagnosis::Suspect(suspect) => {
-                exclude_suspect(&mut self.exclusions, suspect, profile.tolerance())
+                // Otherwise one node could cause a timeout on each of `tolerance + 1` edges.
+                if failure.is_stall {
+                    self.stalls.avoided_helpers.extend(suspect.get_nodes());
+                }
+                if !(failure.is_stall && self.stalls.has_short_timeout()) {
+                    exclude_suspect(&mut self.exclusions, suspect, profile.tolerance());
+                }
+                self.stalls.restore_timeout();
             }
             Diagnosis::Unknown => {
+                if failure.is_stall
+                    && let ChainError::HopUnreachable { hop, .. } = failure.error
+                {
+                    let hops = &span.plan.chains[failure.chain_index].hops;
+                    self.stalls.avoided_helpers.insert(hops[hop].node);
+                }
                 self.trace_end = offset + get_batch_length(profile);
                 self.exclusions.excludes_sources = true;
             }

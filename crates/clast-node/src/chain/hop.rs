@@ -14,8 +14,7 @@ use tokio::sync::SemaphorePermit;
 use super::tickets::{VerifiedTicket, refuse_request};
 use super::trace::Trace;
 use crate::protocol::{
-    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, IoClass, Recode, RepairTraffic,
-    SlotError,
+    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
 };
 use crate::record::{Record, parse_records, recode_records};
 use crate::service::StorageNode;
@@ -112,7 +111,12 @@ impl Hop {
         let to_error = |error| self.wrap_error(error);
         let slot = self.node.get_slot(entry.slot_file).map_err(to_error)?;
         let validator = self.create_validator(&entry.row);
-        Ok(RecordScanner::new(slot, IoClass::Repair, validator, range))
+        Ok(RecordScanner::new(
+            slot,
+            self.plan().class,
+            validator,
+            range,
+        ))
     }
 
     /// Reads the stored records that start before `stop_offset`.
@@ -147,7 +151,7 @@ impl Hop {
             .get_slot(self.get_entry().slot_file)
             .map_err(to_error)?;
         let (records, _) = slot
-            .read_range(IoClass::Repair, range)
+            .read_range(self.plan().class, range)
             .await
             .map_err(to_error)?;
         #[cfg(feature = "fault-injection")]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use clast_rpc::{Identity, Payload};
+use clast_rpc::{FormatVersion, Identity, Payload};
 use futures::future::{self, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
@@ -27,14 +27,13 @@ use crate::service::StorageNode;
 use crate::store::RecordScanner;
 
 /// A batch ends with the record that takes one row past this length, or all output rows together
-/// past [`BATCH_OUTPUT_LENGTH`].
-const BATCH_LENGTH: u64 = 1 << 20;
-const BATCH_OUTPUT_LENGTH: u64 = 2 << 20;
-/// A short span, as of a repair that yields to reads, has short batches. Its hops then reuse a few
-/// buffers, instead of mapping new memory for nearly every byte.
-const MIN_BATCHES_PER_SPAN: u64 = 32;
-const MIN_BATCH_LENGTH: u64 = 256 << 10;
-const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+/// past [`BATCH_OUTPUT_LENGTH`]. With that record, a batch is still one disk operation.
+const BATCH_LENGTH: u64 = 4608 << 10;
+const BATCH_OUTPUT_LENGTH: u64 = 3 * BATCH_LENGTH;
+/// Nodes of format 2 refuse longer batches, and a traced batch is forwarded by every hop in turn.
+const SHORT_BATCH_LENGTH: u64 = 1 << 20;
+/// One batch is read, one is sent and combined, and one is written.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 3;
 
 /// The last hop's stored records of one batch.
 struct Batch {
@@ -124,9 +123,12 @@ fn read_batches(
 ) -> impl Stream<Item = Result<Batch, ChainError>> {
     let plan = hop.plan();
     let deadline = Instant::now() + plan.hop_timeout / 2;
-    let batch_length = (plan.span.length_limit / MIN_BATCHES_PER_SPAN)
-        .clamp(MIN_BATCH_LENGTH, BATCH_LENGTH)
-        .min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64);
+    let is_upgrading = hop.node.client.get_active_format() <= FormatVersion::V2;
+    let batch_length = if is_upgrading || plan.trace.is_some() {
+        SHORT_BATCH_LENGTH
+    } else {
+        BATCH_LENGTH.min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64)
+    };
     stream::try_unfold(scanner, move |mut scanner| async move {
         let start = scanner.position();
         let stop_offset = plan
@@ -155,6 +157,7 @@ async fn complete_batch(hop: &Arc<Hop>, batch: Batch) -> Result<ChainReport, Cha
             slot_file: target.slot_file,
             transfer: hop.ticket.claims.transfer,
             offset: range.start,
+            class: plan.class,
         };
         deliveries.push(async move {
             hop.node

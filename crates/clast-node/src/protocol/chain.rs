@@ -22,7 +22,12 @@ use clast_planner::{SiteId, SlotFileId, Timestamp, VolumeEpoch};
 use clast_rpc::{CallError, Peer, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::{RecordSpan, RepairTraffic, SlotError, TraceId};
+use super::{IoClass, RecordSpan, RepairTraffic, SlotError, TraceId};
+
+/// The class of a request from a process of format 2.
+fn get_default_class() -> IoClass {
+    IoClass::Repair
+}
 
 /// A helper: it combines the outputs of its senders with its own stored fragment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +74,9 @@ pub struct ChainPlan {
     /// The trace, open at every hop, that retains the records of this run.
     #[serde(default)]
     pub trace: Option<TraceId>,
+    /// The class of the disk operations of all hops and targets.
+    #[serde(default = "get_default_class")]
+    pub class: IoClass,
 }
 
 impl ChainPlan {
@@ -257,6 +265,8 @@ pub struct BeginTransfer {
     /// long, its header has [`WriteEpoch::UNFINISHED`](clast_planner::WriteEpoch::UNFINISHED).
     #[serde(default)]
     pub committed_length: u64,
+    #[serde(default = "get_default_class")]
+    pub class: IoClass,
 }
 define_method!(BeginTransfer => Result<(), SlotError>,
     id: 310, lane: Control, caller: Gateway, cancellable: false);
@@ -285,6 +295,8 @@ pub struct Deliver {
     pub slot_file: SlotFileId,
     pub transfer: TransferId,
     pub offset: u64,
+    #[serde(default = "get_default_class")]
+    pub class: IoClass,
 }
 define_method!(Deliver => Result<(), SlotError>,
     id: 313, lane: Bulk, caller: Node, cancellable: false);
@@ -295,6 +307,8 @@ pub struct FinishTransfer {
     pub slot_file: SlotFileId,
     pub transfer: TransferId,
     pub end: u64,
+    #[serde(default = "get_default_class")]
+    pub class: IoClass,
 }
 define_method!(FinishTransfer => Result<(), SlotError>,
     id: 314, lane: Control, caller: Gateway, cancellable: false);

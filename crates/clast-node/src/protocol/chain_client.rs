@@ -46,6 +46,7 @@ pub async fn run_chain(
         row: target.row.clone(),
         span: plan.span.clone(),
         committed_length,
+        class: plan.class,
     })
     .await?;
     let report = if has_records {
@@ -60,6 +61,7 @@ pub async fn run_chain(
         slot_file: target.slot_file,
         transfer,
         end: report.end,
+        class: plan.class,
     })
     .await?;
     Ok(report)

@@ -15,7 +15,7 @@ use clast_planner::RangeSet;
 
 use super::disk::is_media_error;
 use super::header::HEADER_LENGTH;
-use super::queue::{Extent, ReadSource};
+use super::queue::{Extent, MAX_OPERATION_LENGTH, ReadSource};
 use super::slot_file::SlotFile;
 use super::uncached::read_uncached;
 use crate::protocol::{IoClass, IoReport, SlotError};
@@ -61,7 +61,8 @@ fn get_block_end(offset: u64) -> u64 {
 }
 
 impl SlotFile {
-    /// Returns the unverified bytes of `range` in record space.
+    /// Returns the unverified bytes of `range` in record space. A long range takes consecutive
+    /// operations, between which the disk serves other requests.
     pub async fn read_range(
         self: &Arc<Self>,
         class: IoClass,
@@ -74,6 +75,28 @@ impl SlotFile {
         if self.read_errors.lock().get_ranges().overlaps(&range) {
             return Err(SlotError::Unreadable);
         }
+        let total_length = (range.end - range.start) as usize;
+        if total_length <= MAX_OPERATION_LENGTH as usize {
+            return self.read_short_range(class, range).await;
+        }
+        let mut buffer = Buffer::acquire(total_length);
+        let (mut offset, mut total) = (range.start, IoReport::default());
+        for part in buffer.chunks_mut(MAX_OPERATION_LENGTH as usize) {
+            let end = offset + part.len() as u64;
+            let (bytes, report) = self.read_short_range(class, offset..end).await?;
+            part.copy_from_slice(&bytes);
+            total.queue_delay = total.queue_delay.max(report.queue_delay);
+            total.service_time += report.service_time;
+            offset = end;
+        }
+        Ok((buffer.into_bytes(), total))
+    }
+
+    async fn read_short_range(
+        self: &Arc<Self>,
+        class: IoClass,
+        range: Range<u64>,
+    ) -> Result<(Bytes, IoReport), SlotError> {
         let reading = self.queue().read_extent(class, self.clone(), range.clone());
         let (extent, report) = reading.await?;
         if extent.missing.overlaps(&range) {

@@ -8,14 +8,17 @@
 //! during a transfer is therefore too short for the restart check, instead of having a hole.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_planner::{RangeSet, WriteEpoch};
+use clast_rpc::Identity;
 
 use super::disk::DiskFile;
 use super::header::HEADER_LENGTH;
+use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
-use crate::protocol::{BeginTransfer, Deliver, FinishTransfer, SlotError, TransferId};
+use crate::protocol::{BeginTransfer, Deliver, FinishTransfer, IoClass, SlotError, TransferId};
 use crate::validator::RecordValidator;
 
 /// More than the batches that a chain has in flight.
@@ -77,8 +80,29 @@ impl SlotFile {
         Ok(())
     }
 
-    /// Implements [`Deliver`]. Blocks.
-    pub fn store_delivery(
+    /// Implements [`Deliver`].
+    pub async fn store_delivery(
+        self: &Arc<Self>,
+        sender: Arc<Identity>,
+        request: Deliver,
+        records: Bytes,
+    ) -> Result<(), SlotError> {
+        // The sender is untrusted, and must not use the classes of clients.
+        let class = request.class.max(IoClass::UrgentRepair);
+        let write_next = move |slot: &Self| slot.write_next_delivery(request.transfer);
+        let accepting = self.run_operation(class, move |slot| {
+            slot.accept_delivery(&sender.name, request, records)?;
+            write_next(slot)
+        });
+        let mut has_more = accepting.await?;
+        while has_more {
+            has_more = self.run_operation(class, write_next).await?;
+        }
+        Ok(())
+    }
+
+    /// Verifies `records` and adds them to the deferred deliveries. Blocks.
+    fn accept_delivery(
         &self,
         sender: &str,
         request: Deliver,
@@ -111,11 +135,26 @@ impl SlotFile {
         let records = crate::forgery::intercept_staged_write(records);
         transfer.deferred.insert(range.start, records);
         transfer.received.insert(range);
-        while let Some(records) = transfer.deferred.remove(&transfer.written_end) {
-            self.write_records(&transfer.file, &[&records], transfer.written_end)?;
-            transfer.written_end += records.len() as u64;
-        }
         Ok(())
+    }
+
+    /// Writes at most [`MAX_OPERATION_LENGTH`] of the deferred bytes that continue the written ones,
+    /// and returns whether more of them remain. Blocks.
+    fn write_next_delivery(&self, id: TransferId) -> Result<bool, SlotError> {
+        let mut writer = self.lock_writer()?;
+        let transfer = writer
+            .find_transfer(id)
+            .and_then(|transfer| transfer.open.as_mut())
+            .ok_or(SlotError::NotOpen)?;
+        if let Some(mut records) = transfer.deferred.remove(&transfer.written_end) {
+            let prefix = records.split_to(records.len().min(MAX_OPERATION_LENGTH as usize));
+            self.write_records(&transfer.file, &[&prefix], transfer.written_end)?;
+            transfer.written_end += prefix.len() as u64;
+            if !records.is_empty() {
+                transfer.deferred.insert(transfer.written_end, records);
+            }
+        }
+        Ok(transfer.deferred.contains_key(&transfer.written_end))
     }
 
     /// Implements [`FinishTransfer`]. Blocks.

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use clast_codec::{combine_rows, solve_weights};
 use clast_node::protocol::{
-    ChainError, ChainHop, ChainPlan, ChainReport, ChainTarget, DeleteSlot, ListSlots, Probe,
-    Recode, RepairTraffic, SlotError, run_chain,
+    ChainError, ChainHop, ChainPlan, ChainReport, ChainTarget, DeleteSlot, GetMetrics, IoClass,
+    ListSlots, Probe, Recode, RepairTraffic, SlotError, run_chain,
 };
 use clast_node::record::get_header_length;
 use clast_planner::{SiteId, VolumeEpoch, WriteEpoch};
-use clast_rpc::Router;
+use clast_rpc::{Activation, FormatVersion, Router};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -70,6 +70,7 @@ impl TestChain {
         }
         let plan = ChainPlan {
             trace: None,
+            class: IoClass::Repair,
             epoch: VolumeEpoch(5),
             hops,
             targets: Vec::new(),
@@ -201,6 +202,44 @@ async fn one_loss_is_recoded_within_its_site_span_by_span() {
         Err(SlotError::StaleWriteEpoch { current })
     );
     newcomer.open_slot(slot, 4, length).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_chain_uses_its_class_and_one_long_operation_per_batch() {
+    let mut chain = TestChain::start_local(TestVolume::new(&[262_144; 80])).await;
+    chain.convert_to_source(0);
+    chain.plan.class = IoClass::UrgentRepair;
+    let gateway = &chain.network.gateway;
+    let activation = Activation::sign(gateway.gateway_keys().unwrap(), FormatVersion::LATEST);
+    gateway
+        .active_format()
+        .apply_activation(activation)
+        .unwrap();
+    chain.run_plan().await.unwrap();
+    // The newcomer also begins and finishes the transfer, and writes an early delivery separately.
+    for (node, expected_counts) in
+        chain
+            .helpers
+            .iter()
+            .chain(&chain.newcomers)
+            .zip([2..=2, 2..=2, 4..=5])
+    {
+        let queues = &node.call(GetMetrics).await.unwrap().disk_queues[0];
+        let classes = [IoClass::UrgentRepair, IoClass::Repair];
+        let counts = classes.map(|class| queues[&class].operation_count);
+        assert!(
+            expected_counts.contains(&counts[0]) && counts[1] == 0,
+            "{counts:?}"
+        );
+    }
+
+    // This reads the whole slot, of over 5 MiB, with one request.
+    chain.assert_restored().await;
+    let metrics = chain.newcomers[0].call(GetMetrics).await.unwrap();
+    assert_eq!(
+        metrics.disk_queues[0][&IoClass::ClientRead].operation_count,
+        2
+    );
 }
 
 #[tokio::test]

@@ -91,6 +91,7 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
             sender: Some("helper-1".to_owned()),
             row: target.row.clone(),
             span: volume.get_span(),
+            class: IoClass::Repair,
             committed_length: volume.get_span().range.end,
         })
     };
@@ -99,6 +100,7 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
             slot_file,
             transfer,
             end,
+            class: IoClass::Repair,
         })
     };
     let deliver_record = async |sender, transfer, index: usize| {
@@ -107,6 +109,7 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
             slot_file,
             transfer,
             offset: volume.offsets[index],
+            class: IoClass::Repair,
         };
         let record = volume.encode_record(&target.row, index);
         call_peer(&client, &target.peer, request, record)

@@ -196,6 +196,41 @@ impl ChainPlanner<'_> {
         range: &Range<u64>,
     ) -> Result<Chain, UnrepairableRange> {
         sort_by_cost(self.profile, self.topology, &mut candidates, targets);
+        let chain = self.plan_chain(targets, candidates.clone(), range)?;
+        let group = self.profile.group_of(targets[0].slot.as_usize());
+        let neighbours = candidates.iter().filter(|helper| helper.group == group);
+        if neighbours.count() + targets.len() >= self.profile.group_slots(group).len() {
+            // The group's check then saves one row in transit, and it needs every neighbour.
+            return Ok(chain);
+        }
+        // The group's disks also serve its degraded reads, so they supply only the rank that the
+        // other sites of the chain lack.
+        let sites = Vec::from_iter(
+            chain
+                .hops
+                .iter()
+                .map(|hop| get_site(self.topology, hop.node)),
+        );
+        candidates.sort_by_key(|helper| {
+            let adds_site = !sites.contains(&Some(helper.site));
+            (helper.is_quarantined, adds_site, helper.group == group)
+        });
+        let alternative = self.plan_chain(targets, candidates, range).ok();
+        let adds_no_traffic = |alternative: &Chain| {
+            alternative.count_transferred_fragments() <= chain.count_transferred_fragments()
+                && alternative.count_cross_site_fragments(self.topology)
+                    <= chain.count_cross_site_fragments(self.topology)
+        };
+        Ok(alternative.filter(adds_no_traffic).unwrap_or(chain))
+    }
+
+    /// Plans one chain from the earliest of `candidates` that span `targets`.
+    fn plan_chain(
+        &self,
+        targets: &[&Target],
+        candidates: Vec<Helper>,
+        range: &Range<u64>,
+    ) -> Result<Chain, UnrepairableRange> {
         let solve_targets = |helpers: &[Helper]| -> Result<Vec<_>, _> {
             targets
                 .iter()

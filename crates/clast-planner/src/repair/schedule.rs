@@ -51,6 +51,12 @@ impl RepairPriority {
         }
     }
 
+    /// Returns whether slots are unavailable, and at most two more losses are tolerated.
+    pub fn is_urgent(&self, profile: Profile) -> bool {
+        let loss_count = profile.slot_count() - self.available_slot_count;
+        loss_count > 0 && loss_count + 2 >= profile.tolerance()
+    }
+
     /// Returns whether at most one more loss is tolerated.
     pub fn is_critical(&self, profile: Profile) -> bool {
         profile.slot_count() - self.available_slot_count + 1 >= profile.tolerance()

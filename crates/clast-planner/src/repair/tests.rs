@@ -256,6 +256,20 @@ fn several_losses_share_one_chain_that_visits_each_site_once() {
 }
 
 #[test]
+fn a_global_repair_of_one_of_two_losses_takes_only_the_missing_rank_from_their_site() {
+    for first_slot in (0..48).step_by(8) {
+        let mut cluster = Cluster::new(2);
+        cluster.fail_holders([first_slot]);
+        let targets = cluster.draw_due_targets(None, 0);
+        cluster.fail_holders([first_slot + 1]);
+        let chain = &cluster.plan_and_verify(&targets, 0..VOLUME_LENGTH).chains[0];
+        let is_neighbour = |hop: &&Hop| hop.slot.as_usize() / 8 == first_slot / 8;
+        assert_eq!(chain.hops.iter().filter(is_neighbour).count(), 32 - 4 * 7);
+        assert_eq!(chain.count_cross_site_fragments(&cluster.topology), 4);
+    }
+}
+
+#[test]
 fn an_exclusion_of_sources_or_of_their_edge_makes_every_hop_combine() {
     let mut cluster = Cluster::new(4);
     cluster.fail_holders(0..4);

@@ -5,10 +5,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use clast_client::{Client, Request};
 use clast_gateway::status::{SlotReport, StatusReport, VolumeReport};
 use clast_harness::faults::LinkRule;
 use clast_harness::process::Signal;
 use clast_harness::{Content, TestCluster, wait_until};
+use http::Method;
 
 use crate::PROGRAM;
 use crate::slot_files::{get_slot_path, read_records};
@@ -77,6 +79,19 @@ impl Fixture {
 
     async fn get_status(&self) -> StatusReport {
         self.cluster.get_report("status", &[]).await
+    }
+
+    /// Returns the number of requests of `class` that the disks of all running nodes have served.
+    async fn count_disk_requests(&self, class: &str) -> f64 {
+        let file = self.cluster.load_cluster_file();
+        let client = Client::new(file.get_client_config(&file.gateways[0].admin_endpoint)).unwrap();
+        let request = Request::new(Method::GET, "/metrics/nodes");
+        let response = client.send_request(&request).await.unwrap();
+        let label = format!("class=\"{class}\"");
+        (str::from_utf8(response.body()).unwrap().lines())
+            .filter(|line| line.starts_with("clast_node_queue_requests") && line.contains(&label))
+            .map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap())
+            .sum()
     }
 
     async fn list_volumes(&self) -> Vec<VolumeReport> {
@@ -279,6 +294,48 @@ async fn repair_survives_its_newcomer_and_its_coordinator() {
 
     fixture.cluster.run_dev("start", &[&newcomer, &victim.node]);
     fixture.wait_until_only_current_files_remain().await;
+}
+
+#[tokio::test]
+async fn scrub_moves_and_urgent_repair_use_their_own_classes() {
+    let fixture = Fixture::start_small(&["--repair-delay", "0s", "--scrub-interval", "300d"]).await;
+    let holders = fixture.get_holders([0, 3]).await;
+    let wait_for_requests = async |class, previous_count| {
+        let has_grown = async || fixture.count_disk_requests(class).await > previous_count;
+        wait_until(&format!("disks have served {class}"), has_grown).await;
+        fixture.count_disk_requests(class).await
+    };
+    fixture.cluster.run_command(&["scrub", "--wait"]);
+    let scrub_count = wait_for_requests("background", 0.0).await;
+    fixture
+        .cluster
+        .run_command(&["cluster", "drain", &holders[0], "--wait"]);
+    wait_for_requests("background", scrub_count).await;
+
+    // One loss leaves the small profile within two of its tolerance.
+    fixture.cluster.run_dev("kill", &holders[1..]);
+    fixture.wait_until_down_nodes_are_replaced(1).await;
+    wait_for_requests("urgent_repair", 0.0).await;
+}
+
+#[tokio::test]
+async fn a_helper_that_answers_only_gateways_is_avoided() {
+    let fixture = Fixture::start_small(&["--repair-delay", "0s", "--volume-size", "64MiB"]).await;
+    let holders = fixture.get_holders([0, 1]).await;
+    let file = fixture.cluster.load_cluster_file();
+    let rule = LinkRule {
+        senders: file.nodes.iter().map(|node| node.name.clone()).collect(),
+        is_blocked: true,
+        ..LinkRule::default()
+    };
+    fixture.cluster.set_fault(&holders[1], "network", [rule]);
+    fixture.cluster.run_dev("kill", &holders[..1]);
+    wait_until("the lost slot is replaced", async || {
+        fixture.get_holders([0]).await != holders[..1]
+    })
+    .await;
+    assert!(fixture.get_status().await.repair.cross_site_bytes > 0);
+    fixture.verify_objects().await;
 }
 
 #[tokio::test]
