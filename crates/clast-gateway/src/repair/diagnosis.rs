@@ -22,6 +22,9 @@ use super::stalls::HOP_TIMEOUT;
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length, verify_proof};
 use crate::integrity::ObservedSlot;
 
+/// Gives a restarting node time before a failed span is repeated. A crashed one is silent by then.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// The cause of a failed span.
 #[derive(Debug)]
 pub(super) enum Diagnosis {
@@ -31,7 +34,9 @@ pub(super) enum Diagnosis {
     Released,
     /// A traced run failed at this node or edge.
     Suspect(Suspect),
-    /// The run was not traced, or a helper is down.
+    /// This helper is silent or down.
+    Outage(NodeId),
+    /// The run was not traced.
     Unknown,
 }
 
@@ -51,16 +56,20 @@ impl Span<'_> {
             let damage = self
                 .find_damage(self.select_audited_hops(chain, failure), timeout)
                 .await?;
-            Ok(match self.traces.get(failure.chain_index) {
-                _ if !damage.is_empty() => Diagnosis::Damage(damage),
+            let diagnosis = match self.traces.get(failure.chain_index) {
+                _ if !damage.is_empty() => return Ok(Diagnosis::Damage(damage)),
                 _ if self.has_released_range() => Diagnosis::Released,
                 Some(&trace) => Diagnosis::Suspect(self.find_suspect(failure, trace).await),
                 None => Diagnosis::Unknown,
-            })
+            };
+            if !failure.has_invalid_data() {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Ok(diagnosis)
         };
         tokio::select! {
             biased;
-            _ = self.wait_for_helper_failure(chain) => Ok(Diagnosis::Unknown),
+            hop = self.wait_for_helper_failure(chain) => Ok(Diagnosis::Outage(chain.hops[hop].node)),
             diagnosis = diagnosis => diagnosis,
         }
     }

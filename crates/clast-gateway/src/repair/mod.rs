@@ -17,7 +17,7 @@
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
-//! | `stalls` | Avoid helpers that delay a transfer |
+//! | `silence`, `stalls` | Avoid helpers that have stopped answering, or that delay a transfer |
 //! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
 //! | `salvage` | Keep those of them that have fragments of an undecodable range |
@@ -34,6 +34,7 @@ mod queue;
 mod reverification;
 mod salvage;
 mod scheduler;
+mod silence;
 mod span;
 mod stalls;
 mod stuck;

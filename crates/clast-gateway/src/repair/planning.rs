@@ -15,6 +15,7 @@ use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use parking_lot::Mutex;
 
 use super::reverification::{ReverifiedRanges, Reverifier};
+use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
 use crate::context::Context;
 
@@ -22,6 +23,8 @@ use crate::context::Context;
 const MAX_DRAW_COUNT: u64 = 16;
 /// How long a node that failed as a newcomer is not the destination of a move.
 const NEWCOMER_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+/// Added to the slot count of a silent node, which makes it the last choice of its site.
+const SILENT_NODE_PENALTY: usize = 1 << 24;
 /// After a volume is created, another is expected for this long.
 const GROWTH_DURATION: Duration = Duration::from_secs(15);
 
@@ -172,7 +175,14 @@ impl TargetPlanner {
                 !failed_newcomers.contains(&node.id)
                     && can_store(node, space.get_required_bytes(node.id))
             },
-            |node| view.count_node_volumes(node),
+            |node| {
+                view.count_node_volumes(node)
+                    + if is_silent(&self.context, node) {
+                        SILENT_NODE_PENALTY
+                    } else {
+                        0
+                    }
+            },
             &mut rand::rng(),
         );
         if newcomers.is_empty() {

@@ -1,5 +1,6 @@
 //! The network steps of a transfer, for one span of records: stream it, and audit it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,13 @@ use clast_node::protocol::{
 use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 
 use super::concurrency::get_volume_limit;
 use super::coordinator::Coordinator;
+use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
 use super::wait_for_view;
 use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
@@ -66,6 +70,8 @@ pub(super) struct Span<'a> {
     pub traces: Vec<TraceId>,
     pub class: IoClass,
     pub hop_timeout: Duration,
+    /// The helpers that `plan` has only if nothing can replace them. Their silence ends no chain.
+    pub avoided_helpers: BTreeSet<NodeId>,
 }
 
 impl Span<'_> {
@@ -133,14 +139,24 @@ impl Span<'_> {
         Ok(ends.iter().copied().fold(self.plan.range.end, u64::min))
     }
 
-    /// Returns the index of a hop once its node is down. The failure detector notices a paused
-    /// helper long before a request times out.
+    /// Returns the index of a hop once its node is silent or down, long before a request times out.
     pub async fn wait_for_helper_failure(&self, chain: &Chain) -> usize {
-        wait_for_view(&self.coordinator.context, |view| {
+        let context = &self.coordinator.context;
+        let mut silent_hops: FuturesUnordered<_> = (0..chain.hops.len())
+            .filter(|&index| !self.avoided_helpers.contains(&chain.hops[index].node))
+            .map(|index| async move {
+                wait_until_silent(context, self.get_node(chain.hops[index].node)).await;
+                index
+            })
+            .collect();
+        let find_down_hop = |view: &ClusterView| {
             let is_up = |node| view.topology().get_node(node).is_some_and(Node::is_up);
             chain.hops.iter().position(|hop| !is_up(hop.node))
-        })
-        .await
+        };
+        tokio::select! {
+            Some(index) = silent_hops.next() => index,
+            index = wait_for_view(context, find_down_hop) => index,
+        }
     }
 
     async fn stream_chain(
@@ -166,7 +182,7 @@ impl Span<'_> {
         let report = tokio::select! {
             result = run => result?,
             hop = self.wait_for_helper_failure(chain) => {
-                return Err(self.build_helper_failure(chain_index, hop, "node is down".to_owned()));
+                return Err(self.build_helper_failure(chain_index, hop, "node is silent or down".to_owned()));
             }
         };
         *self.coordinator.unreported_traffic.lock() += RepairCounters {

@@ -22,6 +22,8 @@ const MAX_SLOW_SPAN_COUNT: usize = 3;
 #[derive(Default)]
 pub(super) struct StallHistory {
     pub avoided_helpers: BTreeSet<NodeId>,
+    /// The helpers whose outage has ended a span.
+    interrupting_helpers: BTreeSet<NodeId>,
     /// Slow spans minus other spans. It stays at its maximum until a suspect is found.
     slow_span_count: usize,
 }
@@ -36,6 +38,13 @@ impl StallHistory {
             MIN_HOP_TIMEOUT
         } else {
             HOP_TIMEOUT
+        }
+    }
+
+    /// A helper is used again after its first outage, but not after its second.
+    pub fn record_outage(&mut self, node: NodeId) {
+        if !self.interrupting_helpers.insert(node) {
+            self.avoided_helpers.insert(node);
         }
     }
 

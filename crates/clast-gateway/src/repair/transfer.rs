@@ -9,7 +9,7 @@
 //! Those spans have no sources, so a trace has one path upstream, and helpers of a version that
 //! refuses sources can take part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,6 +28,7 @@ use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
 use super::omission::{Omissions, deallocate_omitted_ranges};
 use super::reverification::ReverifiedRanges;
+use super::silence::is_silent;
 use super::span::{Span, SpanFailure, StreamReport};
 use super::stalls::StallHistory;
 use super::{RepairError, may_omit_ranges};
@@ -36,8 +37,6 @@ use crate::audit::get_batch_length;
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
 /// excluding a group neighbour replaces a chain within a site by one across all sites.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(300);
-/// Gives a restarting node, or the failure detector, time before a failed span is repeated.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the audited prefix is committed, which bounds the work that a takeover repeats.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -192,8 +191,13 @@ impl<'a> GroupTransfer<'a> {
         let targets: Vec<_> = self.transfers.iter().copied().map(Target::from).collect();
         let length = volume.committed_length;
         let is_traced = offset < self.trace_end;
+        let mut avoided_helpers = self.stalls.avoided_helpers.clone();
+        let context = &self.coordinator.context;
+        avoided_helpers.extend(volume.iter_nodes().filter(|&node| is_silent(context, node)));
         let partial = match volume.released.find_gaps(offset..length).into_iter().next() {
-            Some(range) => self.plan_chains(&view, volume, &targets, range, is_traced)?,
+            Some(range) => {
+                self.plan_chains(&view, volume, &targets, range, is_traced, &avoided_helpers)?
+            }
             None => RangePlan {
                 range: length..length,
                 chains: vec![Chain {
@@ -215,6 +219,7 @@ impl<'a> GroupTransfer<'a> {
             substitutions: partial.substitutions,
             omitted_slots: partial.omitted_slots,
             class: self.select_class(&view, &volume),
+            avoided_helpers,
             hop_timeout: self.stalls.get_hop_timeout(),
             volume,
             view,
@@ -249,6 +254,7 @@ impl<'a> GroupTransfer<'a> {
         targets: &[Target],
         range: Range<u64>,
         is_traced: bool,
+        avoided_helpers: &BTreeSet<NodeId>,
     ) -> Result<PartialPlan, RepairError> {
         let volume = &*self.reverified.clear_marks(volume);
         let context = &self.coordinator.context;
@@ -268,7 +274,7 @@ impl<'a> GroupTransfer<'a> {
             exclusions.edges.extend(peers.map(|&peer| (node, peer)));
         }
         let mut preferred = exclusions.clone();
-        preferred.helpers.extend(&self.stalls.avoided_helpers);
+        preferred.helpers.extend(avoided_helpers);
         // A slow helper, or an edge that failed in another transfer, is better than no repair.
         let planner = build_planner(&self.exclusions);
         build_planner(&preferred)
@@ -353,9 +359,6 @@ impl<'a> GroupTransfer<'a> {
         let (profile, offset) = (self.coordinator.context.profile, span.plan.range.start);
         let diagnosis = span.diagnose_failure(&failure).await?;
         tracing::warn!(volume = %self.volume.id, offset, ?diagnosis, error = failure.error.to_string(), "repair span failed");
-        if !matches!(diagnosis, Diagnosis::Damage(_)) && !failure.has_invalid_data() {
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
         match diagnosis {
             Diagnosis::Damage(damage) => {
                 for (slot, range) in damage {
@@ -367,6 +370,7 @@ impl<'a> GroupTransfer<'a> {
                 }
             }
             Diagnosis::Released => {}
+            Diagnosis::Outage(node) => self.stalls.record_outage(node),
             Diagnosis::Suspect(suspect) => {
                 // Otherwise one node could cause a timeout on each of `tolerance + 1` edges.
                 if failure.is_stall {

@@ -339,6 +339,37 @@ async fn a_helper_that_answers_only_gateways_is_avoided() {
 }
 
 #[tokio::test]
+async fn a_silent_helper_is_dropped_although_it_is_listed_as_up() {
+    let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
+    let holders = fixture.get_holders([0, 1]).await;
+    // The vote of gateway-1 keeps the helper up.
+    let nodes = fixture.cluster.load_cluster_file().nodes.into_iter();
+    let rule = LinkRule {
+        senders: nodes
+            .map(|node| node.name)
+            .chain(["gateway-0".to_owned()])
+            .collect(),
+        is_blocked: true,
+        ..LinkRule::default()
+    };
+    fixture.cluster.set_fault(&holders[1], "network", [rule]);
+    fixture.cluster.run_dev("kill", &holders[..1]);
+    let log_path = fixture.cluster.directory().join("logs/gateway-0.log");
+    wait_until("a chain drops the helper", async || {
+        fs::read_to_string(&log_path)
+            .unwrap()
+            .contains("node is silent or down")
+    })
+    .await;
+    wait_until("other sites replace it", async || {
+        fixture.get_status().await.repair.cross_site_bytes > 0
+    })
+    .await;
+    assert_eq!(fixture.get_status().await.nodes_down, 1);
+    fixture.verify_objects().await;
+}
+
+#[tokio::test]
 async fn fresh_mode_replaces_every_unit_row_and_superseded_files_are_deleted() {
     let fixture = Fixture::start_small(&["--repair-mode", "fresh", "--repair-delay", "0s"]).await;
     for _ in 0..2 {
