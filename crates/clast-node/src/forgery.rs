@@ -16,7 +16,7 @@ use clast_planner::Generation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{ChainError, ChainPlan, ChainReport};
+use crate::protocol::{ChainError, ChainPlan, ChainReport, SlotError, SourceError};
 use crate::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
 use crate::store::{SlotFile, Store};
 
@@ -43,6 +43,14 @@ pub enum Behavior {
     AbortTransfers,
     /// Sends forged records to readers.
     ForgeReads,
+    /// Sends forged records to combiners, and true ones to gateways.
+    ForgeCombinerInput,
+    /// As a combiner, sends forged sums.
+    ForgeSums,
+    /// As a combiner, claims that the other sources have unreadable sectors.
+    AccuseSources,
+    /// As a combiner, never answers.
+    WithholdSums,
 }
 
 /// How a record is forged. The result always has a valid CRC and the expected address and row.
@@ -176,6 +184,25 @@ pub(crate) fn intercept_read(profile: Profile, records: Bytes) -> Bytes {
         record_event("served_read", &records.len());
     }
     apply_forgery(Behavior::ForgeReads, profile, records)
+}
+
+pub(crate) fn intercept_combiner_input(profile: Profile, records: Bytes) -> Bytes {
+    apply_forgery(Behavior::ForgeCombinerInput, profile, records)
+}
+
+pub(crate) fn intercept_sums(profile: Profile, records: Bytes) -> Bytes {
+    apply_forgery(Behavior::ForgeSums, profile, records)
+}
+
+pub(crate) fn intercept_source_call() -> Result<(), SourceError> {
+    let error = inject_fault(Behavior::AccuseSources, |_| Some(SlotError::Unreadable));
+    error.map_or(Ok(()), |error| Err(error.into()))
+}
+
+pub(crate) async fn intercept_combine() {
+    if inject_fault(Behavior::WithholdSums, |_| Some(())).is_some() {
+        std::future::pending().await
+    }
 }
 
 /// A source is never traced and computes nothing, so all three ways to forge an output are alike.

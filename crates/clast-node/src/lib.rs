@@ -5,6 +5,7 @@
 
 mod audit;
 mod chain;
+mod combine;
 mod disks;
 #[cfg(feature = "fault-injection")]
 pub mod forgery;

@@ -6,7 +6,9 @@ use std::time::Instant;
 use clast_rpc::{Method, Payload};
 use parking_lot::Mutex;
 
-use crate::protocol::{Append, Audit, Deliver, Operation, OperationCounters, Read, Recode};
+use crate::protocol::{
+    Append, Audit, Combine, Deliver, Operation, OperationCounters, Read, ReadSource, Recode,
+};
 
 #[derive(Default)]
 pub(crate) struct RequestCounters(Mutex<BTreeMap<Operation, OperationCounters>>);
@@ -19,7 +21,7 @@ impl RequestCounters {
         result: &Result<(M::Response, Payload), M::Error>,
     ) {
         let operation = match M::ID {
-            Read::ID => Operation::Read,
+            Read::ID | ReadSource::ID | Combine::ID => Operation::Read,
             Append::ID => Operation::Append,
             Audit::ID => Operation::Audit,
             Recode::ID => Operation::Recode,

@@ -2,6 +2,7 @@
 //!
 //! Their only periodic task starts the probes of the disks.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -15,13 +16,14 @@ use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
 use crate::chain::{self, TicketLog, TraceTable};
+use crate::combine::{self, ReadTicketLog};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
-    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, CountHoleBytes,
+    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
     DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics,
     IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport,
-    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, Recode, RepairTraffic, RunChain, SlotError,
-    SurveySlot,
+    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic, RunChain,
+    SlotError, SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
@@ -40,6 +42,7 @@ pub struct StorageNode {
     /// Knows the current history of the `cluster` group.
     pub(crate) raft: OnceLock<RaftClient>,
     pub(crate) tickets: Mutex<TicketLog>,
+    pub(crate) read_tickets: Mutex<ReadTicketLog>,
     pub(crate) traces: TraceTable,
     pub(crate) repair_traffic: Mutex<RepairTraffic>,
     /// Set by each probe.
@@ -73,6 +76,7 @@ impl StorageNode {
             client,
             raft: OnceLock::new(),
             tickets: Mutex::default(),
+            read_tickets: Mutex::default(),
             traces: TraceTable::default(),
             repair_traffic: Mutex::default(),
             was_probed: AtomicBool::new(false),
@@ -123,8 +127,16 @@ impl StorageNode {
             add_empty_payload(node.append_records(request, records).await)
         });
         self.register_method(router, async |node, _, request: Read, _| {
-            let (bytes, report) = node.read_range(request).await?;
+            let range = request.offset..request.offset.saturating_add(request.length);
+            let reading = node.read_range(request.slot_file, request.class, range);
+            let (bytes, report) = reading.await?;
             Ok((report, bytes.into()))
+        });
+        self.register_method(router, async |node, _, request: Combine, _| {
+            combine::combine_sources(node, request).await
+        });
+        self.register_method(router, async |node, caller, request: ReadSource, _| {
+            combine::serve_source(&node, &caller, request).await
         });
         self.register_method(router, async |node, _, _: ListSlots, _| {
             add_empty_payload(node.get_store().map(Store::list_slots))
@@ -276,21 +288,19 @@ impl StorageNode {
         .await
     }
 
-    async fn read_range(&self, request: Read) -> Result<(Bytes, IoReport), SlotError> {
-        let Read {
-            slot_file,
-            offset,
-            length,
-            class,
-        } = request;
+    /// Returns the unverified bytes of `range`.
+    pub(crate) async fn read_range(
+        &self,
+        slot_file: SlotFileId,
+        class: IoClass,
+        range: Range<u64>,
+    ) -> Result<(Bytes, IoReport), SlotError> {
+        let length = range.end.saturating_sub(range.start);
         if length > MAX_READ_LENGTH {
             let message = format!("read length {length} exceeds {MAX_READ_LENGTH}");
             return Err(SlotError::InvalidRequest { message });
         }
-        let slot = self.get_slot(slot_file)?;
-        let (bytes, report) = slot
-            .read_range(class, offset..offset.saturating_add(length))
-            .await?;
+        let (bytes, report) = self.get_slot(slot_file)?.read_range(class, range).await?;
         #[cfg(feature = "fault-injection")]
         let bytes = crate::forgery::intercept_read(self.get_profile(), bytes);
         Ok((bytes, report))

@@ -20,6 +20,7 @@ macro_rules! define_method {
 
 mod chain;
 mod chain_client;
+mod combine;
 mod directories;
 mod disk;
 mod formats;
@@ -31,6 +32,7 @@ mod trace;
 
 pub use chain::*;
 pub use chain_client::run_chain;
+pub use combine::*;
 pub use directories::*;
 pub use disk::*;
 pub use formats::*;

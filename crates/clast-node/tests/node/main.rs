@@ -5,6 +5,7 @@ mod audits;
 mod chains;
 mod directories;
 mod queues;
+mod recoded_reads;
 mod records;
 mod restarts;
 mod support;
