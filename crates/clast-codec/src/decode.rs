@@ -71,9 +71,14 @@ impl DecodePlan {
         &self.symbols
     }
 
+    /// Iterates over one row per [symbol](Self::symbols), with a weight per [slot](Self::input_slots).
+    pub fn iter_weights(&self) -> impl Iterator<Item = &[u8]> {
+        self.coefficients.chunks(self.input_slots.len().max(1))
+    }
+
     /// Iterates over the symbols, each with the slots that have a nonzero weight in it.
     pub fn iter_inputs(&self) -> impl Iterator<Item = (usize, impl Iterator<Item = usize>)> {
-        let rows = self.coefficients.chunks(self.input_slots.len().max(1));
+        let rows = self.iter_weights();
         self.symbols.iter().zip(rows).map(|(&symbol, weights)| {
             let inputs = self.input_slots.iter().zip(weights);
             (

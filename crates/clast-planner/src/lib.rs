@@ -9,6 +9,7 @@ mod ids;
 pub mod placement;
 mod range_set;
 pub mod read;
+pub mod recoded_read;
 pub mod rendezvous;
 pub mod repair;
 mod retained;

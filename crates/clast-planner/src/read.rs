@@ -107,6 +107,11 @@ fn plan_without_late_slots(
 }
 
 impl ReadPlan {
+    /// Returns whether `slot` has the unit row of a symbol of the read.
+    pub fn is_direct(&self, slot: usize) -> bool {
+        self.direct_slots.iter().any(|&(_, other)| other == slot)
+    }
+
     /// Adds the cheaper of a local and a global recovery of `symbols`.
     fn add_recovery(
         &mut self,

@@ -17,6 +17,7 @@ use super::{
     budget::{MemoryReservation, RecoveryBudget},
     fragments::{DecodeMismatch, FragmentSet},
     metrics::{FetchCause, ReadMetrics},
+    recoded::{Combiners, SumEvent, SumSet},
     window::{IndexSet, SymbolMap, Window, collect_indices, get_index_range, iter_indices},
 };
 
@@ -75,7 +76,7 @@ pub(super) enum Lateness {
 }
 
 /// The holders of one window. `chunks` and `chunk` are indices in that window.
-pub(super) trait Holders: Sync {
+pub(super) trait Holders: Combiners + Sync {
     fn get_matrix(&self) -> &Matrix;
     /// Returns the status of `slot` before any request.
     fn assess_slot(&self, slot: usize) -> SlotStatus;
@@ -102,12 +103,13 @@ enum Event<'a> {
     Response(usize, Range<usize>, RequestResult),
     /// Contains the future of the response.
     Late(usize, Lateness, BoxFuture<'a, Event<'a>>),
+    Sum(SumEvent<'a>),
     HedgeRetry,
 }
 
 /// The reason for a plan.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Trigger {
+pub(super) enum Trigger {
     Start,
     Failure,
     Late(Lateness),
@@ -127,6 +129,7 @@ pub(super) struct Attempt<'a, H> {
     min_input_count: usize,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
     fragments: FragmentSet<'a>,
+    sums: SumSet<'a, H>,
     memory: MemoryReservation<'a>,
 }
 
@@ -151,6 +154,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
             min_input_count: usize::MAX,
             events: FuturesUnordered::new(),
             fragments: FragmentSet::new(window, holders.get_matrix()),
+            sums: SumSet::new(holders, window),
             memory: MemoryReservation::new(budget),
         }
     }
@@ -190,10 +194,20 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 }
                 Ok(Some(Trigger::Late(lateness)))
             }
+            Event::Sum(SumEvent::Response(index, response)) => {
+                let (statuses, fragments) = (&mut self.statuses, &mut self.fragments);
+                Ok((self.sums).handle_response(index, response, statuses, fragments))
+            }
+            Event::Sum(SumEvent::Overdue(index, response)) => {
+                self.events.push(response.map(Event::Sum).boxed());
+                self.sums.mark_overdue(index);
+                Ok(Some(Trigger::Late(Lateness::Overdue)))
+            }
             Event::HedgeRetry => {
                 // Another read may have confirmed the suspicion, which lifts the budget.
                 let is_suspect = |slot| self.holders.assess_slot(slot) == SlotStatus::Suspect;
-                let is_confirmed = iter_indices(self.overdue_slots).all(is_suspect);
+                let is_confirmed = iter_indices(self.overdue_slots).all(is_suspect)
+                    && !self.sums.has_overdue_request();
                 let lateness = if is_confirmed {
                     Lateness::Unreachable
                 } else {
@@ -241,16 +255,20 @@ impl<'a, H: Holders> Attempt<'a, H> {
         while let Err(DecodeMismatch {
             chunk,
             corrupt_slots,
+            corrupt_requests,
         }) = self
             .fragments
             .decode_chunks(self.min_input_count, has_valid_tag)
         {
-            if corrupt_slots.is_empty() {
+            if corrupt_slots.is_empty() && corrupt_requests.is_empty() {
                 return Err(AttemptError::UnexplainedMismatch);
             }
             for slot in corrupt_slots {
                 holders.report_damage(slot, chunk, false);
                 self.statuses[slot] = SlotStatus::Failed;
+            }
+            for index in corrupt_requests {
+                self.sums.discard_wrong_sums(index, &mut self.fragments);
             }
             has_failed = true;
         }
@@ -259,8 +277,13 @@ impl<'a, H: Holders> Attempt<'a, H> {
 
     /// Plans for the current statuses, and requests the records that have not been requested yet.
     async fn start_plan(&mut self, trigger: Trigger) -> Result<(), AttemptError> {
-        let plan = self.find_plan()?;
-        let runs = self.list_new_runs(&plan);
+        let mut plan = self.find_plan()?;
+        let sum_requests = (self.sums).plan_requests(&mut plan, &self.statuses, &self.fragments);
+        let mut runs = self.list_new_runs(&plan);
+        let run_count = runs.len();
+        runs.retain(|(slot, _)| {
+            !(sum_requests.iter()).any(|request| request.sums.slots.contains(slot))
+        });
         if (trigger, self.origin) == (Trigger::Start, ReadOrigin::NewRequest)
             && plan
                 .slots
@@ -269,15 +292,25 @@ impl<'a, H: Holders> Attempt<'a, H> {
         {
             return Err(AttemptError::Overloaded);
         }
-        let extra_bytes = self.compute_extra_memory(&plan, &runs);
+        let extra_bytes =
+            self.compute_extra_memory(&plan, &runs) + self.sums.compute_memory(&sum_requests);
         if trigger == Trigger::Late(Lateness::Overdue) {
-            if !(self.budget.try_spend_hedges(runs.len()) && self.memory.try_reserve(extra_bytes)) {
+            if !(self.budget.try_spend_hedges(run_count) && self.memory.try_reserve(extra_bytes)) {
                 self.events
                     .push(sleep(HEDGE_RETRY_DELAY).map(|()| Event::HedgeRetry).boxed());
                 return Ok(());
             }
         } else if !self.memory.reserve_bytes(extra_bytes).await {
             return Err(AttemptError::Overloaded);
+        }
+        for request in sum_requests {
+            for &slot in &request.sums.slots {
+                let cause = self.get_cause(trigger, &plan, slot);
+                self.metrics.count_run(cause, request.chunks.len());
+                self.metrics.recoded_runs.inc();
+            }
+            let event = self.sums.send_request(request);
+            self.events.push(event.map(Event::Sum).boxed());
         }
         for (slot, chunks) in runs {
             self.send_request(slot, chunks, self.get_cause(trigger, &plan, slot));
@@ -321,7 +354,9 @@ impl<'a, H: Holders> Attempt<'a, H> {
         }
         for (symbol, inputs) in plan.decode_plan.iter().flat_map(|plan| plan.iter_inputs()) {
             let chunks = self.fragments.find_chunks_without(symbol);
-            for slot in inputs.chain(plan.spare_slots.iter().copied()) {
+            // The other inputs are sums.
+            let slots = inputs.filter(|&input| input < self.statuses.len());
+            for slot in slots.chain(plan.spare_slots.iter().copied()) {
                 chunks_by_slot[slot] |= chunks;
             }
         }
@@ -358,12 +393,11 @@ impl<'a, H: Holders> Attempt<'a, H> {
     }
 
     fn get_cause(&self, trigger: Trigger, plan: &ReadPlan, slot: usize) -> FetchCause {
-        let is_direct = plan.direct_slots.iter().any(|&(_, other)| other == slot);
         match trigger {
             _ if self.origin == ReadOrigin::Internal => FetchCause::Internal,
             Trigger::Failure => FetchCause::Retry,
             Trigger::Late(_) => FetchCause::Hedge,
-            Trigger::Start if is_direct => FetchCause::Direct,
+            Trigger::Start if plan.is_direct(slot) => FetchCause::Direct,
             Trigger::Start if plan.is_global => FetchCause::GlobalRecovery,
             Trigger::Start => FetchCause::LocalRecovery,
         }

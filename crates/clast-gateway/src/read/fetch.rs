@@ -14,6 +14,7 @@ use super::{
     budget::RecoveryBudget,
     cache::RunCache,
     metrics::ReadMetrics,
+    recoded_request::RecodingFailures,
     request::RecordSource,
     segment::Segment,
     window::{ChunkRead, SymbolMap, Window},
@@ -33,6 +34,7 @@ pub(super) struct Fetcher {
     pub context: Arc<Context>,
     pub metrics: ReadMetrics,
     budget: RecoveryBudget,
+    pub recoding_failures: RecodingFailures,
     cache: Option<Arc<RunCache>>,
 }
 
@@ -50,6 +52,7 @@ impl Fetcher {
         Self {
             metrics,
             budget: RecoveryBudget::new(recovery_memory_limit),
+            recoding_failures: RecodingFailures::default(),
             cache: (cache_size > 0).then(|| Arc::new(RunCache::new(context.profile, cache_size))),
             context,
         }
@@ -152,6 +155,7 @@ impl Fetcher {
         let source = RecordSource {
             context: &self.context,
             metrics: &self.metrics,
+            recoding_failures: &self.recoding_failures,
             topology: view.topology(),
             volume,
             window,

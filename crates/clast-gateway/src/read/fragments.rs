@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use clast_codec::{DecodePlan, Hash, Matrix, hash_chunk, hash_symbol};
 use clast_node::record::Record;
 
@@ -23,6 +23,8 @@ pub(super) struct DecodeMismatch {
     pub chunk: usize,
     /// The inputs whose tags are invalid.
     pub corrupt_slots: Vec<usize>,
+    /// The requests whose sums must be removed.
+    pub corrupt_requests: Vec<usize>,
 }
 
 /// The records received for one window, and the symbols verified so far.
@@ -42,6 +44,33 @@ struct ChunkFragments {
     received_slots: IndexSet,
     /// One entry for each slot.
     records: Vec<Option<Record>>,
+    /// Weighted sums of records, each with the index of its request.
+    sums: Vec<(usize, Record)>,
+}
+
+/// Where an input of decoding came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputOrigin {
+    Slot(usize),
+    SumRequest(usize),
+}
+
+impl ChunkFragments {
+    /// Iterates over the stored records, and then over the sums.
+    fn iter_inputs(&self) -> impl Iterator<Item = (InputOrigin, &Record)> {
+        let records = iter_indices(self.received_slots)
+            .filter_map(|slot| Some((InputOrigin::Slot(slot), self.records[slot].as_ref()?)));
+        let sums = self.sums.iter();
+        records.chain(sums.map(|(index, record)| (InputOrigin::SumRequest(*index), record)))
+    }
+
+    /// The plan's input slots are indices in [`Self::iter_inputs`].
+    fn plan_decoding(&self, symbol_count: usize) -> Option<DecodePlan> {
+        let rows = self.iter_inputs().map(|(_, record)| record.coefficients());
+        let matrix = Matrix::from_rows(symbol_count, rows);
+        let symbols = Vec::from_iter(iter_indices(self.missing_symbols));
+        DecodePlan::new(&matrix, &Vec::from_iter(0..matrix.row_count()), &symbols).ok()
+    }
 }
 
 impl<'a> FragmentSet<'a> {
@@ -51,6 +80,7 @@ impl<'a> FragmentSet<'a> {
             symbol_hashes: Vec::new(),
             received_slots: 0,
             records: vec![None; matrix.row_count()],
+            sums: Vec::new(),
         });
         Self {
             window,
@@ -116,6 +146,33 @@ impl<'a> FragmentSet<'a> {
         Ok(())
     }
 
+    /// Inserts the records of `chunks` for each of `rows` in turn.
+    pub fn insert_sums(
+        &mut self,
+        request_index: usize,
+        rows: &[Vec<u8>],
+        chunks: Range<usize>,
+        mut bytes: Bytes,
+    ) -> Result<(), VerificationError> {
+        for row in rows {
+            for chunk in chunks.clone() {
+                let record = self.parse_record(chunk, &bytes)?;
+                if record.coefficients() != row {
+                    return Err(VerificationError);
+                }
+                bytes.advance(record.length());
+                self.chunks[chunk].sums.push((request_index, record));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_sums(&mut self, request_index: usize) {
+        for chunk in &mut self.chunks {
+            chunk.sums.retain(|(index, _)| *index != request_index);
+        }
+    }
+
     /// Parses a record of `chunk`, and keeps its symbol hashes if they are the first.
     fn parse_record(&mut self, chunk: usize, bytes: &Bytes) -> Result<Record, VerificationError> {
         let record = Record::parse(&self.window.profile, bytes).map_err(|_| VerificationError)?;
@@ -154,25 +211,27 @@ impl<'a> FragmentSet<'a> {
         Ok(())
     }
 
-    /// Completes each chunk that has at least `min_record_count` records, if they span its missing
-    /// symbols. After a mismatch, the records for which `has_valid_tag` fails are removed.
+    /// Completes each chunk that has a sum or at least `min_record_count` records, if they span its
+    /// missing symbols. After a mismatch, the records for which `has_valid_tag` fails are removed.
     pub fn decode_chunks(
         &mut self,
         min_record_count: usize,
         has_valid_tag: impl Fn(&Record, &[u8]) -> bool,
     ) -> Result<(), DecodeMismatch> {
         // Consecutive chunks usually have the same records and lack the same symbols.
-        let (mut plan_key, mut plan) = ((0, 0), None);
+        let (mut plan_key, mut plan) = ((Vec::new(), 0), None);
         for chunk in 0..self.chunks.len() {
-            let (slots, symbols) = (
-                self.chunks[chunk].received_slots,
-                self.chunks[chunk].missing_symbols,
-            );
-            if symbols == 0 || (slots.count_ones() as usize) < min_record_count {
+            let fragments = &self.chunks[chunk];
+            let record_count = fragments.received_slots.count_ones() as usize;
+            if fragments.missing_symbols == 0
+                || (record_count < min_record_count && fragments.sums.is_empty())
+            {
                 continue;
             }
-            if plan_key != (slots, symbols) {
-                (plan_key, plan) = ((slots, symbols), self.plan_decoding(slots, symbols));
+            let origins = fragments.iter_inputs().map(|(origin, _)| origin);
+            let key = (origins.collect(), fragments.missing_symbols);
+            if plan_key != key {
+                (plan_key, plan) = (key, fragments.plan_decoding(self.matrix.column_count()));
             }
             if let Some(plan) = &plan {
                 self.decode_chunk(chunk, plan, &has_valid_tag)?;
@@ -181,9 +240,9 @@ impl<'a> FragmentSet<'a> {
         Ok(())
     }
 
-    fn plan_decoding(&self, slots: IndexSet, symbols: IndexSet) -> Option<DecodePlan> {
-        let [slots, symbols] = [slots, symbols].map(|set| Vec::from_iter(iter_indices(set)));
-        DecodePlan::new(self.matrix, &slots, &symbols).ok()
+    fn list_inputs(&self, chunk: usize, plan: &DecodePlan) -> Vec<(InputOrigin, &Record)> {
+        let inputs = Vec::from_iter(self.chunks[chunk].iter_inputs());
+        Vec::from_iter(plan.input_slots().iter().map(|&index| inputs[index]))
     }
 
     fn decode_chunk(
@@ -192,24 +251,33 @@ impl<'a> FragmentSet<'a> {
         plan: &DecodePlan,
         has_valid_tag: impl Fn(&Record, &[u8]) -> bool,
     ) -> Result<(), DecodeMismatch> {
-        let slots = plan.input_slots().iter();
-        let inputs = Vec::from_iter(slots.map(|&slot| self.get_record(chunk, slot).payload()));
-        let mut decoded = plan.symbols().iter().zip(plan.decode(&inputs));
+        let inputs = self.list_inputs(chunk, plan);
+        let payloads = Vec::from_iter(inputs.iter().map(|(_, record)| record.payload()));
+        let mut decoded = plan.symbols().iter().zip(plan.decode(&payloads));
         self.decoded_count += plan.symbols().len() as u64;
         if decoded.all(|(&index, symbol)| self.insert_symbol(chunk, index, symbol).is_ok()) {
             return Ok(());
         }
-        let mut corrupt_slots = plan.input_slots().to_vec();
-        corrupt_slots
-            .retain(|&slot| !has_valid_tag(self.get_record(chunk, slot), self.matrix.row(slot)));
+        let [mut corrupt_slots, mut corrupt_requests, mut other_requests] =
+            [const { Vec::new() }; 3];
+        for (origin, record) in self.list_inputs(chunk, plan) {
+            match (origin, has_valid_tag(record, record.coefficients())) {
+                (InputOrigin::Slot(_), true) => {}
+                (InputOrigin::Slot(slot), false) => corrupt_slots.push(slot),
+                (InputOrigin::SumRequest(index), true) => other_requests.push(index),
+                (InputOrigin::SumRequest(index), false) => corrupt_requests.push(index),
+            }
+        }
+        if corrupt_slots.is_empty() && corrupt_requests.is_empty() {
+            // A combiner that knows the tag key must not make the chunk unreadable.
+            corrupt_requests = other_requests;
+        }
+        corrupt_requests.dedup();
         self.chunks[chunk].received_slots &= !collect_indices(corrupt_slots.iter().copied());
         Err(DecodeMismatch {
             chunk,
             corrupt_slots,
+            corrupt_requests,
         })
-    }
-
-    fn get_record(&self, chunk: usize, slot: usize) -> &Record {
-        (self.chunks[chunk].records[slot].as_ref()).expect("every input of the plan has a record")
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct ReadMetrics {
     pub requested_fragments: Counter,
     pub hedged_fragments: Counter,
     pub corrupt_fragments: Counter,
+    pub recoded_runs: Counter,
+    pub failed_sums: Counter,
     pub fetched_bytes: Counter,
     pub cross_site_bytes: Counter,
     pub unavailable_chunks: Counter,
@@ -89,6 +91,11 @@ impl ReadMetrics {
                 .add_metric("hedged_fragments", "Fragments requested as hedges"),
             corrupt_fragments: registry
                 .add_metric("corrupt_fragments", "Fragments reported as damaged"),
+            recoded_runs: registry.add_metric("recoded_runs", "Runs requested as terms of a sum"),
+            failed_sums: registry.add_metric(
+                "failed_sums",
+                "Sums that were incomplete, refused, overdue or wrong",
+            ),
             fetched_bytes: registry.add_metric("fetched_bytes", "Record bytes received from nodes"),
             cross_site_bytes: registry
                 .add_metric("cross_site_bytes", "Record bytes from other sites"),

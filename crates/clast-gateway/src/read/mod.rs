@@ -11,6 +11,7 @@
 //! | `attempt` | Gets the symbols of a window despite failed, late and corrupt holders |
 //! | `budget` | Limits the memory of recoveries and the rate of hedges |
 //! | `request` | Reads a run from one holder, and decides when that holder is late or backlogged |
+//! | `recoded`, `recoded_request` | Fetch the weighted sum of a site's runs from one of its nodes |
 //! | `fragments` | Verifies and decodes fragments (I6) |
 
 mod attempt;
@@ -21,6 +22,8 @@ mod fetch;
 mod fragments;
 mod latency;
 mod metrics;
+mod recoded;
+mod recoded_request;
 mod replacement;
 mod request;
 mod segment;

@@ -14,19 +14,20 @@ use tokio::time::{Instant, sleep_until};
 use super::{
     attempt::{Holders, Lateness, RequestError, RequestResult},
     metrics::ReadMetrics,
+    recoded_request::RecodingFailures,
     window::Window,
 };
 use crate::context::{Context, DamageReport, get_peer};
 use crate::peers::PeerLoad;
 
 /// Longer than any attempt, whose own timeout cancels its requests.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request is overdue when it is this much older than twice its holder's queue delay.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(150);
 /// New client requests are refused at a disk with a longer queue, so that a backlog drains quickly.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// A gateway may always have this many reads at a node, which keeps a backlogged disk busy.
 const MIN_OPEN_REQUEST_COUNT: u32 = 4;
 /// The extra cost of a source in a site with an unavailable slot. Local recoveries have no other
@@ -37,23 +38,24 @@ const DAMAGED_SITE_COST: Duration = Duration::from_millis(100);
 pub(super) struct RecordSource<'a> {
     pub context: &'a Context,
     pub metrics: &'a ReadMetrics,
+    pub recoding_failures: &'a RecodingFailures,
     pub topology: &'a Topology,
     pub volume: &'a Volume,
     pub window: Window<'a>,
 }
 
 impl RecordSource<'_> {
-    fn locate_record(&self, slot: usize, chunk: usize) -> (SlotFileId, NodeId) {
+    pub(super) fn locate_record(&self, slot: usize, chunk: usize) -> (SlotFileId, NodeId) {
         let offset = self.window.reads[chunk].chunk.address.offset;
         self.volume
             .locate_record(SlotIndex::from_usize(slot), offset)
     }
 
-    fn get_holder(&self, slot: usize) -> Option<&Node> {
+    pub(super) fn get_holder(&self, slot: usize) -> Option<&Node> {
         self.topology.get_node(self.locate_record(slot, 0).1)
     }
 
-    fn get_load(&self, slot: usize) -> PeerLoad {
+    pub(super) fn get_load(&self, slot: usize) -> PeerLoad {
         self.context
             .peer_health
             .get_load(self.locate_record(slot, 0).1)
@@ -69,10 +71,14 @@ impl RecordSource<'_> {
         }
     }
 
-    fn count_response(&self, holder: &Node, byte_count: u64) {
-        self.metrics.fetched_bytes.inc_by(byte_count);
+    pub(super) fn is_in_other_site(&self, holder: &Node) -> bool {
         let own_site = &self.context.config.bundle.identity().site;
-        if self.topology.get_site_name(holder.site) != Some(own_site) {
+        self.topology.get_site_name(holder.site) != Some(own_site)
+    }
+
+    pub(super) fn count_response(&self, holder: &Node, byte_count: u64) {
+        self.metrics.fetched_bytes.inc_by(byte_count);
+        if self.is_in_other_site(holder) {
             self.metrics.cross_site_bytes.inc_by(byte_count);
         }
     }
@@ -199,7 +205,7 @@ impl Holders for RecordSource<'_> {
 }
 
 /// Returns whether `error` concerns the whole node and not just one slot file.
-fn is_node_failure(error: &CallError<SlotError>) -> bool {
+pub(super) fn is_node_failure(error: &CallError<SlotError>) -> bool {
     match error {
         CallError::Remote(error) => matches!(error, SlotError::NotReady),
         CallError::OutcomeUnknown(TransportError::Protocol(_)) => false,

@@ -1,5 +1,6 @@
 //! Segments, windows and attempts together, on a volume in memory.
 
+mod combiners;
 mod volume;
 
 use std::{sync::LazyLock, time::Duration};
@@ -48,11 +49,12 @@ fn store_stripe(faults: &[(usize, Fault)]) -> (MockVolume, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn any_size_depth_and_range_survives_any_ten_losses() {
-    for seed in 0..100 {
+    for seed in 0..200 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let depth = *[1, 2, 3, 5, 8, 8, 16, 32].choose(&mut rng).unwrap();
         let size = rng.random_range(1..=3 * depth * CHUNK_SIZE);
         let (mut volume, content) = store_random_file(&mut rng, size, depth);
+        volume.has_sites = seed >= 100;
         let chunks = Vec::from_iter(volume.stripes.iter_chunks());
         for max_length in [1, BLOCK_LENGTH, CHUNK_SIZE, size] {
             volume.max_segment_length = rng.random_range(1..4 * depth * CHUNK_SIZE);
@@ -70,6 +72,14 @@ async fn any_size_depth_and_range_survives_any_ten_losses() {
                 volume
                     .faults
                     .insert(slot, *faults.choose(&mut rng).unwrap());
+            }
+            if volume.has_sites {
+                for fault in [Fault::ForgedSums, Fault::WithheldSums, Fault::RefusedSums] {
+                    volume
+                        .faults
+                        .entry(rng.random_range(0..48))
+                        .or_insert(fault);
+                }
             }
             let length = max_length.min(size);
             let start = rng.random_range(0..=size - length);

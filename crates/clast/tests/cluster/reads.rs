@@ -1,5 +1,7 @@
 //! The read path on real processes: dead, paused and corrupt holders, and the cache.
 
+mod recoded;
+
 use std::{fs, os::unix::fs::FileExt};
 
 use bytes::Bytes;

@@ -3,9 +3,9 @@
 use std::{collections::HashMap, future::pending, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use clast_codec::{Matrix, Profile, Tag, combine_rows, hash_chunk, hash_symbol};
+use clast_codec::{Matrix, Profile, Tag, combine_rows, hash_chunk, hash_symbol, solve_weights};
 use clast_metadata::{ChunkRef, Stripe, StripeList};
-use clast_node::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder};
+use clast_node::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder, get_header_length};
 use clast_planner::stripe::{StripeGeometry, StripeLayout, split_stripes};
 use clast_planner::{ChunkAddress, read::SlotStatus};
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use crate::read::{
     attempt::{Attempt, AttemptError, Holders, Lateness, ReadOrigin, RequestError, RequestResult},
     budget::RecoveryBudget,
     metrics::ReadMetrics,
+    recoded::SumRequest,
     segment::SegmentCursor,
     window::{SymbolMap, Window},
 };
@@ -31,6 +32,10 @@ pub enum Fault {
     Corrupt(u64),
     /// The record at this offset has a bad sector.
     Unreadable(u64),
+    /// The last three affect a node only as a combiner.
+    ForgedSums,
+    WithheldSums,
+    RefusedSums,
 }
 
 pub struct MockVolume {
@@ -42,6 +47,9 @@ pub struct MockVolume {
     pub faults: HashMap<usize, Fault>,
     pub budget: RecoveryBudget,
     pub max_segment_length: usize,
+    /// Enables recoded reads.
+    pub has_sites: bool,
+    pub sum_requests: Mutex<Vec<SumRequest>>,
     /// The number of records in each request.
     pub requests: Mutex<Vec<usize>>,
     /// Slots and record offsets.
@@ -59,6 +67,8 @@ impl MockVolume {
             faults: HashMap::new(),
             budget: RecoveryBudget::new(1 << 30),
             max_segment_length: 1 << 30,
+            has_sites: false,
+            sum_requests: Mutex::default(),
             requests: Mutex::default(),
             damage_reports: Mutex::default(),
         };
@@ -139,13 +149,13 @@ impl MockVolume {
     }
 }
 
-struct MockHolders<'a> {
-    volume: &'a MockVolume,
-    window: Window<'a>,
+pub struct MockHolders<'a> {
+    pub volume: &'a MockVolume,
+    pub window: Window<'a>,
 }
 
 impl MockHolders<'_> {
-    fn get_fault(&self, slot: usize) -> Option<Fault> {
+    pub fn get_fault(&self, slot: usize) -> Option<Fault> {
         self.volume.faults.get(&slot).copied()
     }
 }
@@ -187,7 +197,7 @@ impl Holders for MockHolders<'_> {
                 return Err(RequestError::Damaged);
             }
             Some(Fault::Corrupt(offset)) if range.contains(&offset) => {
-                let header_length = clast_node::record::get_header_length(&self.volume.profile);
+                let header_length = get_header_length(&self.volume.profile);
                 bytes[(offset - range.start) as usize + header_length] ^= 1;
             }
             _ => {}
@@ -204,14 +214,18 @@ impl Holders for MockHolders<'_> {
     }
 
     fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool {
-        let slot = self
-            .volume
-            .matrix
-            .rows()
-            .position(|other| other == row)
-            .unwrap();
-        self.volume.slot_files[slot][record.identity().address.offset as usize..]
-            .starts_with(record.as_bytes())
+        let MockVolume {
+            profile,
+            matrix,
+            slot_files,
+            ..
+        } = self.volume;
+        let weights = solve_weights(&Vec::from_iter(matrix.rows()), row).unwrap();
+        let start = record.identity().address.offset as usize + get_header_length(profile);
+        let payloads = slot_files
+            .iter()
+            .map(|file| &file[start..][..record.payload().len()]);
+        combine_rows(&weights, &Vec::from_iter(payloads)) == record.payload()
     }
 
     fn report_damage(&self, slot: usize, chunk: usize, _is_read_error: bool) {
