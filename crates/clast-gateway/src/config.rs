@@ -24,8 +24,10 @@ pub struct GatewayConfig {
     pub cache_size: u64,
     /// The bytes that reads in progress may hold. The default depends on the number of threads.
     pub read_memory: Option<usize>,
-    /// The bytes that uncommitted chunks and their coded fragments may hold.
+    /// The bytes that uncommitted stripes and their coded fragments may hold.
     pub write_memory: usize,
+    /// The bytes of slow uploads in the temporary directory. The default depends on its free space.
+    pub spool_size: Option<u64>,
     /// How long a multipart upload may receive no part before it is aborted.
     pub upload_expiry: Duration,
     /// The number of file bytes at which a volume is full.
@@ -55,6 +57,7 @@ impl GatewayConfig {
             cache_size: 1 << 30,
             read_memory: None,
             write_memory: 288 << 20,
+            spool_size: None,
             upload_expiry: Duration::from_hours(7 * 24),
             volume_size: 1 << 40,
             repair_delay: Duration::from_mins(15),

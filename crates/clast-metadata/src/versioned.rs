@@ -46,11 +46,11 @@ impl Versioned for Manifest {
 
 impl Versioned for Part {
     fn get_required_format(&self) -> FormatVersion {
-        let hash_format = match self.section_hashes.is_empty() {
+        let field_format = match self.section_hashes.is_empty() && self.stripe_offset.is_none() {
             true => FormatVersion::V1,
             false => FormatVersion::INTERLEAVED_STRIPES,
         };
-        hash_format
+        field_format
             .max(self.stripes.get_required_format())
             .max(get_address_format(self))
     }

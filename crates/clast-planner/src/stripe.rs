@@ -296,10 +296,14 @@ impl StripeLayout {
         }
     }
 
+    /// Returns whether the blocks are the symbols of the sections, as in a plain or full stripe.
+    pub const fn has_section_symbols(self) -> bool {
+        self.is_full || self.geometry.is_plain()
+    }
+
     /// Computes the result of [`hash_sections`] for the stripe's bytes from its symbol hashes.
     ///
-    /// Returns `None` if the stripe is neither plain nor full, since its blocks are then not the
-    /// symbols of its sections.
+    /// Returns `None` unless [`Self::has_section_symbols`].
     pub fn derive_section_hashes(
         self,
         get_symbol_hash: impl Fn(BlockPosition) -> Hash,
@@ -309,7 +313,7 @@ impl StripeLayout {
             let hashes = blocks.map(|block| get_symbol_hash(self.locate_block(block)));
             hash_chunk(self.chunk_length(), &Vec::from_iter(hashes))
         };
-        (self.is_full || self.geometry.is_plain())
+        self.has_section_symbols()
             .then(|| (0..self.geometry.depth()).map(hash_section).collect())
     }
 }

@@ -64,7 +64,10 @@ impl Objects {
         for &part_size in part_sizes {
             for range in split_range(0..part_size, profile.chunk_size() as u64) {
                 let length = (range.end - range.start) as usize;
-                let _reservation = self.writer.reserve_memory(length).await?;
+                let _reservation = self
+                    .writer
+                    .reserve_buffer(length, INTERNAL_ACCESS_KEY)
+                    .await?;
                 let mut section = Vec::with_capacity(length);
                 while section.len() < length {
                     if unconsumed.is_empty() {

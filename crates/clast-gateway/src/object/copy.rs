@@ -1,11 +1,12 @@
-//! Server-side copies, which share the chunks of their source unless those are degraded.
+//! Server-side copies, which share the stripes of their source unless those are degraded.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{ChunkRef, Manifest, ObjectAttributes};
+use clast_metadata::{Manifest, ObjectAttributes, Stripe, StripeList};
 use clast_planner::split_range;
+use clast_rpc::FormatVersion;
 use futures::TryStreamExt;
 
 use super::commit::Draft;
@@ -71,8 +72,8 @@ impl Objects {
 
     /// Like [`Self::write_content`], with `range` of `source` as the body.
     ///
-    /// The range is always read, for `observer`. It is stored again only if its chunk boundaries
-    /// differ from those of the source, or one of its chunks is degraded.
+    /// The range is always read, for `observer`. It is stored again only if its stripes cannot be
+    /// shared. The result is valid only as a part.
     pub async fn copy_content<O: ContentObserver>(
         &self,
         source: &Manifest,
@@ -80,8 +81,8 @@ impl Objects {
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<ReadError>> {
-        let shared_chunks = self
-            .find_sharable_chunks(source, range.clone())
+        let shared_stripes = self
+            .find_sharable_stripes(source, range.clone())
             .await
             .map_err(|error| ReceiveError::Body(ReadError::Unavailable(error.to_string())))?;
         let body = self
@@ -92,59 +93,54 @@ impl Objects {
         let request = ContentRequest {
             size: range.end - range.start,
             access_key,
-            shared_chunks,
+            shared_stripes,
         };
         self.writer.write_content(body, request, observer).await
     }
 
-    /// Returns the chunks of `range`, if they are aligned with it and none is degraded (P1).
-    async fn find_sharable_chunks(
+    /// Returns the result of [`select_stripes`], unless one of the chunks is degraded (P1).
+    async fn find_sharable_stripes(
         &self,
         source: &Manifest,
         range: Range<u64>,
-    ) -> Result<Option<Vec<ChunkRef>>, ObjectError> {
-        if !source.stripes.is_plain() {
+    ) -> Result<Option<(StripeList, u64)>, ObjectError> {
+        let (stripes, offset) = select_stripes(&source.stripes, range.clone());
+        if self.context.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES
+            && !are_sections(&stripes, range, self.context.profile.chunk_size())
+        {
             return Ok(None);
         }
-        let chunks = Vec::from_iter(source.stripes.iter_chunks());
-        let chunk_size = self.context.profile.chunk_size();
-        let Some(chunks) = find_aligned_chunks(&chunks, range, chunk_size) else {
-            return Ok(None);
-        };
-        let degraded = self.find_degraded_chunks(chunks.clone(), Evidence::None);
-        Ok(degraded.await?.is_empty().then_some(chunks))
+        let degraded = self.find_degraded_chunks(stripes.iter_chunks().collect(), Evidence::None);
+        Ok(degraded.await?.is_empty().then_some((stripes, offset)))
     }
 }
 
-/// Returns the chunks that an upload of `range` would produce, if `chunks` has them all.
-fn find_aligned_chunks(
-    chunks: &[ChunkRef],
-    range: Range<u64>,
-    chunk_size: usize,
-) -> Option<Vec<ChunkRef>> {
-    let mut chunks = chunks.iter().copied();
-    let mut skipped_length = range.start;
-    while skipped_length > 0 {
-        skipped_length = skipped_length.checked_sub(chunks.next()?.address.length.into())?;
-    }
-    split_range(range, chunk_size as u64)
-        .map(|range| {
-            chunks
-                .next()
-                .filter(|chunk| u64::from(chunk.address.length) == range.end - range.start)
-        })
-        .collect()
+/// Returns those of `stripes` that overlap `range`, and the offset of `range` in them.
+fn select_stripes(stripes: &StripeList, range: Range<u64>) -> (StripeList, u64) {
+    let selected = stripes.iter_range(range.clone());
+    let offset = selected
+        .clone()
+        .next()
+        .map_or(0, |(start, _)| range.start - start);
+    (selected.map(|(_, stripe)| stripe.clone()).collect(), offset)
+}
+
+/// Returns whether `stripes`, which overlap `range`, are the sections of an upload of that range.
+fn are_sections(stripes: &StripeList, range: Range<u64>, chunk_size: usize) -> bool {
+    let lengths = split_range(range, chunk_size as u64).map(|range| range.end - range.start);
+    lengths.eq(stripes.iter().map(Stripe::length))
 }
 
 #[cfg(test)]
 mod tests {
     use clast_codec::Hash;
+    use clast_metadata::ChunkRef;
     use clast_planner::ChunkAddress;
 
     use super::*;
 
     #[test]
-    fn chunks_are_shared_only_if_every_boundary_agrees() {
+    fn chunks_are_sections_only_if_every_boundary_agrees() {
         let chunks = [4, 4, 1, 4, 2].map(|length| ChunkRef {
             address: ChunkAddress {
                 length,
@@ -152,14 +148,18 @@ mod tests {
             },
             hash: Hash::default(),
         });
+        let stripes = StripeList::from_plain_chunks(chunks);
         for (range, indices) in [(0..8, 0..2), (4..9, 1..3), (9..15, 3..5)] {
-            assert_eq!(
-                find_aligned_chunks(&chunks, range, 4).unwrap(),
-                chunks[indices]
-            );
+            let (selected, offset) = select_stripes(&stripes, range.clone());
+            assert_eq!(Vec::from_iter(selected.iter_chunks()), chunks[indices]);
+            assert!(offset == 0 && are_sections(&selected, range, 4));
         }
         for range in [1..5, 0..7, 4..13, 0..15] {
-            assert_eq!(find_aligned_chunks(&chunks, range, 4), None);
+            assert!(!are_sections(
+                &select_stripes(&stripes, range.clone()).0,
+                range,
+                4
+            ));
         }
     }
 }

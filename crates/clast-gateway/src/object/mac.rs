@@ -107,6 +107,7 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
         stripes,
         section_hashes,
         shares_chunks,
+        stripe_offset,
         attachments,
         created_at,
         mac: _,
@@ -122,6 +123,10 @@ fn compute_part_mac(mac_key: &MacKey, upload: &UploadRef, part: &Part) -> blake3
     input.add_attachments(attachments);
     for hash in section_hashes {
         input.add_bytes(hash.as_bytes());
+    }
+    // Its length prefix distinguishes it from a hash.
+    if let Some(offset) = stripe_offset {
+        input.add_bytes(offset.to_le_bytes());
     }
     input.0.finalize()
 }
@@ -286,6 +291,10 @@ mod tests {
             let geometry = StripeGeometry::new(Profile::SMALL, length, rotation);
             part.stripes = StripeList::from_iter([Stripe::new(geometry, chunks)]);
             part.section_hashes = vec![Hash::default(); hash_count];
+            assert!(macs.insert(compute_part_mac(&MAC_KEY, &upload, &part)));
+        }
+        for offset in [0, 1] {
+            part.stripe_offset = Some(offset);
             assert!(macs.insert(compute_part_mac(&MAC_KEY, &upload, &part)));
         }
     }

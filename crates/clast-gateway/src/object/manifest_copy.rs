@@ -10,6 +10,7 @@ use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{ObjectError, Objects, mac};
+use crate::release::PendingChunk;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -54,10 +55,11 @@ impl Objects {
         let exclusion = (exclusion != Exclusion::default()).then_some(exclusion);
         let (chunk_size, mut chunks) = (self.context.profile.chunk_size(), Vec::new());
         for segment in encode_segments(&encode(manifest).into(), exclusion, chunk_size) {
-            let reservation = self.writer.reserve_memory(segment.len()).await?;
-            let data = reservation.attach_bytes(segment);
-            let store = self.writer.store_chunk(ChunkKind::ManifestCopy, data);
-            chunks.push(store.await?);
+            let stored = self
+                .writer
+                .store_chunks(ChunkKind::ManifestCopy, &segment)
+                .await?;
+            chunks.extend(stored.into_iter().map(PendingChunk::into_retained));
         }
         Ok(chunks.into())
     }

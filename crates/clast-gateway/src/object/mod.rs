@@ -7,6 +7,7 @@
 mod cache;
 mod commit;
 mod comparison;
+mod concatenation;
 mod copy;
 mod error;
 #[cfg(feature = "fault-injection")]
@@ -133,7 +134,7 @@ impl Objects {
         let request = ContentRequest {
             size,
             access_key,
-            shared_chunks: None,
+            shared_stripes: None,
         };
         self.writer.write_content(body, request, observer).await
     }

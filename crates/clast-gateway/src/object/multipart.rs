@@ -1,7 +1,7 @@
 //! Multipart uploads. All their state is in the catalog, so any gateway can serve any step.
 //!
-//! Each part is cut into chunks by itself, so parts can arrive in any order and have any size, and
-//! a completion only concatenates their chunk lists.
+//! Each part is cut into stripes by itself, so parts can arrive in any order and have any size, and
+//! a completion concatenates their lists of stripes.
 
 use std::sync::Arc;
 
@@ -87,6 +87,8 @@ impl Objects {
         checksum: Option<Checksum>,
     ) -> Result<(), ObjectError> {
         validate_part_number(part_number)?;
+        let chunk_hashes = content.stripes.iter_chunks().map(|chunk| chunk.hash);
+        let are_chunks_sections = chunk_hashes.eq(content.section_hashes.iter().copied());
         let mut part = Part {
             number: part_number,
             id: UniqueId::generate(),
@@ -95,12 +97,13 @@ impl Objects {
             etag,
             checksum,
             shares_chunks: content.pending_chunks.is_empty(),
-            section_hashes: if content.stripes.is_plain() {
+            section_hashes: if are_chunks_sections {
                 Vec::new()
             } else {
                 content.section_hashes
             },
             stripes: content.stripes,
+            stripe_offset: content.stripe_offset,
             attachments: content.index.attachments,
             created_at: Timestamp::now(),
             mac: [0; 32],
@@ -171,16 +174,14 @@ impl Objects {
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
-        let index = assemble_index(&self.reader, parts, get_index_version()).await?;
+        let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
+        let index = assemble_index(&self.reader, parts, &stripes, get_index_version()).await?;
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,
-            stripes: parts
-                .iter()
-                .flat_map(|part| part.stripes.iter().cloned())
-                .collect(),
+            stripes,
             content_hash: hash_file(parts.iter().flat_map(Part::get_section_hashes)),
-            pending_chunks: Vec::new(),
+            pending_chunks,
             part_sizes: parts.iter().map(|part| part.size).collect(),
             crc64: assembly.crc64,
             etag,
@@ -290,6 +291,7 @@ pub(super) mod tests {
             stripes: Default::default(),
             section_hashes: Vec::new(),
             shares_chunks: false,
+            stripe_offset: None,
             attachments: Vec::new(),
             created_at: Timestamp(0),
             mac: [0; 32],

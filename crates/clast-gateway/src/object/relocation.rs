@@ -2,17 +2,22 @@
 //! its records stay adjacent.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use clast_metadata::{Manifest, Stripe, StripeList};
 use clast_node::record::ChunkKind;
 use clast_planner::ChunkAddress;
+use clast_planner::stripe::{StripeGeometry, split_stripes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
-use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::release::PendingChunk;
+use crate::write::PendingStripe;
 
-const MAX_CONCURRENT_COPIES: usize = 8;
+const MAX_CONCURRENT_COPIES: usize = 4;
+
+/// Rewrites have their own queue for memory, so that manifest copies do not wait behind whole stripes.
+const REWRITE_ACCESS_KEY: &str = "(rewrite)";
 
 impl Objects {
     /// Replaces the stripes of `manifest` that have a `degraded` chunk, and returns the new chunks.
@@ -63,15 +68,14 @@ impl Objects {
         }
         let mut results = stream::iter(writes)
             .map(|(index, stripe, offset)| async move {
-                let chunks = self.rewrite_stripe(&stripe, kind, content.clone(), offset);
-                chunks.await.map(|chunks| (index, chunks))
+                let copy = self.rewrite_stripe(&stripe, kind, content, offset);
+                copy.await.map(|copy| (index, copy))
             })
             .buffer_unordered(MAX_CONCURRENT_COPIES);
         let mut stripes = Vec::from_iter(stripes.iter().cloned());
-        while let Some((index, chunks)) = results.try_next().await? {
-            let references = chunks.iter().map(PendingChunk::get_reference);
-            stripes[index] = Stripe::new(stripes[index].geometry(), references);
-            copies.extend(chunks);
+        while let Some((index, copy)) = results.try_next().await? {
+            stripes[index] = copy.stripe;
+            copies.extend(copy.chunks);
         }
         Ok(StripeList::from_iter(stripes))
     }
@@ -83,22 +87,68 @@ impl Objects {
         &self,
         stripe: &Stripe,
         kind: ChunkKind,
-        content: StripeList,
+        content: &StripeList,
         offset: u64,
-    ) -> Result<Vec<PendingChunk>, ObjectError> {
-        let length = stripe.length();
-        let reservation = self.writer.reserve_memory(length as usize).await?;
-        let range = offset..offset + length;
-        let read = self.reader.read_bytes(content, range, INTERNAL_ACCESS_KEY);
-        let data = reservation.attach_bytes(read.await?);
-        let copies = vec![self.writer.store_pending_chunk(kind, data).await?];
-        let hashes = copies.iter().map(|copy| copy.get_reference().hash);
+    ) -> Result<PendingStripe, ObjectError> {
+        let (length, geometry) = (stripe.length(), Some(stripe.geometry()));
+        let copy = self
+            .copy_stripe(content, offset..offset + length, kind, geometry)
+            .await?;
+        let hashes = copy.stripe.chunks().iter().map(|chunk| chunk.hash);
         if !hashes.eq(stripe.chunks().iter().map(|chunk| chunk.hash)) {
             // `content` is known to have these bytes, so this says nothing about the key.
             return Err(ObjectError::Unavailable(format!(
                 "the {length} bytes that were read at offset {offset} do not match their chunk hashes"
             )));
         }
-        Ok(copies)
+        Ok(copy)
+    }
+
+    /// Stores `range` of `content` in the stripes that an upload of those bytes would have.
+    pub(super) async fn rewrite_range(
+        &self,
+        content: &StripeList,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Vec<PendingStripe>, ObjectError> {
+        let ranges = split_stripes(
+            self.context.profile,
+            end - start,
+            self.writer.get_max_depth(),
+        );
+        let copies = Vec::from_iter(ranges.map(|range| {
+            let range = start + range.start..start + range.end;
+            self.copy_stripe(content, range, ChunkKind::FileData, None)
+        }));
+        stream::iter(copies)
+            .buffered(MAX_CONCURRENT_COPIES)
+            .try_collect()
+            .await
+    }
+
+    /// Stores `range` of `content` as one stripe, with `geometry` or else with that of a new stripe.
+    async fn copy_stripe(
+        &self,
+        content: &StripeList,
+        range: Range<u64>,
+        kind: ChunkKind,
+        geometry: Option<StripeGeometry>,
+    ) -> Result<PendingStripe, ObjectError> {
+        let length = (range.end - range.start) as usize;
+        let mut buffer = self
+            .writer
+            .reserve_buffer(length, REWRITE_ACCESS_KEY)
+            .await?;
+        let mut body = self
+            .reader
+            .read_range(content.clone(), range, REWRITE_ACCESS_KEY)
+            .await?;
+        while let Some(bytes) = body.try_next().await? {
+            buffer.append_bytes(&bytes);
+        }
+        drop(body);
+        Ok(self
+            .writer
+            .store_stripe(kind, buffer.into_stripe(geometry))
+            .await?)
     }
 }

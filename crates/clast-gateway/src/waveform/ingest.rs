@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
+use clast_node::record::ChunkKind;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
@@ -52,7 +53,10 @@ pub(crate) async fn store_index(
     let directory = Some(bytes.clone());
     let (inline, chunks) = match bytes.len() {
         ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
-        _ => (Bytes::new(), writer.store_attachment(bytes).await?),
+        _ => (
+            Bytes::new(),
+            writer.store_chunks(ChunkKind::Attachment, &bytes).await?,
+        ),
     };
     let attachment = Attachment {
         name: ATTACHMENT_NAME.to_owned(),
@@ -66,10 +70,11 @@ pub(crate) async fn store_index(
     })
 }
 
-/// Returns the index of the concatenation of `parts`.
+/// Returns the index of `stripes`, which are the concatenation of `parts`.
 pub(crate) async fn assemble_index(
     reader: &Reader,
     parts: &[Part],
+    stripes: &StripeList,
     version: IndexVersion,
 ) -> Result<FileIndex, ObjectError> {
     let loads = Vec::from_iter(
@@ -82,10 +87,6 @@ pub(crate) async fn assemble_index(
     while let Some((size, index)) = loads.try_next().await? {
         assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler)).await?;
     }
-    let stripes: StripeList = parts
-        .iter()
-        .flat_map(|part| part.stripes.iter().cloned())
-        .collect();
     let seams = stream::iter(assembler.find_seams())
         .map(|range| {
             index_range(
@@ -111,7 +112,14 @@ async fn load_part_index(
     let mut index = load_index(reader, &part.attachments, part.size).await?;
     if index.version != version && !part.attachments.is_empty() {
         let stripes = part.stripes.clone();
-        index = index_range(reader, stripes, 0..part.size, version, INTERNAL_ACCESS_KEY).await?;
+        index = index_range(
+            reader,
+            stripes,
+            part.get_range(),
+            version,
+            INTERNAL_ACCESS_KEY,
+        )
+        .await?;
     }
     Ok((part.size, index))
 }

@@ -1,4 +1,4 @@
-//! Encodes chunks into records and sends them to all holders of one open volume.
+//! Encodes stripes into records and sends them to all holders of one open volume.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_codec::{Encoder, TagKey, hash_chunk, hash_symbol, split_chunk};
+use clast_codec::{Encoder, TagKey, hash_chunk};
 use clast_metadata::ChunkRef;
 use clast_node::protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
-use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder};
+use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
 use clast_rpc::{CallError, Method, Payload, Peer};
 use futures::StreamExt;
@@ -17,7 +17,8 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
-use super::memory::ChunkData;
+use super::stripe::StripeData;
+use crate::compute::run_job;
 use crate::context::{Context, get_peer};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,17 +27,18 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A relative limit detects a paused node quickly, but tolerates a cluster that is slow as a whole.
 const STALL_MARGIN: Duration = Duration::from_secs(3);
 
-/// A chunk with its position in the volume's record space.
-pub(super) struct PositionedChunk {
+/// A stripe with the position of its first record in the volume's record space.
+#[derive(Clone)]
+pub(super) struct PositionedStripe {
     pub(super) kind: ChunkKind,
     pub(super) offset: u64,
-    pub(super) data: ChunkData,
+    pub(super) data: StripeData,
 }
 
-/// Consecutive encoded chunks, which each holder receives in one append.
+/// Consecutive encoded chunks. Each holder receives whole stripes in one append.
 pub(super) struct Batch {
     /// Never empty. The reservations of the data must last as long as the records.
-    chunks: Vec<(ChunkRef, ChunkData)>,
+    chunks: Vec<(ChunkRef, StripeData)>,
     /// The parts of the records, by slot.
     records: Vec<Vec<Bytes>>,
 }
@@ -150,27 +152,38 @@ impl Appender {
         join_all(calls).await;
     }
 
-    /// Computes the record of `chunk` for each slot. CPU-bound.
-    pub(super) fn encode_chunk(&self, chunk: PositionedChunk) -> Batch {
+    /// Encodes the chunks of `stripe` in parallel.
+    pub(super) async fn encode_stripe(self: Arc<Self>, stripe: PositionedStripe) -> Batch {
+        let jobs = (0..stripe.data.geometry().depth()).map(|index| {
+            let (appender, stripe) = (Arc::clone(&self), stripe.clone());
+            run_job(move || appender.encode_chunk(stripe, index))
+        });
+        let mut chunks = join_all(jobs).await.into_iter();
+        let mut batch = chunks.next().expect("a stripe has a chunk");
+        chunks.for_each(|chunk| batch.merge_batch(chunk));
+        batch
+    }
+
+    /// Computes each slot's record of the chunk at `index` of `stripe`. CPU-bound.
+    fn encode_chunk(&self, stripe: PositionedStripe, index: usize) -> Batch {
         let (profile, matrix) = (self.context.profile, &self.volume.matrix);
-        let length = chunk.data.bytes.len();
-        let symbols = split_chunk(profile, &chunk.data.bytes);
-        let symbol_hashes: Vec<_> = symbols.iter().map(|symbol| hash_symbol(symbol)).collect();
+        let length = stripe.data.layout.chunk_length();
+        let (symbols, symbol_hashes) = stripe.data.build_symbols(index);
         let identity = ChunkIdentity {
-            kind: chunk.kind,
+            kind: stripe.kind,
             key_id: self.key_id,
             address: ChunkAddress {
                 volume: self.volume.id,
                 write_epoch: self.volume.current_write_epoch(),
-                offset: chunk.offset,
+                offset: stripe.offset + (index * get_record_length(&profile, length)) as u64,
                 length: length as u32,
             },
-            chunk_hash: hash_chunk(length, &symbol_hashes),
+            chunk_hash: hash_chunk(length, symbol_hashes),
         };
         let tag_context = identity.get_tag_context();
         let tags = self.tag_key.tag_fragments(&tag_context, matrix, &symbols);
         let fragments = self.encoder.encode(&symbols);
-        let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
+        let builder = RecordBuilder::new(&profile, &identity, symbol_hashes);
         let build_record = |(slot, fragment)| {
             Vec::from(builder.build_record(matrix.row(slot), &tags[slot], fragment))
         };
@@ -184,7 +197,7 @@ impl Appender {
                 .enumerate()
                 .map(build_record)
                 .collect(),
-            chunks: vec![(reference, chunk.data)],
+            chunks: vec![(reference, stripe.data.clone())],
         }
     }
 

@@ -1,25 +1,28 @@
-//! Cuts a request body into chunks.
+//! Cuts a request body into stripes.
 //!
-//! A chunk is copied once, from the connection's buffers into a pooled buffer whose slices go to
-//! the holders' sockets. That buffer is reserved while the client fills it, so a few dozen slow
-//! clients could hold the whole budget. A chunk that is still incomplete after `SPOOL_DELAY`
-//! while the budget is exhausted therefore continues in an unlinked temporary file, and returns to
-//! memory when it is complete.
+//! A stripe is copied once, from the connection's buffers into pooled buffers whose slices go to
+//! the holders' sockets. Those are reserved while the client fills them, so a few slow clients could
+//! hold the whole budget. While it is exhausted, a slow stripe therefore continues in the spool, and
+//! returns to memory when it is complete. If the spool is full too, a stalled body is refused.
 
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_codec::Buffer;
 use futures::{Stream, StreamExt};
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use super::memory::{ChunkData, MemoryAccount};
+use super::memory::MemoryAccount;
+use super::spool::{Spool, SpoolFile};
+use super::stripe::{StripeBuffer, StripeData};
 use super::{ReceiveError, WriteError};
 
-const SPOOL_DELAY: Duration = Duration::from_secs(1);
+/// A stripe is slow if its rate so far would not complete it within this time.
+const MAX_FILL_DURATION: Duration = Duration::from_secs(1);
+const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A stripe that cannot be spooled needs this many bytes per second to keep contended memory.
+const MIN_UNSPOOLED_RATE: f64 = (4 << 20) as f64;
 
 /// A body that must have exactly its declared length.
 pub(super) struct Body<S> {
@@ -41,30 +44,23 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
     }
 
     /// Receives the next `length` bytes.
-    pub(super) async fn receive_chunk(
+    pub(super) async fn receive_stripe(
         &mut self,
         length: usize,
         memory: &mut MemoryAccount<'_>,
-    ) -> Result<ChunkData, ReceiveError<E>> {
+        spool: &Spool,
+    ) -> Result<StripeData, ReceiveError<E>> {
         // A client that sends nothing reserves nothing.
         self.fill_frame().await?;
-        let reservation = memory.reserve(length).await?;
-        let mut buffer = Buffer::acquire(length);
-        let mut filled_length = 0;
-        loop {
-            let filling = self.fill_buffer(&mut buffer, &mut filled_length);
-            match timeout(SPOOL_DELAY, filling).await {
-                Ok(result) => {
-                    return result.map(|()| reservation.attach_bytes(buffer.into_bytes()));
-                }
-                Err(_) if memory.budget.is_exhausted() => break,
-                Err(_) => {}
-            }
+        let mut buffer = memory.reserve_buffer(length).await?;
+        while let Some(mut file) = self.fill_or_spool(&mut buffer, memory, spool).await? {
+            drop(buffer);
+            self.fill_file(&mut file, length).await?;
+            buffer = memory.reserve_buffer(length).await?;
+            let result = file.restore_buffer(&mut buffer).await;
+            result.map_err(convert_spool_error)?;
         }
-        let file = create_spool_file(&buffer[..filled_length]).await;
-        drop((buffer, reservation));
-        let file = file.map_err(convert_spool_error)?;
-        self.spool_chunk(file, filled_length, length, memory).await
+        Ok(buffer.into_stripe(None))
     }
 
     /// Reads to the end of the stream, which is where it reports a wrong signature or digest.
@@ -72,41 +68,62 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         self.fill_frame().await
     }
 
-    /// Cancel-safe: `filled_length` records the progress.
-    async fn fill_buffer(
+    /// Completes `buffer`, or returns a file with its bytes if it must give up its memory.
+    async fn fill_or_spool<'spool>(
         &mut self,
-        buffer: &mut [u8],
-        filled_length: &mut usize,
-    ) -> Result<(), ReceiveError<E>> {
-        while *filled_length < buffer.len() {
-            let bytes = self.take_bytes(buffer.len() - *filled_length).await?;
-            buffer[*filled_length..][..bytes.len()].copy_from_slice(&bytes);
-            *filled_length += bytes.len();
+        buffer: &mut StripeBuffer,
+        memory: &MemoryAccount<'_>,
+        spool: &'spool Spool,
+    ) -> Result<Option<SpoolFile<'spool>>, ReceiveError<E>> {
+        let (start_time, missing_length) = (Instant::now(), buffer.get_missing_length() as f64);
+        loop {
+            if let Ok(result) = timeout(RATE_CHECK_INTERVAL, self.fill_buffer(buffer)).await {
+                return result.map(|()| None);
+            }
+            let elapsed = start_time.elapsed();
+            let rate =
+                (missing_length - buffer.get_missing_length() as f64) / elapsed.as_secs_f64();
+            let is_slow = rate * MAX_FILL_DURATION.as_secs_f64() < missing_length;
+            let has_waiters = memory.budget.has_waiters();
+            if is_slow
+                && (has_waiters || memory.budget.is_exhausted())
+                && let Ok(Some(file)) = spool.create_file(buffer).await.map_err(convert_spool_error)
+            {
+                return Ok(Some(file));
+            }
+            if has_waiters && elapsed >= MAX_FILL_DURATION && rate < MIN_UNSPOOLED_RATE {
+                return Err(WriteError::Overloaded.into());
+            }
+        }
+    }
+
+    /// Cancel-safe.
+    async fn fill_buffer(&mut self, buffer: &mut StripeBuffer) -> Result<(), ReceiveError<E>> {
+        while buffer.get_missing_length() > 0 {
+            self.fill_frame().await?;
+            let length = self.frame.len().min(buffer.get_missing_length());
+            buffer.append_bytes(&self.frame.split_to(length));
         }
         Ok(())
     }
 
-    /// Completes a chunk of `length` bytes whose first `filled_length` bytes are in `file`.
-    async fn spool_chunk(
+    /// Appends to `file` until it has `stripe_length` bytes or the spool is full.
+    async fn fill_file(
         &mut self,
-        mut file: File,
-        mut filled_length: usize,
-        length: usize,
-        memory: &mut MemoryAccount<'_>,
-    ) -> Result<ChunkData, ReceiveError<E>> {
-        while filled_length < length {
-            let bytes = self.take_bytes(length - filled_length).await?;
-            file.write_all(&bytes).await.map_err(convert_spool_error)?;
-            filled_length += bytes.len();
+        file: &mut SpoolFile<'_>,
+        stripe_length: usize,
+    ) -> Result<(), ReceiveError<E>> {
+        while file.length() < stripe_length {
+            self.fill_frame().await?;
+            let length = self.frame.len().min(stripe_length - file.length());
+            let result = file.try_append(&self.frame[..length]).await;
+            if !result.map_err(convert_spool_error)? {
+                break;
+            }
+            // Unlike `advance`, this frees the connection's buffer with the frame's last byte.
+            self.frame = self.frame.slice(length..);
         }
-        let reservation = memory.reserve(length).await?;
-        let bytes = read_spool_file(file, Buffer::acquire(length)).await;
-        Ok(reservation.attach_bytes(bytes.map_err(convert_spool_error)?))
-    }
-
-    async fn take_bytes(&mut self, max_length: usize) -> Result<Bytes, ReceiveError<E>> {
-        self.fill_frame().await?;
-        Ok(self.frame.split_to(max_length.min(self.frame.len())))
+        Ok(())
     }
 
     /// Waits until `frame` has bytes, or the stream has ended at the expected length.
@@ -131,23 +148,6 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             received: self.received_length,
         }
     }
-}
-
-async fn create_spool_file(prefix: &[u8]) -> io::Result<File> {
-    /// Bounds the buffer that tokio keeps for each file, which is outside the budget.
-    const FILE_BUFFER_BYTES: usize = 128 << 10;
-
-    let mut file = File::from_std(tokio::task::spawn_blocking(tempfile::tempfile).await??);
-    file.set_max_buf_size(FILE_BUFFER_BYTES);
-    file.write_all(prefix).await?;
-    Ok(file)
-}
-
-async fn read_spool_file(mut file: File, mut buffer: Buffer) -> io::Result<Bytes> {
-    file.flush().await?;
-    file.rewind().await?;
-    file.read_exact(&mut buffer).await?;
-    Ok(buffer.into_bytes())
 }
 
 fn convert_spool_error(error: io::Error) -> WriteError {
@@ -175,12 +175,19 @@ mod tests {
     async fn receive_body(
         frames: impl Stream<Item = Frame> + Unpin,
         memory: &MemoryBudget,
+        spool_size: u64,
     ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let mut body = Body::new(frames, 6);
         let mut account = memory.open_account("key");
-        let mut chunks = Vec::new();
+        let (spool, mut chunks) = (Spool::new(Some(spool_size), Default::default()), Vec::new());
         for _ in 0..2 {
-            chunks.push(body.receive_chunk(3, &mut account).await?.bytes);
+            chunks.push(
+                body.receive_stripe(3, &mut account, &spool)
+                    .await?
+                    .list_sections()
+                    .concat()
+                    .into(),
+            );
         }
         body.finish().await?;
         Ok(chunks)
@@ -193,7 +200,7 @@ mod tests {
     #[tokio::test]
     async fn chunks_do_not_depend_on_frame_boundaries() {
         for frames in [&["abcdef"][..], &["a", "", "bcde", "f", ""]] {
-            let chunks = receive_body(create_stream(frames), &create_minimal_budget()).await;
+            let chunks = receive_body(create_stream(frames), &create_minimal_budget(), 3).await;
             assert_eq!(chunks.unwrap(), ["abc", "def"]);
         }
     }
@@ -201,7 +208,7 @@ mod tests {
     #[tokio::test]
     async fn wrong_length_is_rejected() {
         for frames in [&[][..], &["abc"], &["abcde"], &["abcdef", "g"]] {
-            let result = receive_body(create_stream(frames), &create_minimal_budget()).await;
+            let result = receive_body(create_stream(frames), &create_minimal_budget(), 3).await;
             assert!(matches!(result, Err(ReceiveError::LengthMismatch { .. })));
         }
     }
@@ -209,23 +216,48 @@ mod tests {
     #[tokio::test]
     async fn error_after_the_last_byte_is_reported() {
         let frames = create_stream(&["abcdef"]).chain(stream::iter([Err("wrong signature")]));
-        let result = receive_body(frames, &create_minimal_budget()).await;
+        let result = receive_body(frames, &create_minimal_budget(), 3).await;
         assert!(matches!(result, Err(ReceiveError::Body("wrong signature"))));
     }
 
-    #[tokio::test]
-    async fn stalled_client_releases_its_memory_and_resumes() {
+    /// Receives a body that stalls after two bytes until another body has been received.
+    async fn receive_stalled_body(
+        spool_size: u64,
+    ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let memory = create_minimal_budget();
         let (sender, receiver) = mpsc::unbounded();
         sender.unbounded_send(Ok(Bytes::from("uv"))).unwrap();
         let receive_other_body = async {
             assert!(memory.is_exhausted());
-            let chunks = receive_body(create_stream(&["abcdef"]), &memory).await;
+            let chunks = receive_body(create_stream(&["abcdef"]), &memory, 0).await;
             assert_eq!(chunks.unwrap(), ["abc", "def"]);
-            sender.unbounded_send(Ok(Bytes::from("wxyz"))).unwrap();
+            let _ = sender.unbounded_send(Ok(Bytes::from("wxyz")));
             sender.close_channel();
         };
-        let (chunks, ()) = futures::join!(receive_body(receiver, &memory), receive_other_body);
-        assert_eq!(chunks.unwrap(), ["uvw", "xyz"]);
+        futures::join!(
+            receive_body(receiver, &memory, spool_size),
+            receive_other_body
+        )
+        .0
+    }
+
+    #[tokio::test]
+    async fn stalled_client_releases_its_memory_and_resumes() {
+        // The smaller spool becomes full before the stripe is complete.
+        for spool_size in [2, 3] {
+            assert_eq!(
+                receive_stalled_body(spool_size).await.unwrap(),
+                ["uvw", "xyz"]
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn stalled_client_is_refused_if_the_spool_is_full() {
+        let result = receive_stalled_body(1).await;
+        assert!(matches!(
+            result,
+            Err(ReceiveError::Write(WriteError::Overloaded))
+        ));
     }
 }

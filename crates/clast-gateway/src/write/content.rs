@@ -1,4 +1,4 @@
-//! Stores a request body: receiving, checksumming and appending overlap, chunk by chunk.
+//! Stores a request body: receiving, checksumming and appending overlap, stripe by stripe.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -6,16 +6,16 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use clast_codec::Hash;
-use clast_metadata::{ChunkRef, StripeList};
+use clast_metadata::StripeList;
 use clast_mseed::{IndexLimitError, Indexer};
 use clast_node::record::ChunkKind;
-use clast_planner::split_range;
+use clast_planner::stripe::split_stripes;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;
 
 use super::body::Body;
-use super::memory::ChunkData;
+use super::stripe::{PendingStripe, StripeData};
 use super::{WriteError, Writer};
 use crate::compute::{run_job, start_task};
 use crate::release::PendingChunk;
@@ -50,8 +50,8 @@ pub(crate) struct ContentRequest<'key> {
     pub size: u64,
     /// The key on whose share of the memory the body is admitted.
     pub access_key: &'key str,
-    /// Chunks of a manifest that hold exactly the body's chunks, which are then not stored again.
-    pub shared_chunks: Option<Vec<ChunkRef>>,
+    /// Stripes of a manifest that contain the body, which is then not stored again, and its offset in them.
+    pub shared_stripes: Option<(StripeList, u64)>,
 }
 
 /// Bytes that are durable and committed, but not yet named by a manifest or part. Dropping them
@@ -60,11 +60,13 @@ pub(crate) struct ContentRequest<'key> {
 pub struct Content {
     /// The stripes, in order.
     pub(crate) stripes: StripeList,
+    /// See [`clast_metadata::Part::stripe_offset`].
+    pub(crate) stripe_offset: Option<u64>,
     /// The hash of each section.
     pub(crate) section_hashes: Vec<Hash>,
     /// The chunks of `stripes`, or none if they belong to the source of a copy.
     pub(crate) pending_chunks: Vec<PendingChunk>,
-    /// The total length of the chunks.
+    /// The length of the body.
     pub size: u64,
     /// The CRC-64/NVME of the bytes.
     pub crc64: u64,
@@ -99,7 +101,7 @@ pub enum ReceiveError<E> {
     /// The time index of the body would exceed a limit.
     #[error(transparent)]
     IndexTooLarge(#[from] IndexLimitError),
-    /// The cluster did not accept a chunk.
+    /// The cluster did not accept a stripe.
     #[error(transparent)]
     Write(#[from] WriteError),
 }
@@ -115,47 +117,48 @@ impl Writer {
         let ContentRequest {
             size,
             access_key,
-            shared_chunks,
+            shared_stripes,
         } = request;
-        let must_store = shared_chunks.is_none();
+        let must_store = shared_stripes.is_none();
         if size > MAX_CONTENT_SIZE {
             return Err(ReceiveError::TooLarge { size });
         }
         let started_at = Instant::now();
-        let chunk_size = self.context.profile.chunk_size();
-        let max_chunk_count = MAX_UNCOMMITTED_BYTES.div_ceil(chunk_size);
-        let (store_sender, stores) = mpsc::channel(max_chunk_count);
-        // MD5 is the slowest stage. It catches up while the chunks wait for their holders.
-        let (md5_sender, md5_receiver) = mpsc::channel(max_chunk_count);
-        let (index_sender, index_receiver) = mpsc::channel(1);
-        let receive_chunks = async move {
+        let profile = self.context.profile;
+        let max_depth = if must_store { self.get_max_depth() } else { 1 };
+        let max_stripe_count = MAX_UNCOMMITTED_BYTES.div_ceil(max_depth * profile.chunk_size());
+        let (store_sender, stores) = mpsc::channel(max_stripe_count);
+        // MD5 is the slowest stage. It catches up while the stripes wait for their holders.
+        let (md5_sender, md5_receiver) = mpsc::channel(max_stripe_count * max_depth);
+        let (index_sender, index_receiver) = mpsc::channel(2 * max_depth);
+        let receive_stripes = async move {
             let stream = pin!(stream);
             let mut body = Body::new(stream, size);
             let mut memory = self.memory.open_account(access_key);
-            let mut chunk_count = 0;
-            for range in split_range(0..size, chunk_size as u64) {
+            for (range, number) in split_stripes(profile, size, max_depth).zip(1..) {
                 let length = (range.end - range.start) as usize;
-                let mut data = body.receive_chunk(length, &mut memory).await?;
-                chunk_count += 1;
-                // One half of the uncommitted chunks is committed while the other is received.
-                data.is_awaited = (chunk_count * chunk_size) as u64 >= size
-                    || chunk_count % max_chunk_count.div_ceil(2) == 0
+                let mut data = body
+                    .receive_stripe(length, &mut memory, &self.spool)
+                    .await?;
+                // Single chunks share commits: one half of them is committed while the other is received.
+                data.is_awaited = max_depth > 1
+                    || range.end == size
+                    || number % max_stripe_count.div_ceil(2) == 0
                     || self.memory.is_exhausted();
+                let sections = data.list_sections();
+                let store = Arc::clone(self).hash_and_store_stripe(data, must_store);
                 // A receiver is dropped early only by an error that also cancels this future.
-                if must_store {
-                    let (writer, data) = (Arc::clone(self), data.clone());
-                    let store =
-                        async move { writer.store_pending_chunk(ChunkKind::FileData, data).await };
-                    let _ = store_sender.send(start_task(store)).await;
+                let _ = store_sender.send(start_task(store)).await;
+                for section in sections {
+                    let _ = md5_sender.send(section.clone()).await;
+                    let _ = index_sender.send(section).await;
                 }
-                let _ = index_sender.send(data.clone()).await;
-                let _ = md5_sender.send(data).await;
             }
             body.finish().await
         };
-        // The index is stored while the last chunks are in flight, and shares their commit.
+        // The index is stored while the last stripe is in flight.
         let build_index = async {
-            let (digest, indexer, observer) = observe_chunks(
+            let (digest, indexer, observer) = observe_sections(
                 index_receiver,
                 (
                     Digest::new(CrcAlgorithm::Crc64Nvme),
@@ -171,18 +174,26 @@ impl Writer {
                 store_index(self, index, size).await?,
             ))
         };
-        let ((), chunks, md5, (observer, crc64, index)) = tokio::try_join!(
-            receive_chunks,
-            async { Ok(collect_chunks(stores).await?) },
-            async { Ok(self.md5_scheduler.hash_chunks(md5_receiver).await) },
+        let ((), (stripes, section_hashes), md5, (observer, crc64, index)) = tokio::try_join!(
+            receive_stripes,
+            async { Ok(collect_stripes(stores).await?) },
+            async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) },
             build_index,
         )?;
-        let references = shared_chunks
-            .unwrap_or_else(|| chunks.iter().map(PendingChunk::get_reference).collect());
+        let (list, offset) = shared_stripes.unwrap_or_else(|| {
+            (
+                stripes.iter().map(|stored| stored.stripe.clone()).collect(),
+                0,
+            )
+        });
         let content = Content {
-            section_hashes: references.iter().map(|chunk| chunk.hash).collect(),
-            stripes: StripeList::from_plain_chunks(references),
-            pending_chunks: chunks,
+            section_hashes,
+            stripe_offset: (list.size() != size).then_some(offset),
+            stripes: list,
+            pending_chunks: stripes
+                .into_iter()
+                .flat_map(|stored| stored.chunks)
+                .collect(),
             size,
             crc64,
             md5,
@@ -191,27 +202,49 @@ impl Writer {
         };
         Ok((content, observer))
     }
-}
 
-async fn collect_chunks(
-    mut stores: mpsc::Receiver<impl Future<Output = Result<PendingChunk, WriteError>>>,
-) -> Result<Vec<PendingChunk>, WriteError> {
-    let mut chunks = Vec::new();
-    while let Some(store) = stores.recv().await {
-        chunks.push(store.await?);
+    async fn hash_and_store_stripe(
+        self: Arc<Self>,
+        data: StripeData,
+        must_store: bool,
+    ) -> StripeResult {
+        if !must_store {
+            return Ok((None, data.hash_sections().await));
+        }
+        let store = self.store_stripe(ChunkKind::FileData, data.clone());
+        if !data.layout.has_section_symbols() {
+            let (stored, hashes) = tokio::join!(store, data.hash_sections());
+            return Ok((Some(stored?), hashes));
+        }
+        let stored = store.await?;
+        let hashes = data.derive_section_hashes();
+        Ok((Some(stored), hashes.expect("every chunk has been encoded")))
     }
-    Ok(chunks)
 }
 
-/// Returns `observer` after it has seen `chunks`.
-async fn observe_chunks<O: ContentObserver>(
-    mut chunks: mpsc::Receiver<ChunkData>,
+/// A stripe, unless it is shared, and the hashes of its sections.
+type StripeResult = Result<(Option<PendingStripe>, Vec<Hash>), WriteError>;
+
+async fn collect_stripes(
+    mut stores: mpsc::Receiver<impl Future<Output = StripeResult>>,
+) -> Result<(Vec<PendingStripe>, Vec<Hash>), WriteError> {
+    let (mut stripes, mut section_hashes) = (Vec::new(), Vec::new());
+    while let Some(store) = stores.recv().await {
+        let (stripe, hashes) = store.await?;
+        stripes.extend(stripe);
+        section_hashes.extend(hashes);
+    }
+    Ok((stripes, section_hashes))
+}
+
+/// Returns `observer` after it has seen `sections`.
+async fn observe_sections<O: ContentObserver>(
+    mut sections: mpsc::Receiver<Bytes>,
     mut observer: O,
 ) -> O {
-    while let Some(data) = chunks.recv().await {
+    while let Some(section) = sections.recv().await {
         observer = run_job(move || {
-            observer.observe(&data.bytes);
-            drop(data);
+            observer.observe(&section);
             observer
         })
         .await;

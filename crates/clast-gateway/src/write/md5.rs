@@ -7,25 +7,24 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use clast_codec::Md5;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::memory::ChunkData;
-
 /// A free lane is refilled after this many bytes of the other lanes.
 const SLICE_LENGTH: usize = 64 << 10;
 
-/// The chunks of one body that await hashing.
+/// The sections of one body that await hashing.
 struct Stream {
     md5: Md5,
-    chunks: mpsc::Receiver<ChunkData>,
+    sections: mpsc::Receiver<Bytes>,
 }
 
-/// A stream in a lane. It returns to its request when it has no further chunk.
+/// A stream in a lane. It returns to its request when it has no further section.
 struct Job {
     stream: Stream,
-    data: ChunkData,
+    data: Bytes,
     hashed_length: usize,
     reply: oneshot::Sender<Stream>,
 }
@@ -33,21 +32,18 @@ struct Job {
 impl Job {
     fn take_slice(&mut self) -> (&mut Md5, &[u8]) {
         let start = self.hashed_length;
-        self.hashed_length = self.data.bytes.len().min(start + SLICE_LENGTH);
-        (
-            &mut self.stream.md5,
-            &self.data.bytes[start..self.hashed_length],
-        )
+        self.hashed_length = self.data.len().min(start + SLICE_LENGTH);
+        (&mut self.stream.md5, &self.data[start..self.hashed_length])
     }
 
-    /// Moves to the next chunk if the current one is hashed, and returns whether bytes remain.
-    fn advance_chunk(&mut self) -> bool {
-        if self.hashed_length == self.data.bytes.len()
-            && let Ok(data) = self.stream.chunks.try_recv()
+    /// Moves to the next section if the current one is hashed, and returns whether bytes remain.
+    fn advance_section(&mut self) -> bool {
+        if self.hashed_length == self.data.len()
+            && let Ok(data) = self.stream.sections.try_recv()
         {
             (self.data, self.hashed_length) = (data, 0);
         }
-        self.hashed_length < self.data.bytes.len()
+        self.hashed_length < self.data.len()
     }
 }
 
@@ -73,14 +69,14 @@ impl Md5Scheduler {
         })
     }
 
-    /// Returns the digest of the concatenated `chunks`.
-    pub(super) async fn hash_chunks(
+    /// Returns the digest of the concatenated `sections`.
+    pub(super) async fn hash_sections(
         self: &Arc<Self>,
-        chunks: mpsc::Receiver<ChunkData>,
+        sections: mpsc::Receiver<Bytes>,
     ) -> [u8; 16] {
         let md5 = Md5::default();
-        let mut stream = Stream { md5, chunks };
-        while let Some(data) = stream.chunks.recv().await {
+        let mut stream = Stream { md5, sections };
+        while let Some(data) = stream.sections.recv().await {
             let (reply, response) = oneshot::channel();
             self.submit_job(Job {
                 stream,
@@ -116,7 +112,7 @@ impl Md5Scheduler {
         loop {
             let mut queue = self.queue.lock();
             for mut job in jobs.drain(..) {
-                if job.advance_chunk() {
+                if job.advance_section() {
                     queue.waiting_jobs.push_back(job);
                 } else {
                     queue.job_count -= 1;
@@ -138,10 +134,8 @@ impl Md5Scheduler {
 
 #[cfg(test)]
 mod tests {
-    use clast_codec::Profile;
     use futures::future::join_all;
 
-    use super::super::memory::MemoryBudget;
     use super::*;
 
     #[tokio::test]
@@ -150,7 +144,6 @@ mod tests {
             queue: Mutex::default(),
             max_thread_count: 2,
         });
-        let memory = MemoryBudget::new(Profile::SMALL, 64 << 20);
         let hash_body = async |index: u8| {
             let body = Vec::from_iter(
                 (0..=250)
@@ -159,15 +152,13 @@ mod tests {
                     .take(usize::from(index) * 50_001),
             );
             let (sender, receiver) = mpsc::channel(2);
-            let send_chunks = async {
+            let send_sections = async {
                 for bytes in body.chunks(100_003) {
-                    let reservation = memory.open_account("key").reserve(bytes.len()).await;
-                    let data = reservation.unwrap().attach_bytes(bytes.to_vec().into());
-                    assert!(sender.send(data).await.is_ok());
+                    assert!(sender.send(bytes.to_vec().into()).await.is_ok());
                 }
                 drop(sender);
             };
-            let (digest, ()) = tokio::join!(scheduler.hash_chunks(receiver), send_chunks);
+            let (digest, ()) = tokio::join!(scheduler.hash_sections(receiver), send_sections);
             let mut expected = Md5::default();
             Md5::update_lanes([(&mut expected, &body[..])]);
             assert_eq!(digest, expected.finish());

@@ -1,13 +1,17 @@
-//! Bounds the memory of all chunks between their first byte and their commit.
+//! Bounds the memory of all stripes between their first byte and their commit.
+//!
+//! A stripe reserves all its memory at once. With a reservation for each chunk, concurrent uploads
+//! could each hold a part of a stripe, and none could complete one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use clast_codec::Profile;
 use clast_node::record::get_record_length;
+use clast_planner::stripe::{StripeGeometry, StripeLayout};
 
 use super::WriteError;
+use super::stripe::StripeBuffer;
 use crate::admission::{Admission, AdmissionLimits, Permit};
 
 const MAX_WAITERS_PER_KEY: usize = 256;
@@ -15,36 +19,16 @@ const MAX_WAITERS_PER_KEY: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Grants memory to chunks, fairly between access keys.
+/// Grants memory to stripes, fairly between access keys.
 pub(super) struct MemoryBudget {
     profile: Profile,
     budget_bytes: usize,
     admission: Arc<Admission>,
 }
 
-/// One chunk's share of the budget, which returns to it on drop.
-pub(crate) struct Reservation {
+/// One stripe's share of the budget, which returns to it on drop.
+pub(super) struct Reservation {
     _permit: Permit,
-}
-
-/// The bytes of one chunk. Its reservation lasts until the last clone is dropped.
-#[derive(Clone)]
-pub(crate) struct ChunkData {
-    pub(super) bytes: Bytes,
-    /// Whether a request cannot proceed until this chunk is committed.
-    pub(super) is_awaited: bool,
-    _reservation: Arc<Reservation>,
-}
-
-impl Reservation {
-    /// Ties the reservation to the `bytes` for which it was made.
-    pub(crate) fn attach_bytes(self, bytes: Bytes) -> ChunkData {
-        ChunkData {
-            bytes,
-            is_awaited: true,
-            _reservation: Arc::new(self),
-        }
-    }
 }
 
 impl MemoryBudget {
@@ -75,9 +59,21 @@ impl MemoryBudget {
         self.admission.get_free_bytes() < self.get_cost(self.profile.chunk_size())
     }
 
-    fn get_cost(&self, chunk_length: usize) -> usize {
-        let cost = get_record_length(&self.profile, chunk_length) * self.profile.slot_count();
-        cost.min(self.budget_bytes)
+    pub(super) fn has_waiters(&self) -> bool {
+        self.admission.has_waiters()
+    }
+
+    /// Returns the number of full chunks that the budget holds.
+    pub(super) fn get_chunk_capacity(&self) -> usize {
+        self.budget_bytes / self.get_cost(self.profile.chunk_size())
+    }
+
+    /// A stripe that exceeds the budget takes all of it.
+    fn get_cost(&self, stripe_length: usize) -> usize {
+        let geometry = StripeGeometry::new(self.profile, stripe_length as u64, 0);
+        let chunk_length = StripeLayout::new(self.profile, geometry).chunk_length();
+        let record_count = geometry.depth() * self.profile.slot_count();
+        (get_record_length(&self.profile, chunk_length) * record_count).min(self.budget_bytes)
     }
 }
 
@@ -90,9 +86,12 @@ pub(super) struct MemoryAccount<'budget> {
 }
 
 impl MemoryAccount<'_> {
-    /// Reserves the memory of all records of a chunk of `chunk_length` bytes.
-    pub(super) async fn reserve(&mut self, chunk_length: usize) -> Result<Reservation, WriteError> {
-        let (admission, cost) = (&self.budget.admission, self.budget.get_cost(chunk_length));
+    /// Reserves the memory of all records of a stripe of `length` bytes.
+    pub(super) async fn reserve_buffer(
+        &mut self,
+        length: usize,
+    ) -> Result<StripeBuffer, WriteError> {
+        let (admission, cost) = (&self.budget.admission, self.budget.get_cost(length));
         let permit = if std::mem::replace(&mut self.is_admitted, true) {
             let permit = admission.admit_continuation(&self.access_key, cost);
             tokio::time::timeout(CONTINUATION_TIMEOUT, permit)
@@ -101,8 +100,9 @@ impl MemoryAccount<'_> {
         } else {
             admission.admit_request(&self.access_key, cost).await
         };
-        Ok(Reservation {
+        let reservation = Reservation {
             _permit: permit.ok_or(WriteError::Overloaded)?,
-        })
+        };
+        Ok(StripeBuffer::new(self.budget.profile, length, reservation))
     }
 }

@@ -1,11 +1,11 @@
-//! The write path: turns bytes into chunks that are durable on all holders and committed.
+//! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
-//! A request receives its body chunk by chunk (`content`, `body`) within a memory budget
-//! (`memory`) and submits each chunk to an open volume (`pool`). A task per volume
-//! (`volume_task`) encodes and appends the chunks (`appender`) and advances the committed length
+//! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
+//! (`memory`, `spool`) and submits each stripe to an open volume (`pool`). A task per volume
+//! (`volume_task`) encodes and appends the stripes (`appender`) and advances the committed length
 //! (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
 //!
-//! Every failure has the same remedy: the volume is sealed at its committed length, the chunks
+//! Every failure has the same remedy: the volume is sealed at its committed length, the stripes
 //! beyond it are submitted to another volume, and a replacement is opened (`opener`).
 
 mod appender;
@@ -17,36 +17,34 @@ mod memory;
 mod opener;
 mod pool;
 mod probe;
-mod smoothing;
+mod spool;
+mod stripe;
 mod volume_task;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use clast_metadata::ChunkRef;
-use clast_node::record::ChunkKind;
+use clast_metadata::Stripe;
+use clast_node::record::{ChunkKind, get_record_length};
+use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::Instant;
 
 pub(crate) use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
 use self::md5::Md5Scheduler;
-use self::memory::{ChunkData, MemoryBudget, Reservation};
+use self::memory::MemoryBudget;
 use self::pool::VolumePool;
-use self::smoothing::IngestSmoother;
+use self::spool::Spool;
+pub(crate) use self::stripe::PendingStripe;
+use self::stripe::{StripeBuffer, StripeData};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::context::Context;
 use crate::metrics::AddMetric;
-use crate::read::ReadLoad;
 use crate::release::PendingChunk;
 
-/// The time within which a chunk must be committed, over all attempts. It is below the 60 s read
+/// The time within which a stripe must be committed, over all attempts. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.
 const STORE_TIMEOUT: Duration = Duration::from_secs(50);
-
-/// Ingest is smoothed for this long after reads were congested.
-const SMOOTHING_DURATION: Duration = Duration::from_secs(1);
 
 /// Why bytes could not be stored. A retry may succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -54,18 +52,18 @@ pub enum WriteError {
     /// Too few storage nodes or metadata voters are reachable.
     #[error("writes are unavailable: {0}")]
     Unavailable(String),
-    /// The gateway has no memory for another chunk.
+    /// The gateway has no memory for another stripe.
     #[error("the gateway has too many uploads in progress")]
     Overloaded,
 }
 
-/// Stores chunks in this gateway's open volumes.
+/// Stores stripes in this gateway's open volumes.
 pub struct Writer {
     context: Arc<Context>,
     memory: MemoryBudget,
     md5_scheduler: Arc<Md5Scheduler>,
     pool: Arc<VolumePool>,
-    smoother: IngestSmoother,
+    spool: Spool,
     written_bytes: Counter,
     retry_count: Counter,
 }
@@ -81,14 +79,18 @@ impl Writer {
             memory,
             md5_scheduler: Md5Scheduler::new(),
             pool,
-            smoother: IngestSmoother::new(),
-            written_bytes: registry.add_metric(
-                "written_bytes",
-                "Chunk bytes committed to volumes, before coding",
+            spool: Spool::new(
+                context.config.spool_size,
+                registry.add_metric(
+                    "spooled_bytes",
+                    "Bytes of slow uploads in the temporary directory",
+                ),
             ),
+            written_bytes: registry
+                .add_metric("written_bytes", "Bytes committed to volumes, before coding"),
             retry_count: registry.add_metric(
                 "write_retries",
-                "Chunks submitted again because their volume failed before the commit",
+                "Stripes submitted again because their volume failed before the commit",
             ),
         })
     }
@@ -98,76 +100,79 @@ impl Writer {
         self.pool.check_ready()
     }
 
-    /// Waits for the memory that storing a chunk of `length` bytes takes.
-    pub(crate) async fn reserve_memory(&self, length: usize) -> Result<Reservation, WriteError> {
-        let mut account = self.memory.open_account(INTERNAL_ACCESS_KEY);
-        account.is_admitted = true;
-        account.reserve(length).await
+    /// Returns the nominal depth of new stripes.
+    ///
+    /// The last stripe of a body, which may be twice as deep, must fit in the memory budget, in an
+    /// empty volume and in one append. These limits are rounded to a power of two, so that aligned
+    /// reads take whole runs.
+    pub(crate) fn get_max_depth(&self) -> usize {
+        let (context, chunk_size) = (&self.context, self.context.profile.chunk_size());
+        if context.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
+            return 1;
+        }
+        let max_chunk_count = (self.memory.get_chunk_capacity())
+            .min((context.config.volume_size / chunk_size as u64) as usize)
+            .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&context.profile, chunk_size));
+        let setting = context.cluster.get_view().settings().get_max_stripe_depth();
+        setting.min(1 << (max_chunk_count / 2).max(1).ilog2())
     }
 
-    /// Stores `bytes` as chunks of kind [`ChunkKind::Attachment`].
-    pub(crate) async fn store_attachment(
+    /// Waits for the memory that storing a stripe of `length` bytes takes, on the share of `access_key`.
+    pub(crate) async fn reserve_buffer(
         &self,
-        bytes: Bytes,
+        length: usize,
+        access_key: &str,
+    ) -> Result<StripeBuffer, WriteError> {
+        let mut account = self.memory.open_account(access_key);
+        account.is_admitted = true;
+        account.reserve_buffer(length).await
+    }
+
+    /// Stores `bytes` as the chunks of plain stripes.
+    pub(crate) async fn store_chunks(
+        &self,
+        kind: ChunkKind,
+        bytes: &[u8],
     ) -> Result<Vec<PendingChunk>, WriteError> {
         let mut chunks = Vec::new();
         for slice in bytes.chunks(self.context.profile.chunk_size()) {
-            let reservation = self.reserve_memory(slice.len()).await?;
-            let data = reservation.attach_bytes(bytes.slice_ref(slice));
-            chunks.push(
-                self.store_pending_chunk(ChunkKind::Attachment, data)
-                    .await?,
+            let mut buffer = self
+                .reserve_buffer(slice.len(), INTERNAL_ACCESS_KEY)
+                .await?;
+            buffer.append_bytes(slice);
+            chunks.extend(
+                self.store_stripe(kind, buffer.into_stripe(None))
+                    .await?
+                    .chunks,
             );
         }
         Ok(chunks)
     }
 
-    /// Returns once `data` is durable on all holders of a volume, below its committed length.
-    pub(crate) async fn store_chunk(
+    /// Returns once `data` is durable on all holders of one volume, below its committed length.
+    pub(crate) async fn store_stripe(
         &self,
         kind: ChunkKind,
-        data: ChunkData,
-    ) -> Result<ChunkRef, WriteError> {
-        Ok(self.store_pending_chunk(kind, data).await?.into_retained())
-    }
-
-    /// Only full chunks wait, because a request awaits each of the others.
-    async fn smooth_ingest(&self, chunk_length: usize) {
-        let are_reads_congested = || {
-            let load = self
-                .context
-                .fragment_latency
-                .assess_load(Instant::now() - SMOOTHING_DURATION);
-            matches!(load, ReadLoad::Congested | ReadLoad::Overloaded)
-        };
-        if chunk_length == self.context.profile.chunk_size() {
-            self.smoother
-                .admit_chunk(chunk_length, are_reads_congested)
-                .await;
-        }
-    }
-
-    /// Like [`Self::store_chunk`], but the chunk is released unless the caller retains it.
-    pub(crate) async fn store_pending_chunk(
-        &self,
-        kind: ChunkKind,
-        data: ChunkData,
-    ) -> Result<PendingChunk, WriteError> {
+        data: StripeData,
+    ) -> Result<PendingStripe, WriteError> {
         let attempts = async {
             loop {
-                self.smooth_ingest(data.bytes.len()).await;
-                match self.pool.submit_chunk(kind, &data).await?.await {
+                match self.pool.submit_stripe(kind, &data).await?.await {
                     Ok(result) => return result,
                     Err(_volume_failed) => self.retry_count.inc(),
                 };
             }
         };
-        let chunk = tokio::time::timeout(STORE_TIMEOUT, attempts)
+        let chunks = tokio::time::timeout(STORE_TIMEOUT, attempts)
             .await
             .map_err(|_| {
-                WriteError::Unavailable(format!("no volume committed a chunk in {STORE_TIMEOUT:?}"))
+                WriteError::Unavailable(format!(
+                    "no volume committed a stripe in {STORE_TIMEOUT:?}"
+                ))
             })??;
-        self.written_bytes.inc_by(data.bytes.len() as u64);
-        Ok(chunk)
+        self.written_bytes.inc_by(data.geometry().length());
+        let references = chunks.iter().map(PendingChunk::get_reference);
+        let stripe = Stripe::new(data.geometry(), references);
+        Ok(PendingStripe { stripe, chunks })
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps a volume open for chunks, and another to succeed it.
+//! Keeps a volume open for stripes, and another to succeed it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,12 @@ use tokio::time::Instant;
 use super::WriteError;
 use super::appender::Appender;
 use super::committer::Committer;
-use super::memory::ChunkData;
 use super::opener::{OpenError, Opener};
+use super::stripe::StripeData;
 use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
 use crate::context::Context;
 
-/// The volume that receives chunks, and its successor. With all chunks in one volume, each append,
+/// The volume that receives stripes, and its successor. With all stripes in one volume, each append,
 /// sync and length commit covers as many of them as possible.
 const OPEN_VOLUME_COUNT: usize = 2;
 
@@ -33,19 +33,19 @@ pub(super) struct VolumePool {
     opener: Opener,
     committer: Committer,
     state: Mutex<PoolState>,
-    /// Notified when a volume is removed, or a chunk starts to wait for one.
+    /// Notified when a volume is removed, or a stripe starts to wait for one.
     volume_needed: Notify,
     open_attempted: Notify,
 }
 
 #[derive(Default)]
 struct PoolState {
-    /// Oldest first; the first receives the chunks.
+    /// Oldest first; the first receives the stripes.
     volumes: Vec<VolumeHandle>,
-    /// The chunk bytes submitted since a volume was last opened.
+    /// The bytes submitted since a volume was last opened.
     submitted_bytes: u64,
-    /// Whether a chunk has found no volume since one was last opened.
-    has_waiting_chunk: bool,
+    /// Whether a stripe has found no volume since one was last opened.
+    has_waiting_stripe: bool,
     /// Whether the latest attempt found holders for a new volume, but did not need it yet.
     is_deferred: bool,
     /// Why the latest attempt to open a volume failed.
@@ -65,13 +65,13 @@ impl PoolState {
     /// Returns whether the data justifies a new volume although others with room await repair.
     /// Volumes are never merged, so one that is created without need stays nearly empty.
     fn is_volume_urgent(&self, volume_size: u64) -> bool {
-        self.has_waiting_chunk || self.submitted_bytes > volume_size / 2
+        self.has_waiting_stripe || self.submitted_bytes > volume_size / 2
     }
 
     fn add_volume(&mut self, volume: VolumeHandle) {
         self.volumes.push(volume);
         self.submitted_bytes = 0;
-        self.has_waiting_chunk = false;
+        self.has_waiting_stripe = false;
         self.is_deferred = false;
         self.clear_failures();
     }
@@ -132,24 +132,24 @@ impl VolumePool {
     }
 
     /// Queues `data` on a volume, and waits for one if none is open.
-    pub(super) async fn submit_chunk(
+    pub(super) async fn submit_stripe(
         &self,
         kind: ChunkKind,
-        data: &ChunkData,
+        data: &StripeData,
     ) -> Result<Receipt, WriteError> {
         loop {
             let open_attempted = self.open_attempted.notified();
-            if let Some(receipt) = self.try_submit_chunk(kind, data)? {
+            if let Some(receipt) = self.try_submit_stripe(kind, data)? {
                 return Ok(receipt);
             }
             open_attempted.await;
         }
     }
 
-    fn try_submit_chunk(
+    fn try_submit_stripe(
         &self,
         kind: ChunkKind,
-        data: &ChunkData,
+        data: &StripeData,
     ) -> Result<Option<Receipt>, WriteError> {
         self.check_history()?;
         let mut state = self.lock_state();
@@ -157,17 +157,17 @@ impl VolumePool {
             if state.is_unavailable {
                 return Err(state.describe_outage());
             }
-            state.has_waiting_chunk = true;
+            state.has_waiting_stripe = true;
             self.volume_needed.notify_one();
             return Ok(None);
         };
-        let receipt = volume.submit_chunk(kind, data.clone());
-        state.submitted_bytes += data.bytes.len() as u64;
+        let receipt = volume.submit_stripe(kind, data.clone());
+        state.submitted_bytes += data.geometry().length();
         self.remove_closed_volumes(&mut state);
         Ok(Some(receipt))
     }
 
-    /// Locks the state, in which every volume then accepts chunks.
+    /// Locks the state, in which every volume then accepts stripes.
     fn lock_state(&self) -> MutexGuard<'_, PoolState> {
         let mut state = self.state.lock();
         self.remove_closed_volumes(&mut state);
@@ -176,7 +176,7 @@ impl VolumePool {
 
     fn remove_closed_volumes(&self, state: &mut PoolState) {
         let previous_count = state.volumes.len();
-        state.volumes.retain(VolumeHandle::accepts_chunks);
+        state.volumes.retain(VolumeHandle::accepts_stripes);
         if state.volumes.len() < previous_count {
             self.volume_needed.notify_one();
         }
@@ -231,7 +231,7 @@ impl VolumePool {
             if error.is_disk_full {
                 self.opener.record_full_disk(volume, error.nodes[0]);
             }
-            // Otherwise a chunk could wait for the same stalled holder in one volume after another.
+            // Otherwise a stripe could wait for the same stalled holder in one volume after another.
             let mut state = self.state.lock();
             (state.volumes).retain(|volume| !volume.has_any_holder(&error.nodes));
         }

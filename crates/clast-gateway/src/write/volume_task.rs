@@ -1,7 +1,7 @@
 //! The task that appends to one open volume and advances its committed length.
 //!
-//! A submitted chunk has its offset and belongs to the task, which appends it even if the request
-//! is cancelled, so the volume never has a hole.
+//! A submitted stripe has its offset and belongs to the task, which appends it even if the request
+//! is cancelled, so the volume never has a hole. No append or commit splits a stripe.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,14 +20,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::WriteError;
-use super::appender::{Appender, Batch, HolderError, PositionedChunk};
+use super::appender::{Appender, Batch, HolderError, PositionedStripe};
 use super::committer::Committer;
-use super::memory::ChunkData;
-use crate::compute::{run_job, start_task};
+use super::stripe::StripeData;
+use crate::compute::start_task;
 use crate::context::Context;
 use crate::release::PendingChunk;
 
-/// With this many appends in flight, chunks are collected for the next one. An append costs each
+/// With this many appends in flight, stripes are collected for the next one. An append costs each
 /// holder a wake-up, a write and a sync, which outweigh the bytes of one record.
 const EAGER_APPEND_COUNT: usize = 2;
 
@@ -40,11 +40,11 @@ const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 /// Lets the holders of a failed volume finish the appends that they have received.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
 
-type Reply = oneshot::Sender<Result<PendingChunk, WriteError>>;
+type Reply = oneshot::Sender<Result<Vec<PendingChunk>, WriteError>>;
 
-/// The outcome of a submitted chunk. A closed channel means that the volume failed, and that the
-/// chunk must be submitted to another one.
-pub(super) type Receipt = oneshot::Receiver<Result<PendingChunk, WriteError>>;
+/// The outcome of a submitted stripe. A closed channel means that the volume failed, and that the
+/// stripe must be submitted to another one.
+pub(super) type Receipt = oneshot::Receiver<Result<Vec<PendingChunk>, WriteError>>;
 
 /// Why a volume stopped before it was full.
 #[derive(Debug, thiserror::Error)]
@@ -61,23 +61,37 @@ pub(super) enum VolumeError {
     Commit(WriteError),
 }
 
-/// Returns whether a volume whose records end at `length` can take another full chunk.
+/// Returns whether a volume whose records end at `length` can take another full chunk. It then also
+/// takes a stripe, which may end beyond `volume_size`.
 pub(super) fn can_append_chunk(context: &Context, length: u64) -> bool {
     let chunk_size = context.profile.chunk_size();
     let chunk_count = (context.config.volume_size / chunk_size as u64).max(1);
     length <= (chunk_count - 1) * get_record_length(&context.profile, chunk_size) as u64
 }
 
+/// Returns the length of the records of `data` in each slot.
+fn get_slot_length(context: &Context, data: &StripeData) -> u64 {
+    let record_length = get_record_length(&context.profile, data.layout.chunk_length());
+    (data.geometry().depth() * record_length) as u64
+}
+
+/// A stripe that has left the queue.
+struct UncommittedStripe {
+    reply: Reply,
+    depth: usize,
+    is_awaited: bool,
+}
+
 /// The submitting end of a volume task. Dropping it lets the task commit its queue and finish.
 pub(super) struct VolumeHandle {
     context: Arc<Context>,
-    queue: mpsc::UnboundedSender<(PositionedChunk, Reply)>,
+    queue: mpsc::UnboundedSender<(PositionedStripe, Reply)>,
     holders: Vec<NodeId>,
     next_offset: u64,
 }
 
 impl VolumeHandle {
-    pub(super) fn accepts_chunks(&self) -> bool {
+    pub(super) fn accepts_stripes(&self) -> bool {
         !self.queue.is_closed() && can_append_chunk(&self.context, self.next_offset)
     }
 
@@ -85,12 +99,12 @@ impl VolumeHandle {
         nodes.iter().any(|node| self.holders.contains(node))
     }
 
-    pub(super) fn submit_chunk(&mut self, kind: ChunkKind, data: ChunkData) -> Receipt {
+    pub(super) fn submit_stripe(&mut self, kind: ChunkKind, data: StripeData) -> Receipt {
         let offset = self.next_offset;
-        self.next_offset += get_record_length(&self.context.profile, data.bytes.len()) as u64;
+        self.next_offset += get_slot_length(&self.context, &data);
         let (reply, receipt) = oneshot::channel();
         // A failed send drops `reply`, which closes `receipt`.
-        let _ = (self.queue).send((PositionedChunk { kind, offset, data }, reply));
+        let _ = (self.queue).send((PositionedStripe { kind, offset, data }, reply));
         receipt
     }
 }
@@ -99,13 +113,12 @@ impl VolumeHandle {
 pub(super) struct VolumeTask {
     context: Arc<Context>,
     appender: Arc<Appender>,
-    /// Bounded by the memory budget, because each chunk carries its reservation.
-    queue: mpsc::UnboundedReceiver<(PositionedChunk, Reply)>,
-    /// One for each uncommitted chunk that has left the queue, in offset order, with its
-    /// [`ChunkData::is_awaited`].
-    replies: VecDeque<(Reply, bool)>,
-    /// The uncommitted chunks that all holders have acknowledged, and when. Aligned with `replies`.
-    durable_chunks: VecDeque<(ChunkRef, Instant)>,
+    /// Bounded by the memory budget, because each stripe carries its reservation.
+    queue: mpsc::UnboundedReceiver<(PositionedStripe, Reply)>,
+    /// In offset order.
+    stripes: VecDeque<UncommittedStripe>,
+    /// The chunks of the first of `stripes`, which all holders have acknowledged, and when.
+    durable_stripes: VecDeque<(Vec<ChunkRef>, Instant)>,
     /// The offsets that may have reached a holder, but that no proposed length covers.
     unproposed_range: Range<u64>,
 }
@@ -124,8 +137,8 @@ impl VolumeTask {
             unproposed_range: handle.next_offset..handle.next_offset,
             appender: Arc::new(appender),
             queue: receiver,
-            replies: VecDeque::new(),
-            durable_chunks: VecDeque::new(),
+            stripes: VecDeque::new(),
+            durable_stripes: VecDeque::new(),
         };
         (handle, task)
     }
@@ -141,17 +154,17 @@ impl VolumeTask {
         let mut committing_count = 0;
         let mut commit_time = None;
         let mut is_accepting = true;
-        while is_accepting || !self.replies.is_empty() {
+        while is_accepting || !self.stripes.is_empty() {
             tokio::select! {
                 entry = self.queue.recv(), if is_accepting => match entry {
-                    Some((chunk, reply)) => encodings.push_back(self.start_encoding(chunk, reply)),
+                    Some((stripe, reply)) => encodings.push_back(self.start_encoding(stripe, reply)),
                     None => is_accepting = false,
                 },
                 Some(encoded) = encodings.next() => match &mut batch {
                     Some(batch) => batch.merge_batch(encoded),
                     None => batch = Some(encoded),
                 },
-                Some(chunks) = appends.next() => self.add_durable_chunks(chunks?),
+                Some(chunks) = appends.next() => self.add_durable_stripes(chunks?),
                 () = sleep_until(commit_time.unwrap_or_else(Instant::now)), if commit_time.is_some() => {}
                 verdict = &mut commit => self.finish_commit(committing_count, verdict)?,
                 Ok(()) = views.changed() => self.check_view(&self.context.cluster.get_view())?,
@@ -169,14 +182,14 @@ impl VolumeTask {
                 && let Some(advance) = self.get_length_advance()
             {
                 self.unproposed_range.start = advance.length;
-                committing_count = self.durable_chunks.len();
+                committing_count = self.durable_stripes.len();
                 commit.set(committer.commit_length(advance).fuse());
             }
         }
         Ok(())
     }
 
-    /// Returns the uncommitted chunks to their requests, and then frees the space that they took
+    /// Returns the uncommitted stripes to their requests, and then frees the space that they took
     /// on the holders, which would otherwise be in use until the volume is reopened.
     pub(super) async fn discard_uncommitted_records(self) {
         let (appender, range) = (Arc::clone(&self.appender), self.unproposed_range.clone());
@@ -189,27 +202,31 @@ impl VolumeTask {
 
     fn start_encoding(
         &mut self,
-        chunk: PositionedChunk,
+        stripe: PositionedStripe,
         reply: Reply,
     ) -> impl Future<Output = Batch> + use<> {
-        let record_length = get_record_length(&self.context.profile, chunk.data.bytes.len());
-        self.unproposed_range.end = chunk.offset + record_length as u64;
-        self.replies.push_back((reply, chunk.data.is_awaited));
-        let appender = Arc::clone(&self.appender);
-        start_task(run_job(move || appender.encode_chunk(chunk)))
+        self.unproposed_range.end = stripe.offset + get_slot_length(&self.context, &stripe.data);
+        self.stripes.push_back(UncommittedStripe {
+            reply,
+            depth: stripe.data.geometry().depth(),
+            is_awaited: stripe.data.is_awaited,
+        });
+        start_task(Arc::clone(&self.appender).encode_stripe(stripe))
     }
 
-    fn add_durable_chunks(&mut self, chunks: Vec<ChunkRef>) {
-        let now = Instant::now();
-        (self.durable_chunks).extend(chunks.into_iter().map(|chunk| (chunk, now)));
+    fn add_durable_stripes(&mut self, mut chunks: Vec<ChunkRef>) {
+        while !chunks.is_empty() {
+            let depth = self.stripes[self.durable_stripes.len()].depth;
+            (self.durable_stripes).push_back((chunks.drain(..depth).collect(), Instant::now()));
+        }
     }
 
-    /// Returns when `durable_chunks` should be committed, if there are any. A commit costs every
+    /// Returns when `durable_stripes` should be committed, if there are any. A commit costs every
     /// voter a sync, and together more CPU time than a full chunk, so chunks share as few as possible.
     fn get_commit_time(&self) -> Option<Instant> {
-        let &(_, durable_time) = self.durable_chunks.front()?;
-        let mut replies = self.replies.iter().take(self.durable_chunks.len());
-        let is_urgent = replies.any(|&(_, is_awaited)| is_awaited) || self.queue.is_closed();
+        let &(_, durable_time) = self.durable_stripes.front()?;
+        let mut stripes = self.stripes.iter().take(self.durable_stripes.len());
+        let is_urgent = stripes.any(|stripe| stripe.is_awaited) || self.queue.is_closed();
         Some(
             durable_time
                 + if is_urgent {
@@ -220,9 +237,9 @@ impl VolumeTask {
         )
     }
 
-    /// Returns the command that commits `durable_chunks`, if there are any.
+    /// Returns the command that commits `durable_stripes`, if there are any.
     fn get_length_advance(&self) -> Option<LengthAdvance> {
-        let address = self.durable_chunks.back()?.0.address;
+        let address = self.durable_stripes.back()?.0.last()?.address;
         let record_length = get_record_length(&self.context.profile, address.length as usize);
         Some(LengthAdvance {
             volume: address.volume,
@@ -231,24 +248,28 @@ impl VolumeTask {
         })
     }
 
-    /// Reports the `verdict` on the commit of the first `chunk_count` durable chunks.
+    /// Reports the `verdict` on the commit of the first `stripe_count` durable stripes.
     fn finish_commit(
         &mut self,
-        chunk_count: usize,
+        stripe_count: usize,
         verdict: Result<bool, WriteError>,
     ) -> Result<(), VolumeError> {
         match verdict {
             Ok(true) => {
-                let chunks = self.durable_chunks.drain(..chunk_count);
-                for ((chunk, _), (reply, _)) in chunks.zip(self.replies.drain(..chunk_count)) {
-                    let _ = reply.send(Ok(self.context.abandoned_chunks.track_chunk(chunk)));
+                let durable_stripes = self.durable_stripes.drain(..stripe_count);
+                for ((chunks, _), stripe) in durable_stripes.zip(self.stripes.drain(..stripe_count))
+                {
+                    let track_chunk = |chunk| self.context.abandoned_chunks.track_chunk(chunk);
+                    let _ = stripe
+                        .reply
+                        .send(Ok(chunks.into_iter().map(track_chunk).collect()));
                 }
                 Ok(())
             }
             Ok(false) => Err(VolumeError::Sealed),
             Err(error) => {
                 // Without a quorum no other volume could commit these chunks either.
-                for (reply, _) in self.replies.drain(..) {
+                for UncommittedStripe { reply, .. } in self.stripes.drain(..) {
                     let _ = reply.send(Err(error.clone()));
                 }
                 Err(VolumeError::Commit(error))

@@ -1,6 +1,7 @@
 //! Public types of the catalog.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -224,12 +225,15 @@ pub struct Part {
     /// The content.
     #[serde(rename = "chunks")]
     pub stripes: StripeList,
-    /// The hash of each section. Empty if `stripes` are plain, whose chunks are the sections.
+    /// The hash of each section. Empty if the chunks of `stripes` are the sections.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub section_hashes: Vec<Hash>,
     /// Whether `stripes` belong to the manifest of a copy's source, and so are never released.
     /// Otherwise no other part or manifest may refer to them.
     pub shares_chunks: bool,
+    /// The offset of the part in shared `stripes` that also contain other bytes of their source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stripe_offset: Option<u64>,
     /// Derived data.
     pub attachments: Vec<Attachment>,
     /// When the part was stored.
@@ -240,6 +244,12 @@ pub struct Part {
 }
 
 impl Part {
+    /// Returns the bytes of `stripes` that form the part.
+    pub fn get_range(&self) -> Range<u64> {
+        let start = self.stripe_offset.unwrap_or(0);
+        start..start.saturating_add(self.size)
+    }
+
     /// Returns the part's leaves of [`Manifest::content_hash`].
     pub fn get_section_hashes(&self) -> Vec<Hash> {
         if self.section_hashes.is_empty() {

@@ -114,7 +114,7 @@ impl Command for PutPart {
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
         let Self { upload, part } = &self;
-        check_content(&part.stripes, part.size, profile)?;
+        check_part(part, profile)?;
         if !OPEN_UPLOADS.contains(transaction, upload)? {
             release_chunks(transaction, upload, part.iter_owned_addresses())?;
             return Ok(Err(Rejection::NoSuchUpload));
@@ -150,11 +150,9 @@ impl Command for PutPart {
 /// Makes `part` current and releases the part that it replaces. Returns false if it does not fit.
 fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) -> Outcome<bool> {
     let replaced = PARTS.get(transaction, (upload, part.number))?;
-    let replaced_count = replaced
-        .as_ref()
-        .map_or(0, |replaced| replaced.stripes.count_chunks());
+    let replaced_count = replaced.as_ref().map_or(0, count_part_chunks);
     let previous_count = UPLOAD_CHUNK_COUNTS.get(transaction, upload)?.unwrap_or(0);
-    let chunk_count = previous_count.saturating_sub(replaced_count) + part.stripes.count_chunks();
+    let chunk_count = previous_count.saturating_sub(replaced_count) + count_part_chunks(part);
     if chunk_count > MAX_UPLOAD_CHUNK_COUNT {
         return Ok(false);
     }
@@ -333,5 +331,25 @@ impl Query for ListParts {
             parts,
             is_truncated,
         })
+    }
+}
+
+fn check_part(part: &Part, profile: Profile) -> Outcome<()> {
+    if part.stripe_offset.is_none() {
+        return check_content(&part.stripes, part.size, profile);
+    }
+    let (range, size) = (part.get_range(), part.stripes.size());
+    ensure_argument!(
+        part.shares_chunks && range.end <= size,
+        "range {range:?} of the part is not within {size} bytes of shared stripes"
+    );
+    check_content(&part.stripes, size, profile)
+}
+
+/// Returns the part's share of [`MAX_UPLOAD_CHUNK_COUNT`]. Consecutive parts may list the same stripe.
+fn count_part_chunks(part: &Part) -> usize {
+    match part.stripe_offset {
+        Some(_) => part.section_hashes.len(),
+        None => part.stripes.count_chunks(),
     }
 }

@@ -27,6 +27,7 @@ pub fn build_part_from_chunks(number: u32, chunks: Arc<[ChunkRef]>) -> Part {
         attachments: Vec::new(),
         created_at: Timestamp(1),
         shares_chunks: false,
+        stripe_offset: None,
         mac: [0; 32],
     }
 }
