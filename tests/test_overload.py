@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from support.raw_http import SignedRequest, get_error, read_counter, receive_response
+from support.cluster import wait_until
+from support.raw_http import SignedRequest, get_error, read_counter, read_metric, receive_response
 from support.s3 import MIB, NO_RETRIES, generate_bytes, read_object
 
 # Larger than the socket buffers, so that a client that does not read stalls its download.
@@ -25,7 +26,7 @@ def cluster(start_small_cluster, request):
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     options = ["--cache-size", "0", "--profile", getattr(request, "param", "small")]
     with start_small_cluster(
-        *options, CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB"
+        *options, CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB", CLAST_SPOOL_SIZE="2MiB"
     ) as cluster:
         yield cluster
 
@@ -88,6 +89,31 @@ def test_excess_uploads_get_slow_down_and_spare_other_keys(cluster, bucket, obje
     }
     for connection in connections:
         connection.close()
+
+
+def test_stalled_uploads_hold_no_memory_and_cannot_exceed_the_spool(cluster, bucket, object_url):
+    # Seven of these prefixes fit in the spool, and three of the stripes in memory.
+    data, prefix_length = 2 * CHUNK, len(CHUNK) + 1
+    request = SignedRequest(cluster, "PUT", object_url)
+    connections = [request.begin(len(data), data[:prefix_length]) for _ in range(16)]
+    wait_until(lambda: any(map(has_response, connections)), "a stalled upload is refused")
+    assert read_metric(cluster, "spooled_bytes") == 7 * prefix_length
+
+    client = cluster.create_client(config=NO_RETRIES)
+    client.put_object(Bucket=bucket, Key="fast", Body=LARGE_DATA[: 2 * MIB])
+    stripes = cluster.get_report("stat", f"s3://{bucket}/fast")["stripes"]
+    assert [stripe["depth"] for stripe in stripes] == [2] * 4
+
+    refused = [connection for connection in connections if has_response(connection)]
+    resumed = [connection for connection in connections if connection not in refused]
+    for connection in resumed:
+        connection.send(data[prefix_length:])
+    assert {get_error(receive_response(connection)) for connection in refused} == {
+        (503, "SlowDown")
+    }
+    assert [receive_response(connection).status for connection in resumed].count(200) >= 7
+    assert read_object(client, bucket, "key") == data
+    assert read_metric(cluster, "spooled_bytes") == 0
 
 
 def test_excess_downloads_get_slow_down_and_spare_other_keys(

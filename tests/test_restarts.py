@@ -60,16 +60,16 @@ def test_sigterm_lets_transfers_finish(cluster, client, other_client, bucket, ob
     client.put_object(Bucket=bucket, Key="key", Body=data)
     download = SignedRequest(cluster, "GET", object_url).begin().getresponse()
     written_bytes = read_counter(cluster, "written_bytes")
-    upload = SignedRequest(cluster, "PUT", f"{object_url}-2").begin(2 * MIB, data[:MIB])
+    upload = SignedRequest(cluster, "PUT", f"{object_url}-2").begin(4 * MIB, data[: 2 * MIB])
     wait_until(lambda: read_counter(cluster, "written_bytes") > written_bytes, "the upload runs")
 
     with restart_process(cluster, cluster.description["gateways"][0]):
         request = SignedRequest(cluster, "HEAD", object_url)
         wait_until(lambda: is_refused(request), "the gateway stops listening")
-        upload.send(data[MIB : 2 * MIB])
+        upload.send(data[2 * MIB : 4 * MIB])
         assert receive_response(upload).status == 200
         assert download.read() == data
-    assert read_object(other_client, bucket, "key-2") == data[: 2 * MIB]
+    assert read_object(other_client, bucket, "key-2") == data[: 4 * MIB]
 
 
 def test_rolling_restart_fails_no_request(cluster, client, other_client, bucket):

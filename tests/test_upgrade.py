@@ -16,7 +16,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
-from support.s3 import read_object
+from support.s3 import MIB, Upload, generate_bytes, read_object
 
 pytestmark = pytest.mark.previous_binary
 
@@ -162,6 +162,34 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster
     config_path = old_cluster.directory / "config" / f"{last_node}.toml"
     error = run_failing_command(old_cluster.binary, "node", "--config", config_path)
     assert f"has format version {latest_format}" in error
+
+
+def test_new_files_stay_plain_while_an_old_gateway_runs(old_cluster, new_cluster):
+    def list_depths(key: str) -> list[int]:
+        report = new_cluster.get_report("stat", f"s3://{BUCKET}/{key}")
+        return [stripe["depth"] for stripe in report["stripes"]]
+
+    names = [*list_names(old_cluster, "nodes"), "gateway-0"]
+    new_cluster.run_dev_command("kill", *names)
+    new_cluster.run_dev_command("up")
+    wait_for_format_report(new_cluster, outdated_processes=["gateway-1"], down_processes=[])
+    client, other_client = (new_cluster.create_client(index, RETRYING) for index in range(2))
+    data = generate_bytes(MIB)
+    client.put_object(Bucket=BUCKET, Key="plain", Body=data)
+    assert list_depths("plain") == [1] * 4
+    upload = Upload(client, BUCKET, "copy")
+    source = {"Bucket": BUCKET, "Key": "plain"}
+    part = upload.copy_part(1, source, CopySourceRange=f"bytes=1-{MIB - 1}")
+    other_client.complete_multipart_upload(**upload.identity, MultipartUpload={"Parts": [part]})
+    assert read_object(other_client, BUCKET, "plain") == data
+    assert read_object(other_client, BUCKET, "copy") == data[1:]
+
+    restart_processes(new_cluster, ["gateway-1"])
+    new_cluster.wait_for_latest_format()
+    for key in ["plain", "interleaved"]:
+        client.put_object(Bucket=BUCKET, Key=key, Body=data)
+        assert read_object(other_client, BUCKET, key) == data
+    assert (list_depths("plain"), list_depths("interleaved")) == ([1] * 4, [4])
 
 
 def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):

@@ -36,9 +36,13 @@ def receive_response(connection: HTTPConnection) -> urllib3.HTTPResponse:
 
 
 def read_counter(cluster: Cluster, name: str) -> int:
-    """Return a counter of the first gateway."""
+    return read_metric(cluster, f"{name}_total")
+
+
+def read_metric(cluster: Cluster, name: str) -> int:
+    """Return a metric of the first gateway."""
     metrics = send_request("GET", f"{cluster.admin_endpoint}/metrics").data.decode()
-    return int(re.search(rf"^clast_{name}_total (\d+)$", metrics, re.MULTILINE)[1])
+    return int(re.search(rf"^clast_{name} (\d+)$", metrics, re.MULTILINE)[1])
 
 
 def hash_sha256(data: bytes) -> str:

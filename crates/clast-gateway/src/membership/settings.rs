@@ -22,6 +22,8 @@ pub struct SettingsUpdate {
     pub scrub_interval_seconds: Option<u64>,
     /// The new delay before a dead node is retired.
     pub retirement_delay_seconds: Option<u64>,
+    /// The new depth of stripes.
+    pub max_stripe_depth: Option<usize>,
 }
 
 /// The settings in effect.
@@ -37,6 +39,8 @@ pub struct SettingsReport {
     pub scrub_interval_seconds: u64,
     /// How long a node that holds nothing is down before it leaves the node table.
     pub retirement_delay_seconds: u64,
+    /// The number of chunks that a new stripe interleaves.
+    pub max_stripe_depth: usize,
 }
 
 impl SettingsUpdate {
@@ -49,6 +53,7 @@ impl SettingsUpdate {
             rebalance: self.rebalance.unwrap_or(settings.rebalance),
             scrub_interval: scrub_interval.or(settings.scrub_interval),
             retirement_delay: retirement_delay.unwrap_or(settings.retirement_delay),
+            max_stripe_depth: self.max_stripe_depth.or(settings.max_stripe_depth),
             ..*settings
         };
     }
@@ -80,6 +85,7 @@ impl Gateway {
             rebalance: settings.rebalance,
             scrub_interval_seconds: context.get_scrub_interval().as_secs(),
             retirement_delay_seconds: settings.retirement_delay.as_secs(),
+            max_stripe_depth: settings.get_max_stripe_depth(),
         })
     }
 }

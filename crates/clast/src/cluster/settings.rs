@@ -28,6 +28,9 @@ pub struct SetArguments {
     /// Time after which a node that is down and holds nothing leaves the node table
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retirement_delay: Option<Duration>,
+    /// Chunks that a stripe of a new file interleaves, from 1 to 32; more saves seeks, fewer saves CPU in an outage
+    #[arg(long, value_name = "N")]
+    max_stripe_depth: Option<usize>,
     #[command(flatten)]
     report: ReportArguments,
 }
@@ -40,6 +43,7 @@ impl SetArguments {
             rebalance: self.rebalance,
             scrub_interval_seconds: self.scrub_interval.map(|interval| interval.as_secs()),
             retirement_delay_seconds: self.retirement_delay.map(|delay| delay.as_secs()),
+            max_stripe_depth: self.max_stripe_depth,
         };
         let client = self.report.connection.create_client()?;
         let report: SettingsReport = client.post_command("settings", &update).await?;
@@ -57,12 +61,13 @@ impl Report for SettingsReport {
         let format_seconds = |seconds| Duration::from(std::time::Duration::from_secs(seconds));
         writeln!(
             output,
-            "node-repair-rate\t{}/s\nsite-repair-rate\t{}/s\nrebalance\t{}\nscrub-interval\t{}\nretirement-delay\t{}",
+            "node-repair-rate\t{}/s\nsite-repair-rate\t{}/s\nrebalance\t{}\nscrub-interval\t{}\nretirement-delay\t{}\nmax-stripe-depth\t{}",
             ByteSize(self.node_repair_rate),
             ByteSize(self.site_repair_rate),
             if self.rebalance { "on" } else { "off" },
             format_seconds(self.scrub_interval_seconds),
             format_seconds(self.retirement_delay_seconds),
+            self.max_stripe_depth,
         )
     }
 }

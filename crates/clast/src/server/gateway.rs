@@ -84,6 +84,9 @@ pub struct GatewayArguments {
     /// Memory for uploads in progress
     #[arg(long, env = "CLAST_WRITE_MEMORY", value_name = "SIZE", default_value = "288MiB", value_parser = parse_capacity)]
     write_memory: ByteSize,
+    /// Space for slow uploads in the temporary directory [default: half of its free space, at most 4GiB]
+    #[arg(long, env = "CLAST_SPOOL_SIZE", value_name = "SIZE", value_parser = parse_capacity)]
+    spool_size: Option<ByteSize>,
     /// Time without a new part after which a multipart upload is aborted
     #[arg(long, env = "CLAST_UPLOAD_EXPIRY", value_name = "DURATION", default_value = "7d", value_parser = parse_timeout)]
     upload_expiry: Duration,
@@ -119,6 +122,7 @@ impl GatewayArguments {
             cache_size: self.cache_size.0,
             read_memory: self.read_memory.map(|size| size.0 as usize),
             write_memory: self.write_memory.0 as usize,
+            spool_size: self.spool_size.map(|size| size.0),
             upload_expiry: self.upload_expiry.into(),
             volume_size: self.volume_size.0,
             repair_delay: self.repair_delay.into(),

@@ -18,6 +18,8 @@ async fn exported_fragments_are_recoded_and_decoded_without_the_cluster() {
     let (url, output) = ("s3://archive/a b&c", get_path("output"));
     fs::write(get_path("input"), &contents).unwrap();
     cluster.disable_rebalancing();
+    // tests/test_stripes.py exports interleaved stripes.
+    cluster.run_command(&["cluster", "set", "--max-stripe-depth", "1"]);
     cluster.run_command(&["bucket", "create", "archive"]);
     cluster.run_command(&["put", &get_path("input"), url]);
 
