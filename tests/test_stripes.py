@@ -220,7 +220,7 @@ def test_catalog_recovery_restores_the_geometry(cluster, client, bucket, assert_
     assert_content("key", data)
 
 
-def test_upload_moves_whole_stripes_away_from_a_paused_holder(
+def test_upload_moves_its_stripes_away_from_a_paused_holder_without_reading_them(
     cluster, bucket, object_url, assert_content
 ):
     data = generate_bytes(2 * STRIPE_SIZE + 9)
@@ -234,10 +234,12 @@ def test_upload_moves_whole_stripes_away_from_a_paused_holder(
     [volume] = {record.volume for record in select_file_data(records)}
     holder = cluster.get_report("volume", "show", str(volume))["slots"][0]["node"]
     [pid] = [node["pid"] for node in cluster.description["nodes"] if node["name"] == holder]
+    fetched_symbol_count = read_counter(cluster, "read_fetched_symbols")
     os.kill(pid, signal.SIGSTOP)
     try:
         connection.send(data[STRIPE_SIZE:])
         assert receive_response(connection).status == 200
+        assert read_counter(cluster, "read_fetched_symbols") == fetched_symbol_count
         assert volume not in get_stat(cluster, bucket, "key")["volumes"]
         assert list_depths(cluster, bucket, "key") == [8, 9]
         assert_content("key", data)

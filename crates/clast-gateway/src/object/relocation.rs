@@ -90,6 +90,9 @@ impl Objects {
         content: &StripeList,
         offset: u64,
     ) -> Result<PendingStripe, ObjectError> {
+        if let Some(data) = self.writer.find_retained_data(stripe) {
+            return Ok(self.writer.store_stripe(kind, data).await?);
+        }
         let (length, geometry) = (stripe.length(), Some(stripe.geometry()));
         let copy = self
             .copy_stripe(content, offset..offset + length, kind, geometry)

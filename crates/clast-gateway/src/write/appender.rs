@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use clast_node::protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
 use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
 use clast_rpc::{CallError, Method, Payload, Peer};
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{Fuse, join_all};
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::stripe::StripeData;
 use crate::compute::run_job;
@@ -24,8 +26,11 @@ use crate::context::{Context, get_peer};
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A holder has stalled when it takes this much longer than twice the time that most holders took.
-/// A relative limit detects a paused node quickly, but tolerates a cluster that is slow as a whole.
+/// A relative limit detects a stuck disk quickly, but tolerates a cluster that is slow as a whole.
 const STALL_MARGIN: Duration = Duration::from_secs(3);
+
+/// The same margin for a holder that answers no probe either.
+const SILENCE_MARGIN: Duration = Duration::from_millis(300);
 
 /// A stripe with the position of its first record in the volume's record space.
 #[derive(Clone)]
@@ -217,27 +222,62 @@ impl Appender {
             });
         }
         let started_at = Instant::now();
-        let mut deadline = started_at + CALL_TIMEOUT;
-        let mut pending_slots: BTreeSet<_> = (0..calls.len()).collect();
+        let pending_slots = Mutex::new(BTreeSet::from_iter(0..calls.len()));
+        let mut stall = pin!(Fuse::terminated());
         loop {
-            match timeout_at(deadline, calls.next()).await {
-                Ok(None) => return Ok(()),
-                Ok(Some((slot, Ok(_)))) => pending_slots.remove(&slot),
-                Ok(Some((slot, Err(error)))) => {
+            let response = tokio::select! {
+                biased;
+                response = calls.next() => response,
+                slots = &mut stall => {
+                    let cause = format!("no response in {:.1?}", started_at.elapsed());
+                    return Err(self.describe_failure(slots, cause));
+                }
+            };
+            match response {
+                None => return Ok(()),
+                Some((slot, Ok(_))) => pending_slots.lock().remove(&slot),
+                Some((slot, Err(error))) => {
                     return Err(HolderError {
                         is_disk_full: error == CallError::Remote(SlotError::DiskFull),
                         ..self.describe_failure([slot], error)
                     });
                 }
-                Err(_) => {
-                    let cause = format!("no response in {:.1?}", started_at.elapsed());
-                    return Err(self.describe_failure(pending_slots, cause));
-                }
             };
-            if pending_slots.len() == self.context.profile.tolerance() {
-                deadline = Instant::now() + started_at.elapsed() + STALL_MARGIN;
+            if pending_slots.lock().len() == self.context.profile.tolerance() {
+                stall.set(
+                    self.wait_for_stall(&pending_slots, started_at.elapsed())
+                        .fuse(),
+                );
             }
         }
+    }
+
+    /// Returns those of `pending_slots` that have stalled, given that most holders took `duration`.
+    async fn wait_for_stall(
+        &self,
+        pending_slots: &Mutex<BTreeSet<usize>>,
+        duration: Duration,
+    ) -> BTreeSet<usize> {
+        sleep(duration + SILENCE_MARGIN).await;
+        let (view, health) = (self.context.cluster.get_view(), &self.context.peer_health);
+        let mut outages = FuturesUnordered::new();
+        for &slot in &*pending_slots.lock() {
+            if let Some(node) = view.topology().get_node(self.volume.slots[slot].node) {
+                outages.push(health.wait_until_suspect(node));
+            }
+        }
+        let find_silent_slots = async {
+            while outages.next().await.is_some() {
+                let mut slots = pending_slots.lock().clone();
+                slots.retain(|&slot| health.is_suspect(self.volume.slots[slot].node));
+                if !slots.is_empty() {
+                    return slots;
+                }
+            }
+            std::future::pending().await
+        };
+        let result = timeout(STALL_MARGIN - SILENCE_MARGIN, find_silent_slots).await;
+        result.unwrap_or_else(|_| pending_slots.lock().clone())
     }
 
     fn describe_failure(

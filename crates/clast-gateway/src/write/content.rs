@@ -15,6 +15,7 @@ use futures::Stream;
 use tokio::sync::mpsc;
 
 use super::body::Body;
+use super::retention::RetentionGuard;
 use super::stripe::{PendingStripe, StripeData};
 use super::{WriteError, Writer};
 use crate::compute::{run_job, start_task};
@@ -76,6 +77,7 @@ pub struct Content {
     pub(crate) index: StoredIndex,
     /// Every holder of `stripes` has acknowledged an append since this time.
     pub(crate) started_at: Instant,
+    _retention_guards: Vec<RetentionGuard>,
 }
 
 /// Why a body was not stored.
@@ -180,6 +182,7 @@ impl Writer {
             async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) },
             build_index,
         )?;
+        let (stripes, retention_guards): (Vec<_>, _) = stripes.into_iter().unzip();
         let (list, offset) = shared_stripes.unwrap_or_else(|| {
             (
                 stripes.iter().map(|stored| stored.stripe.clone()).collect(),
@@ -199,6 +202,7 @@ impl Writer {
             md5,
             index,
             started_at,
+            _retention_guards: retention_guards,
         };
         Ok((content, observer))
     }
@@ -212,22 +216,25 @@ impl Writer {
             return Ok((None, data.hash_sections().await));
         }
         let store = self.store_stripe(ChunkKind::FileData, data.clone());
-        if !data.layout.has_section_symbols() {
-            let (stored, hashes) = tokio::join!(store, data.hash_sections());
-            return Ok((Some(stored?), hashes));
-        }
-        let stored = store.await?;
-        let hashes = data.derive_section_hashes();
-        Ok((Some(stored), hashes.expect("every chunk has been encoded")))
+        let (stored, hashes) = if data.layout.has_section_symbols() {
+            let (stored, hashes) = (store.await?, data.derive_section_hashes());
+            (stored, hashes.expect("every chunk has been encoded"))
+        } else {
+            tokio::try_join!(store, async { Ok(data.hash_sections().await) })?
+        };
+        let guard = self.memory.retain_stripe(stored.stripe.clone(), data);
+        Ok((Some((stored, guard)), hashes))
     }
 }
 
+type StoredStripe = (PendingStripe, RetentionGuard);
+
 /// A stripe, unless it is shared, and the hashes of its sections.
-type StripeResult = Result<(Option<PendingStripe>, Vec<Hash>), WriteError>;
+type StripeResult = Result<(Option<StoredStripe>, Vec<Hash>), WriteError>;
 
 async fn collect_stripes(
     mut stores: mpsc::Receiver<impl Future<Output = StripeResult>>,
-) -> Result<(Vec<PendingStripe>, Vec<Hash>), WriteError> {
+) -> Result<(Vec<StoredStripe>, Vec<Hash>), WriteError> {
     let (mut stripes, mut section_hashes) = (Vec::new(), Vec::new());
     while let Some(store) = stores.recv().await {
         let (stripe, hashes) = store.await?;

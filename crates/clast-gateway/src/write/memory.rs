@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_metadata::Stripe;
 use clast_node::record::get_record_length;
 use clast_planner::stripe::{StripeGeometry, StripeLayout};
 
 use super::WriteError;
-use super::stripe::StripeBuffer;
+use super::retention::{RetainedStripes, RetentionGuard};
+use super::stripe::{StripeBuffer, StripeData};
 use crate::admission::{Admission, AdmissionLimits, Permit};
 
 const MAX_WAITERS_PER_KEY: usize = 256;
@@ -24,6 +26,7 @@ pub(super) struct MemoryBudget {
     profile: Profile,
     budget_bytes: usize,
     admission: Arc<Admission>,
+    pub(super) retained: RetainedStripes,
 }
 
 /// One stripe's share of the budget, which returns to it on drop.
@@ -36,6 +39,7 @@ impl MemoryBudget {
         Self {
             profile,
             budget_bytes,
+            retained: RetainedStripes::default(),
             admission: Arc::new(Admission::new(AdmissionLimits {
                 total_bytes: budget_bytes,
                 // A slow client cannot keep its memory (see `body`), so no share is held back.
@@ -56,7 +60,21 @@ impl MemoryBudget {
 
     /// Returns whether a reservation for a full chunk would have to wait.
     pub(super) fn is_exhausted(&self) -> bool {
-        self.admission.get_free_bytes() < self.get_cost(self.profile.chunk_size())
+        let cost = self.get_cost(self.profile.chunk_size());
+        let needs_memory = || self.admission.get_free_bytes() < cost;
+        self.retained.evict_stripes(needs_memory);
+        needs_memory()
+    }
+
+    /// Keeps `data`, which is committed as `stripe`, until a reservation would wait for its memory.
+    pub(super) fn retain_stripe(&self, stripe: Stripe, data: StripeData) -> RetentionGuard {
+        let guard = self.retained.insert_stripe(stripe, data);
+        self.evict_for_waiters();
+        guard
+    }
+
+    fn evict_for_waiters(&self) {
+        self.retained.evict_stripes(|| self.has_waiters());
     }
 
     pub(super) fn has_waiters(&self) -> bool {
@@ -92,14 +110,18 @@ impl MemoryAccount<'_> {
         length: usize,
     ) -> Result<StripeBuffer, WriteError> {
         let (admission, cost) = (&self.budget.admission, self.budget.get_cost(length));
-        let permit = if std::mem::replace(&mut self.is_admitted, true) {
-            let permit = admission.admit_continuation(&self.access_key, cost);
-            tokio::time::timeout(CONTINUATION_TIMEOUT, permit)
-                .await
-                .ok()
-        } else {
-            admission.admit_request(&self.access_key, cost).await
+        let admit_stripe = async {
+            if std::mem::replace(&mut self.is_admitted, true) {
+                let permit = admission.admit_continuation(&self.access_key, cost);
+                tokio::time::timeout(CONTINUATION_TIMEOUT, permit)
+                    .await
+                    .ok()
+            } else {
+                admission.admit_request(&self.access_key, cost).await
+            }
         };
+        // The eviction follows the enqueuing, so no stripe can be retained in between.
+        let (permit, ()) = futures::join!(admit_stripe, async { self.budget.evict_for_waiters() });
         let reservation = Reservation {
             _permit: permit.ok_or(WriteError::Overloaded)?,
         };

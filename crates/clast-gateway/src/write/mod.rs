@@ -1,7 +1,7 @@
 //! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
 //! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
-//! (`memory`, `spool`) and submits each stripe to an open volume (`pool`). A task per volume
+//! (`memory`, `spool`, `retention`) and submits each stripe to an open volume (`pool`). A task per volume
 //! (`volume_task`) encodes and appends the stripes (`appender`) and advances the committed length
 //! (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
 //!
@@ -17,6 +17,7 @@ mod memory;
 mod opener;
 mod pool;
 mod probe;
+mod retention;
 mod spool;
 mod stripe;
 mod volume_task;
@@ -126,6 +127,13 @@ impl Writer {
         let mut account = self.memory.open_account(access_key);
         account.is_admitted = true;
         account.reserve_buffer(length).await
+    }
+
+    /// Returns the bytes of `stripe` if the request that wrote it still has them in memory.
+    pub(crate) fn find_retained_data(&self, stripe: &Stripe) -> Option<StripeData> {
+        let mut data = self.memory.retained.find_data(stripe)?;
+        data.is_awaited = true;
+        Some(data)
     }
 
     /// Stores `bytes` as the chunks of plain stripes.
