@@ -40,6 +40,9 @@ const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 /// Lets the holders of a failed volume finish the appends that they have received.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
 
+/// No record follows a discarded range, so its hole can include the last, partly written disk block.
+const DISCARD_PADDING: u64 = 64 << 10;
+
 type Reply = oneshot::Sender<Result<Vec<PendingChunk>, WriteError>>;
 
 /// The outcome of a submitted stripe. A closed channel means that the volume failed, and that the
@@ -196,7 +199,9 @@ impl VolumeTask {
         drop(self);
         if !range.is_empty() {
             tokio::time::sleep(DISCARD_DELAY).await;
-            appender.deallocate_range(range).await;
+            appender
+                .deallocate_range(range.start..range.end + DISCARD_PADDING)
+                .await;
         }
     }
 
