@@ -47,6 +47,7 @@ def store_files(client) -> dict[str, bytes]:
     files = {
         "empty": b"",
         "short": b"shorter than one symbol",
+        "plain": generate_periodic_bytes(CHUNK_SIZE, seed=9),
         "chunks/Zürich": generate_periodic_bytes(2 * CHUNK_SIZE + 5000, seed=1),
         "inline-index.mseed": generate_miniseed("XA", station_count=2),
         "coded-index.mseed": generate_miniseed("XB", station_count=150),
@@ -94,16 +95,15 @@ def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
         client.create_bucket(Bucket=bucket)
     files = store_files(client) | {"revised": store_revised_file(cluster, "revised")}
     cluster.get_report("waveform", "exclude", "s3://archive/excluded.mseed")
-    # Only the program that wrote format 2 accepts a stripe depth in that format.
     cluster.get_report("cluster", "set", "--retirement-delay", "3d", "--max-stripe-depth", "4")
     open_upload = start_open_upload(client)
-    source = ["s3://archive/multipart", "--chunk", "0"]
+    source = ["s3://archive/plain", "--chunk", "0"]
     cluster.get_report("fragment", "export", *source, "--output-dir", fragment_directory)
     cluster.get_report("scrub", "--wait")
     wait_until(lambda: not cluster.get_report("status")["degraded_volume_count"], "repairs end")
     return {
         "file_digests": {key: sha256(body).hexdigest() for key, body in files.items()},
-        "chunk_digest": sha256(files["multipart"][:CHUNK_SIZE]).hexdigest(),
+        "chunk_digest": sha256(files["plain"]).hexdigest(),
         "open_upload": open_upload,
         "restored_bytes": cluster.get_report("status")["repair"]["restored_bytes"],
         "read_key": cluster.create_key("--read", "archive"),

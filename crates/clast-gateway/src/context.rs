@@ -19,7 +19,6 @@ use crate::config::GatewayConfig;
 use crate::integrity::FindingCounters;
 use crate::keys::Keys;
 use crate::peers::PeerHealth;
-use crate::read::FragmentLatency;
 use crate::recovery::HistoryWatch;
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
@@ -49,7 +48,6 @@ pub struct Context {
     pub metrics: Mutex<Registry>,
     /// Cancelled when the gateway stops.
     pub shutdown: CancellationToken,
-    pub(crate) fragment_latency: Arc<FragmentLatency>,
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,

@@ -295,7 +295,6 @@ pub(crate) async fn join_cluster(
         keys,
         certifier: Certifier::new(profile),
         peer_health,
-        fragment_latency: Arc::default(),
         metrics: Mutex::new(Registry::with_prefix("clast")),
         shutdown,
         abandoned_chunks: Default::default(),

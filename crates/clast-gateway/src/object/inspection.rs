@@ -1,10 +1,11 @@
 //! Tells `clast put` and `clast verify` whether a stored file is readable and satisfies P1.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ChunkRef, FileName};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use clast_metadata::{ChunkRef, FileName, Stripe, StripeList};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::redundancy::Evidence;
@@ -13,7 +14,7 @@ use crate::read::ReadError;
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
 const PAGE_CHUNK_COUNT: usize = 256;
-const MAX_CONCURRENT_READS: usize = 4;
+const MAX_CONCURRENT_READS: usize = 2;
 const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The condition of consecutive chunks of a file, its time index and its manifest copy.
@@ -51,33 +52,40 @@ impl Objects {
         page.retain(|chunk| degraded.contains(&chunk.address));
         Ok(InspectionReport {
             durable: degraded.is_empty() && copy_chunks.is_some(),
-            read_error: self.find_read_error(page, access_key).await?,
+            read_error: self
+                .find_read_error(page, &manifest.stripes, access_key)
+                .await?,
             next_chunk,
         })
     }
 
-    /// Reads `chunks` without the cache, and returns the cause if one is unreadable.
+    /// Reads `chunks` without the cache, and returns the cause if one is unreadable. Those that form
+    /// one of `stripes` are read together.
     ///
     /// A read also fails on busy disks. That is an error, because it says nothing about the chunk.
     pub(super) async fn find_read_error(
         &self,
         chunks: Vec<ChunkRef>,
+        stripes: &StripeList,
         access_key: &str,
     ) -> Result<Option<String>, ObjectError> {
-        let reads = stream::iter(chunks)
-            .map(|chunk| {
-                self.reader
-                    .check_chunk(chunk, access_key)
-                    .map_err(move |error| (chunk, error))
+        let reads = stream::iter(group_chunks(chunks, stripes))
+            .map(|stripe| async move {
+                let result = self.reader.check_stripe(&stripe, access_key).await;
+                result.map_err(|error| (stripe, error))
             })
             .buffer_unordered(MAX_CONCURRENT_READS);
-        match reads.try_collect::<()>().await {
-            Ok(()) => Ok(None),
-            Err((chunk, ReadError::Unavailable(cause))) if self.is_undecodable(chunk).await? => {
-                Ok(Some(cause))
+        let Err((stripe, error)) = reads.try_collect::<()>().await else {
+            return Ok(None);
+        };
+        if let ReadError::Unavailable(cause) = &error {
+            for &chunk in stripe.chunks() {
+                if self.is_undecodable(chunk).await? {
+                    return Ok(Some(cause.clone()));
+                }
             }
-            Err((_, error)) => Err(error.into()),
         }
+        Err(error.into())
     }
 
     /// Returns the chunks of the key's copy, or `None` if it has none and none can be stored now.
@@ -92,4 +100,24 @@ impl Objects {
             .and_then(Result::ok)
             .map(|state| state.copy_chunks))
     }
+}
+
+/// Returns those of `stripes` that consist of `chunks`, and a plain stripe for each other chunk.
+fn group_chunks(chunks: Vec<ChunkRef>, stripes: &StripeList) -> Vec<Stripe> {
+    let mut ungrouped: HashSet<_> = chunks.into_iter().collect();
+    let mut groups = Vec::new();
+    for stripe in stripes.iter() {
+        if stripe
+            .chunks()
+            .iter()
+            .all(|chunk| ungrouped.contains(chunk))
+        {
+            for chunk in stripe.chunks() {
+                ungrouped.remove(chunk);
+            }
+            groups.push(stripe.clone());
+        }
+    }
+    groups.extend(ungrouped.into_iter().map(Stripe::from));
+    groups
 }

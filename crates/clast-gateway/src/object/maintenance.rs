@@ -113,7 +113,10 @@ impl Objects {
             let mut chunks = Vec::from_iter(manifest.iter_chunks());
             let degraded = self.find_degraded_chunks(chunks.clone(), evidence).await?;
             chunks.retain(|chunk| degraded.contains(&chunk.address));
-            if let Some(cause) = self.find_read_error(chunks, INTERNAL_ACCESS_KEY).await? {
+            if let Some(cause) = self
+                .find_read_error(chunks, &manifest.stripes, INTERNAL_ACCESS_KEY)
+                .await?
+            {
                 let Manifest { bucket, key, .. } = manifest;
                 return Err(ObjectError::Unavailable(format!(
                     "the unacknowledged key {key:?} of bucket {bucket:?} is unreadable: {cause}"

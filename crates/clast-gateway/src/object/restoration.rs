@@ -105,7 +105,11 @@ impl Objects {
             let borrowed_chunks = source.iter_attachment_chunks();
             degraded.extend(borrowed_chunks.map(|chunk| chunk.address));
         } else if (self
-            .find_read_error(degraded_index_chunks, INTERNAL_ACCESS_KEY)
+            .find_read_error(
+                degraded_index_chunks,
+                &manifest.stripes,
+                INTERNAL_ACCESS_KEY,
+            )
             .await?)
             .is_some()
         {

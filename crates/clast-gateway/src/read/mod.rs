@@ -20,7 +20,6 @@ mod cache;
 mod eviction;
 mod fetch;
 mod fragments;
-mod latency;
 mod metrics;
 mod recoded;
 mod recoded_request;
@@ -43,7 +42,6 @@ use bytes::Bytes;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
 use futures::{Stream, TryStreamExt};
 
-pub(crate) use self::latency::{FragmentLatency, ReadLoad};
 pub(crate) use self::replacement::is_released;
 pub(crate) use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};
@@ -168,15 +166,6 @@ impl Reader {
             INTERNAL_ACCESS_KEY,
         )
         .await
-    }
-
-    /// Succeeds if the holders supply all of `chunk` now, whatever the cache contains.
-    pub(crate) async fn check_chunk(
-        &self,
-        chunk: ChunkRef,
-        access_key: &str,
-    ) -> Result<(), ReadError> {
-        self.check_stripe(&chunk.into(), access_key).await
     }
 
     /// Succeeds if the holders supply all chunks of `stripe` now, whatever the cache contains.

@@ -302,3 +302,20 @@ fn a_chunk_is_released_exactly_when_it_becomes_unreachable() {
         }
     });
 }
+
+#[tokio::test]
+async fn part_with_a_stripe_offset_must_lie_within_shared_stripes() {
+    let client = Fixture::start().await.client;
+    let upload = create_upload(&client, "bucket", "key").await;
+    for (offset, shares_chunks, is_valid) in [
+        (1, true, true),
+        (2, true, false),
+        (u64::MAX, true, false),
+        (1, false, false),
+    ] {
+        let mut part = build_part_from_chunks(1, build_chunks([1, 2]));
+        part.size -= 1;
+        (part.stripe_offset, part.shares_chunks) = (Some(offset), shares_chunks);
+        assert_eq!(client.put_part(&upload, part).await.is_ok(), is_valid);
+    }
+}
