@@ -36,6 +36,8 @@ pub(super) struct Coverage {
     pub unexplained: RangeSet,
     /// Undecodable, and missing from the inside of more files than the tolerance, as after a release.
     pub explained: RangeSet,
+    /// Explained, and every slot is known to have it or to lack it, so no returning file adds anything.
+    pub settled: RangeSet,
     /// Undecodable, even if every unreachable file returns.
     pub irrecoverable: RangeSet,
     /// May become decodable, and no file that is known to have been a slot lacks it.
@@ -119,6 +121,9 @@ impl Coverage {
         let has_hole = |slot: &SlotCoverage| is_missing(slot) && slot.witnessed_length >= Some(end);
         if slots.iter().filter(|slot| has_hole(slot)).count() > profile.tolerance() {
             self.explained.insert(range.clone());
+            if slots.iter().all(|slot| is_present(slot) || has_hole(slot)) {
+                self.settled.insert(range.clone());
+            }
         }
         if is_unexplained {
             self.unexplained.insert(range);

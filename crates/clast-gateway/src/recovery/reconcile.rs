@@ -93,8 +93,13 @@ impl Evidence {
             .unwrap_or_default();
         let file_runs = self.files.iter().flat_map(|file| &file.runs);
         let extents = compute_epoch_extents(file_runs.chain(&entry_runs));
-        let mut choices = self.choose_files(&extents);
+        let mut choices = Vec::from_iter((0..self.profile.slot_count()).map(|_| None));
+        self.choose_files(&mut choices, &extents, |_| true);
         let matrix = self.certify_choices(&mut choices);
+        // Otherwise a dropped file would displace its slot's replacement after every repair.
+        self.choose_files(&mut choices, &extents, |file| {
+            matrix.row(file.id.slot.as_usize()) == file.row
+        });
         let coverage = Coverage::new(
             self.profile,
             &matrix,
@@ -124,6 +129,8 @@ impl Evidence {
 
         let undecodable = find_missing_ranges(&volume, &coverage.decodable);
         let mut irrecoverable = coverage.irrecoverable;
+        // Holders that missed a release still have its records, but with superseded rows they never decode.
+        irrecoverable.extend(coverage.settled.intersection(&volume.unreferenced).iter());
         if let Some(entry) = &self.entry {
             let known_holes = find_known_holes(self.profile, entry);
             irrecoverable.extend(known_holes.intersection(&volume.unreferenced).iter());
@@ -162,8 +169,14 @@ impl Evidence {
         oldest.is_some_and(|oldest| get_base(oldest.id) == get_base(file.id))
     }
 
-    /// Gives each slot its most complete file, the latest among equals, on distinct nodes (I3).
-    fn choose_files(&self, extents: &BTreeMap<WriteEpoch, Range<u64>>) -> Vec<Option<Choice<'_>>> {
+    /// Gives each slot without a choice its most complete file that `is_eligible`, the latest among
+    /// equals, on distinct nodes (I3).
+    fn choose_files<'a>(
+        &'a self,
+        choices: &mut [Option<Choice<'a>>],
+        extents: &BTreeMap<WriteEpoch, Range<u64>>,
+        is_eligible: impl Fn(&VerifiedFile) -> bool,
+    ) {
         let build_choice = |file| Choice {
             file,
             valid: clip_runs(&file.runs, extents),
@@ -175,16 +188,16 @@ impl Evidence {
             let end = valid.iter().next_back().map(|range| range.end);
             Reverse((end, valid.total_length(), file.id.generation))
         });
-        let mut choices = Vec::from_iter((0..self.profile.slot_count()).map(|_| None));
-        let mut holders = BTreeSet::new();
+        let mut holders =
+            BTreeSet::from_iter(choices.iter().flatten().map(|choice| choice.file.node));
         for candidate in candidates {
             if let Some(choice @ None) = choices.get_mut(candidate.file.id.slot.as_usize())
+                && is_eligible(candidate.file)
                 && holders.insert(candidate.file.node)
             {
                 *choice = Some(candidate);
             }
         }
-        choices
     }
 
     /// Rows of different times were never certified together. While they fail, this drops the

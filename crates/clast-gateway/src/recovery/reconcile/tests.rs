@@ -133,6 +133,29 @@ fn complete_replacement_is_adopted_and_a_partial_one_is_not() {
 }
 
 #[test]
+fn returned_file_with_a_superseded_row_blocks_neither_its_slot_nor_the_reconciliation() {
+    let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
+    // Three holders missed the release of 40..60, and so did an earlier file of slot 6.
+    let mut superseded = evidence.files[6].clone();
+    (superseded.node, superseded.id.generation) = (NodeId(20), Generation(0));
+    superseded.row[0] ^= 1;
+    evidence.files.push(superseded);
+    for index in [0, 1, 3, 9] {
+        evidence.files[index].runs = vec![(WriteEpoch(1), 0..100)];
+    }
+    let reconciled = evidence.reconcile_volume().unwrap();
+    let slot = &reconciled.volume.slots[6];
+    assert_eq!((slot.state, slot.node), (SlotState::Active, NodeId(7)));
+    assert!(reconciled.is_provisional);
+
+    let entry = Arc::make_mut(evidence.entry.as_mut().unwrap());
+    entry.unreferenced.insert(40..60);
+    assert!(!evidence.reconcile_volume().unwrap().is_provisional);
+    evidence.files.remove(2);
+    assert!(evidence.reconcile_volume().unwrap().is_provisional);
+}
+
+#[test]
 fn unreachable_holder_stays_active_only_if_the_volume_has_not_grown() {
     for (end, expected) in [(100, SlotState::Active), (200, SlotState::Lost)] {
         let mut evidence = create_evidence(&[(1, 0..end)]);
