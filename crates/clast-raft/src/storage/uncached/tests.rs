@@ -1,6 +1,6 @@
 //! Stores on a loop device, whose image is changed underneath the page cache.
 //!
-//! Mounting needs root. Without it, each test prints that it was skipped.
+//! Mounting needs root.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -22,14 +22,14 @@ const BLOCK_SIZE: usize = 4096;
 struct LoopDisk(TempDir);
 
 impl LoopDisk {
-    fn create() -> Option<Self> {
+    fn create() -> Self {
         let disk = Self(TempDir::new().unwrap());
         let script = "mkdir disk && mkfs.ext4 -q -b 4096 image 16M && mount -o loop image disk";
-        if !disk.run_script(script) {
-            eprintln!("skipped: cannot mount a loop device");
-            return None;
-        }
-        Some(disk)
+        assert!(
+            disk.run_script(script),
+            "cannot mount a loop device; run as root, or pass `--skip storage::uncached`"
+        );
+        disk
     }
 
     fn run_script(&self, script: &str) -> bool {
@@ -94,9 +94,7 @@ fn read_last_index(store: &Store) -> u64 {
 
 #[test]
 fn a_reopened_store_does_not_append_after_pages_that_the_disk_lacks() {
-    let Some(disk) = LoopDisk::create() else {
-        return;
-    };
+    let disk = LoopDisk::create();
     let store = disk.open_store();
     append_entry(&store, 0);
     let durable_block = disk.read_block("0.jnl");
@@ -120,9 +118,7 @@ fn a_reopened_store_does_not_append_after_pages_that_the_disk_lacks() {
 #[test]
 fn a_scrub_finds_damage_underneath_cached_pages() {
     for name in ["0.jnl", "keyspaces/1/tables/0", "version"] {
-        let Some(disk) = LoopDisk::create() else {
-            return;
-        };
+        let disk = LoopDisk::create();
         let store = disk.open_store();
         append_entry(&store, 0);
         store.log.rotate_memtable_and_wait().unwrap();
@@ -140,9 +136,7 @@ fn a_scrub_finds_damage_underneath_cached_pages() {
 
 #[test]
 fn only_a_final_watermark_is_exact_after_an_unmount() {
-    let Some(disk) = LoopDisk::create() else {
-        return;
-    };
+    let disk = LoopDisk::create();
     let read_bound = || read_acknowledged_log_id(&disk.get_store_directory()).map(|id| id.index);
     let store = disk.open_store();
     append_entry(&store, 0);
