@@ -4,6 +4,7 @@
 use std::fs;
 
 use clast_client::Request;
+use clast_codec::RankTracker;
 use clast_gateway::integrity::UnreadableFile;
 use clast_gateway::status::{Loss, Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
@@ -27,6 +28,35 @@ async fn start_cluster(repair_mode: &str) -> (Fixture, VolumeReport) {
     (fixture, volume)
 }
 
+/// Starts a cluster, calls `add_damage`, and makes the first record undecodable. Returns the volume as
+/// it was before.
+///
+/// The matrix is random. In about 1 of 64 clusters, slots 5 to 8 span the row of another slot although
+/// their rank is 3, so that its repair omits nothing. Such a cluster is replaced.
+async fn start_with_undecodable_record(
+    repair_mode: &str,
+    dev_command: &str,
+    add_damage: impl Fn(&Fixture, &VolumeReport),
+) -> (Fixture, VolumeReport) {
+    for _ in 0..4 {
+        let (fixture, original) = start_cluster(repair_mode).await;
+        add_damage(&fixture, &original);
+        fixture
+            .make_record_undecodable(&original, dev_command)
+            .await;
+        let slots = fixture.reload_volume(&original).await.slots;
+        let get_row = |index: usize| hex::decode(&slots[index].coefficients).unwrap();
+        let mut span = RankTracker::new(fixture.profile.symbol_count());
+        for index in 5..9 {
+            span.insert(&get_row(index));
+        }
+        if !(0..5).any(|index| span.contains(&get_row(index))) {
+            return (fixture, original);
+        }
+    }
+    panic!("slots 5 to 8 span the row of another slot in every cluster");
+}
+
 impl Fixture {
     async fn reload_volume(&self, volume: &VolumeReport) -> VolumeReport {
         self.cluster
@@ -48,18 +78,13 @@ impl Fixture {
     }
 
     /// Leaves the first record at rank 3 of 4: `dev_command` stops the holders of the first group,
-    /// and two other slots have damage that only the repair discovers. Returns those holders.
-    async fn make_record_undecodable<'a>(
-        &self,
-        volume: &'a VolumeReport,
-        dev_command: &str,
-    ) -> Vec<&'a str> {
+    /// and two other slots have damage that only the repair discovers.
+    async fn make_record_undecodable(&self, volume: &VolumeReport, dev_command: &str) {
         self.invert_record_byte(volume, &[3, 4], 0);
         let holders = Vec::from_iter(volume.slots[..3].iter().map(|slot| slot.node.as_str()));
         self.cluster.run_dev(dev_command, &holders);
         self.cluster.wait_until_repaired().await;
         assert_eq!(self.list_unreadable_keys(), ["0"]);
-        holders
     }
 
     fn list_unreadable_keys(&self) -> Vec<String> {
@@ -81,7 +106,8 @@ impl Fixture {
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(
             !output.status.success() && message.contains(expected_cause),
-            "{message}"
+            "{arguments:?} ended with {}: {message}",
+            output.status
         );
     }
 
@@ -98,10 +124,9 @@ impl Fixture {
 
 #[tokio::test]
 async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the_record() {
-    let (fixture, original) = start_cluster("fresh").await;
-    let cluster = &fixture.cluster;
-    let holders = fixture.make_record_undecodable(&original, "kill").await;
-    fixture.assert_command_fails(&["cluster", "remove", holders[0]], "may hold fragments");
+    let (fixture, original) = start_with_undecodable_record("fresh", "kill", |_, _| ()).await;
+    let (cluster, holder) = (&fixture.cluster, &original.slots[0].node);
+    fixture.assert_command_fails(&["cluster", "remove", holder], "may hold fragments");
 
     // Slot 3 lacks the record, and slot 5 has one of its last fragments.
     let drained = [3, 5].map(|index| original.slots[index].node.as_str());
@@ -141,7 +166,7 @@ async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the
         fixture.reload_volume(&original).await.acknowledged,
         volume.undecodable
     );
-    cluster.run_dev("start", &holders[..1]);
+    cluster.run_dev("start", &[holder]);
     wait_until("the acknowledgement expires", async || {
         fixture
             .reload_volume(&original)
@@ -163,12 +188,14 @@ async fn other_ranges_are_repaired_and_moved_and_a_returning_holder_restores_the
 
 #[tokio::test]
 async fn an_undecodable_range_to_which_nothing_refers_is_marked_and_released_only_on_request() {
-    let (fixture, original) = start_cluster("systematic").await;
+    let (fixture, original) =
+        start_with_undecodable_record("systematic", "destroy", |fixture, volume| {
+            fixture.invert_record_byte(volume, &[3, 4], fixture.get_records(volume).len() - 1);
+        })
+        .await;
     let records = fixture.get_records(&original);
     let copy = records.last().unwrap();
     assert_eq!(copy.identity().kind, ChunkKind::ManifestCopy);
-    fixture.invert_record_byte(&original, &[3, 4], records.len() - 1);
-    fixture.make_record_undecodable(&original, "destroy").await;
 
     let copy_range = copy.identity().address.offset..original.committed_length;
     wait_until("only the manifest copy of object 1 is marked", async || {
