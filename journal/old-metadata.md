@@ -22,3 +22,5 @@ The rejected options were reasoned about, and not built or measured.
 | A gateway that outlives the rollback | It restarts when a linearizable read has a lower log index | The revision of its view does not fall, because an empty page repeats the requested one |
 | Unfinished repairs | The header has write epoch 0 until the file is filled, at one more sync per transfer. For older files, a tail that absent holders could complete is a loss unless a current or original file lacks it | Distrusting every repaired file reports each real uncommitted tail of an old volume as a loss, even with all holders up |
 | The lost list of unscanned volumes | A recovery of `cluster` scans for every shard that was ever restored | Marking all volumes as unreconciled lets the command succeed while keys are missing |
+| Cost of the check | A node lists all its files once per gateway and return. Other requests name the volumes in question and the first unissued generation | The first version listed every file of 60 holders before each volume was opened, behind the appends on the bulk lane, and every file of every node whenever one returned |
+| A holder that stays absent until its slot is repaired | A file with a later generation than all that have the tail does not refute it, and gets it as damage | The first version required the tail in every file, so the next reopen truncated it. Keeping every decodable tail would rewrite up to 20 slots of each open volume after a power loss |

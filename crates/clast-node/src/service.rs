@@ -20,10 +20,10 @@ use crate::combine::{self, ReadTicketLog};
 use crate::metrics::RequestCounters;
 use crate::protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
-    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FinishTransfer, GetMetrics,
-    IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport,
-    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic, RunChain,
-    SlotError, SurveySlot,
+    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
+    GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics,
+    NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic,
+    RunChain, SlotError, SurveySlot,
 };
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
@@ -154,7 +154,10 @@ impl StorageNode {
             Ok((report, proof.into()))
         });
         self.register_method(router, async |node, _, _: ListSlotHeaders, _| {
-            add_empty_payload(node.list_slot_headers())
+            add_empty_payload(node.list_slot_headers(|_| true))
+        });
+        self.register_method(router, async |node, _, request: FindSlotHeaders, _| {
+            add_empty_payload(node.list_slot_headers(|id| request.matches_file(id)))
         });
         self.register_method(router, async |node, _, request: SurveySlot, _| {
             add_empty_payload(node.survey_slot(request).await)

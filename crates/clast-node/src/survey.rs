@@ -1,5 +1,7 @@
 //! Describes a slot file's records without a volume entry.
 
+use clast_planner::SlotFileId;
+
 use crate::StorageNode;
 use crate::protocol::{
     CountHoleBytes, IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
@@ -9,10 +11,15 @@ use crate::store::{RecordScanner, ScanEntry, SlotFile};
 use crate::validator::RecordValidator;
 
 impl StorageNode {
-    /// Implements [`crate::protocol::ListSlotHeaders`].
-    pub(crate) fn list_slot_headers(&self) -> Result<Vec<SlotHeader>, SlotError> {
+    /// Implements [`crate::protocol::ListSlotHeaders`] for the files that are `is_selected`.
+    pub(crate) fn list_slot_headers(
+        &self,
+        is_selected: impl Fn(SlotFileId) -> bool,
+    ) -> Result<Vec<SlotHeader>, SlotError> {
         let summaries = self.get_store()?.list_slots().into_iter();
-        let slots = summaries.filter_map(|summary| self.get_slot(summary.slot_file).ok());
+        let slots = summaries
+            .filter(|summary| is_selected(summary.slot_file))
+            .filter_map(|summary| self.get_slot(summary.slot_file).ok());
         let headers = slots.map(|slot| SlotHeader {
             slot_file: slot.id(),
             length: slot.length(),

@@ -262,7 +262,7 @@ impl Recovery {
         }
         let (view, mut survey) = (context.cluster.get_view(), SlotFileSurvey::default());
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        survey.add_nodes(context, &nodes).await;
+        survey.add_nodes(context, &nodes, None).await;
         let view = retry_request(|| context.cluster.refresh()).await?;
         let tails = survey.find_tails(context.profile, &view, |_| are_shards_open);
         retry_request(|| survey.prove_lost_history(context, &view, &tails)).await

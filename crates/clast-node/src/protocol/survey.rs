@@ -1,9 +1,10 @@
 //! Methods with which a recovery learns what slot files hold, when no volume entry can tell it.
 //! Their answers are claims, which an [`Audit`](super::Audit) then proves.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use clast_planner::{SlotFileId, WriteEpoch};
+use clast_planner::{Generation, SlotFileId, VolumeId, WriteEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::SlotError;
@@ -14,6 +15,23 @@ pub struct ListSlotHeaders;
 
 define_method!(ListSlotHeaders => Result<Vec<SlotHeader>, SlotError>,
     id: 370, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// Lists those files of [`ListSlotHeaders`] that belong to `volumes` or have at least `min_generation`.
+/// Every node has this method once format `KEPT_TAILS` is active.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSlotHeaders {
+    pub volumes: BTreeSet<VolumeId>,
+    pub min_generation: Generation,
+}
+
+define_method!(FindSlotHeaders => Result<Vec<SlotHeader>, SlotError>,
+    id: 373, lane: Control, caller: Gateway, cancellable: true);
+
+impl FindSlotHeaders {
+    pub(crate) fn matches_file(&self, id: SlotFileId) -> bool {
+        id.generation >= self.min_generation || self.volumes.contains(&id.volume)
+    }
+}
 
 /// One entry of the answer to [`ListSlotHeaders`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

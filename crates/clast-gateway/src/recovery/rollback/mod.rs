@@ -24,7 +24,7 @@ use crate::context::Context;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a starting gateway waits for enough nodes and shards to complete its first check.
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
-/// The least time between two later checks, each of which lists the files of every node.
+/// The least time between two later checks, each of which sends a request to every node.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What this process has found out about the history of the metadata.
@@ -92,26 +92,28 @@ pub(crate) fn describe_lost_history(context: &Context, _: &ClusterView) -> Optio
 }
 
 /// Checks the files of all nodes at the start, and again whenever a node that was missing answers.
+/// Only that node lists all its files. The others list the volumes in which some file was ahead.
 pub(crate) async fn monitor_history(context: Arc<Context>) {
     let (profile, deadline) = (context.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
-    let mut checked_nodes = BTreeSet::new();
+    let (mut listed_nodes, mut volumes, mut has_failed) = (BTreeSet::new(), BTreeSet::new(), false);
     while context.check_history().is_ok() {
         let view = context.cluster.get_view();
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        checked_nodes.retain(|&id| view.topology().get_node(id).is_some_and(Node::is_up));
+        listed_nodes.retain(|&id| view.topology().get_node(id).is_some_and(Node::is_up));
         let (old_nodes, new_nodes): (Vec<_>, Vec<_>) =
-            (nodes.iter().copied()).partition(|node| checked_nodes.contains(&node.id));
+            (nodes.iter().copied()).partition(|node| listed_nodes.contains(&node.id));
         let mut survey = SlotFileSurvey::default();
-        survey.add_nodes(&context, &new_nodes).await;
-        if !survey.nodes.is_empty() {
-            survey.add_nodes(&context, &old_nodes).await;
-            match check_survey(&context, &survey, |_| true).await {
-                Ok(()) => checked_nodes = survey.nodes,
-                Err(error) => tracing::debug!(%error, "the check of the slot files failed"),
-            }
+        survey.add_nodes(&context, &new_nodes, None).await;
+        if has_failed || !survey.nodes.is_empty() {
+            volumes.extend(survey.list_volumes(&view));
+            survey.add_nodes(&context, &old_nodes, Some(volumes)).await;
+            has_failed = (check_survey(&context, &survey, |_| true).await)
+                .inspect_err(|error| tracing::debug!(%error, "the check of the slot files failed"))
+                .is_err();
+            (volumes, listed_nodes) = (survey.list_volumes(&view), survey.nodes);
         }
-        let is_complete =
-            checked_nodes.len() + profile.tolerance() >= nodes.len().max(profile.slot_count());
+        let is_complete = !has_failed
+            && listed_nodes.len() + profile.tolerance() >= nodes.len().max(profile.slot_count());
         let mut delay = POLL_INTERVAL;
         if is_complete || Instant::now() >= deadline {
             delay = MIN_CHECK_INTERVAL;
@@ -135,7 +137,8 @@ pub(crate) async fn check_holders(
 ) -> Result<Vec<NodeId>, MetadataError> {
     let nodes = Vec::from_iter((holders.iter()).filter_map(|&id| view.topology().get_node(id)));
     let mut survey = SlotFileSurvey::default();
-    survey.add_nodes(context, &nodes).await;
+    let volumes = BTreeSet::from_iter(reopened);
+    survey.add_nodes(context, &nodes, Some(volumes)).await;
     let mut silent_holders = holders.to_vec();
     silent_holders.retain(|holder| !survey.nodes.contains(holder));
     if silent_holders.is_empty() {

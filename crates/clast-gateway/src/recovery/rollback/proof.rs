@@ -5,19 +5,22 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::{ListSlotHeaders, SlotHeader};
+use clast_node::protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
-use clast_rpc::Payload;
+use clast_rpc::{FormatVersion, Payload};
 use futures::future::{join_all, try_join_all};
+use tokio::sync::Semaphore;
 
 use super::tail::Tail;
 use crate::context::{Context, get_peer};
 
 /// A node lists its headers from memory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
+/// The listings share the gateway's link, so those of all nodes together could exceed the timeout.
+const MAX_CONCURRENT_LISTING_COUNT: usize = 64;
 const MAX_CONCURRENT_TAIL_COUNT: usize = 32;
 
-/// The headers of the slot files of some nodes.
+/// The headers of those slot files of some nodes that were ahead of the cached view.
 ///
 /// Its methods need a view that was refreshed after the listing, so that it has every command that
 /// preceded a header.
@@ -29,24 +32,60 @@ pub(in crate::recovery) struct SlotFileSurvey {
 }
 
 impl SlotFileSurvey {
-    /// Adds the files of those `nodes` that answer.
-    pub async fn add_nodes(&mut self, context: &Context, nodes: &[&Node]) {
+    /// Adds the files of those `nodes` that answer. With `volumes`, the files of other volumes may be
+    /// left out if their generation has been issued.
+    pub async fn add_nodes(
+        &mut self,
+        context: &Context,
+        nodes: &[&Node],
+        volumes: Option<BTreeSet<VolumeId>>,
+    ) {
+        let (view, rpc) = (&*context.cluster.get_view(), &context.rpc);
+        let min_generation = view.next_generation();
+        let search = &volumes
+            .filter(|_| rpc.get_active_format() >= FormatVersion::KEPT_TAILS)
+            .map(|volumes| FindSlotHeaders {
+                volumes,
+                min_generation,
+            });
+        let permits = &Semaphore::new(MAX_CONCURRENT_LISTING_COUNT);
         let mut calls = Vec::new();
-        for peer in nodes.iter().copied().map(get_peer) {
+        for node in nodes {
+            // A node that is down takes no permit, so that its timeout delays no other listing.
+            let (peer, permit_count) = (get_peer(node), u32::from(node.is_up()));
             calls.push(async move {
-                (context.rpc)
-                    .call(&peer, &ListSlotHeaders, Payload::empty(), LISTING_TIMEOUT)
-                    .await
+                let _permit = permits.acquire_many(permit_count).await;
+                let payload = Payload::empty();
+                let result = match search {
+                    Some(search) => rpc.call(&peer, search, payload, LISTING_TIMEOUT).await,
+                    None => {
+                        rpc.call(&peer, &ListSlotHeaders, payload, LISTING_TIMEOUT)
+                            .await
+                    }
+                };
+                let (mut headers, _) = result.ok()?;
+                headers.retain(|header| is_ahead_of_view(view, header));
+                headers.shrink_to_fit();
+                Some(headers)
             });
         }
-        for (result, node) in join_all(calls).await.into_iter().zip(nodes) {
-            if let Ok((headers, _)) = result {
+        for (headers, node) in join_all(calls).await.into_iter().zip(nodes) {
+            if let Some(headers) = headers {
                 self.nodes.insert(node.id);
                 for header in headers {
                     self.headers.insert((node.id, header.slot_file), header);
                 }
             }
         }
+    }
+
+    /// Returns the volumes of which a holder has one of these files.
+    pub fn list_volumes(&self, view: &ClusterView) -> BTreeSet<VolumeId> {
+        let files = self.headers.keys().filter(|(node, id)| {
+            (view.get_volume(id.volume))
+                .is_some_and(|volume| volume.iter_nodes().any(|holder| holder == *node))
+        });
+        files.map(|(_, id)| id.volume).collect()
     }
 
     /// Returns the tails that enough files have to decode them, of the volumes that are `is_selected`.
@@ -103,11 +142,19 @@ impl SlotFileSurvey {
     }
 
     fn count_nodes_with_unissued_numbers(&self, view: &ClusterView) -> usize {
-        let files = self.headers.iter().filter(|((_, id), header)| {
-            id.generation >= view.next_generation()
-                || (view.get_volume(id.volume))
-                    .is_some_and(|volume| header.write_epoch > volume.current_write_epoch())
-        });
+        let files = (self.headers.iter()).filter(|(_, header)| has_unissued_number(view, header));
         BTreeSet::from_iter(files.map(|((node, _), _)| node)).len()
     }
+}
+
+fn has_unissued_number(view: &ClusterView, header: &SlotHeader) -> bool {
+    header.slot_file.generation >= view.next_generation()
+        || (view.get_volume(header.slot_file.volume))
+            .is_some_and(|volume| header.write_epoch > volume.current_write_epoch())
+}
+
+fn is_ahead_of_view(view: &ClusterView, header: &SlotHeader) -> bool {
+    has_unissued_number(view, header)
+        || (view.get_volume(header.slot_file.volume))
+            .is_some_and(|volume| header.length > volume.committed_length)
 }

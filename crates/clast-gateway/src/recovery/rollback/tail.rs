@@ -7,7 +7,7 @@ use clast_metadata::MetadataError;
 use clast_node::fragment::{Fragment, FragmentBasis};
 use clast_node::protocol::{AuditReport, IoClass, Read, SlotHeader};
 use clast_node::record::{ChunkIdentity, ChunkKind};
-use clast_planner::{Node, Volume};
+use clast_planner::{Node, SlotFileId, Volume};
 use clast_raft::GroupId;
 use clast_rpc::{FormatVersion, Payload};
 use futures::StreamExt;
@@ -56,7 +56,7 @@ impl Tail<'_> {
 
     /// Commits the records that every holder has as unreferenced, if they precede a cold start, after
     /// which the metadata may be an old copy. The sign of one is that more holders have restarted
-    /// than failures explain.
+    /// than failures explain. In a file that may be newer than the records, they become damage.
     pub(super) async fn keep_records(&self, context: &Context) -> Result<(), MetadataError> {
         let (profile, volume) = (context.profile, self.volume);
         let restart_count = self
@@ -70,7 +70,9 @@ impl Tail<'_> {
         {
             return Ok(());
         }
-        let (mut range, mut length) = (self.get_common_range(profile.slot_count()), None);
+        let later_files = self.list_later_files();
+        let file_count = profile.slot_count() - later_files.len();
+        let (mut range, mut length) = (self.get_common_range(file_count), None);
         while !range.is_empty() {
             let report = self.list_records(context, range.clone()).await?;
             range.start = report.end;
@@ -80,10 +82,28 @@ impl Tail<'_> {
         }
         if let Some(length) = length {
             context.metadata.keep_tail(volume, length).await?;
+            for file in later_files {
+                let range = volume.committed_length..length;
+                context.metadata.mark_range_damaged(file, range).await?;
+            }
             let byte_count = length - volume.committed_length;
             tracing::info!(volume = %volume.id, byte_count, "kept an uncommitted tail as unreferenced");
         }
         Ok(())
+    }
+
+    /// Returns the current files that a repair or a move created after all that have the tail. A
+    /// transfer ends at the committed length, so they do not show that the tail was unacknowledged.
+    fn list_later_files(&self) -> Vec<SlotFileId> {
+        let ids = self.files.iter().map(|(_, header)| header.slot_file);
+        // The files of a new volume have consecutive generations in slot order.
+        let get_base = |id: SlotFileId| id.generation.0.wrapping_sub(id.slot.0.into());
+        let oldest_base = ids.clone().min_by_key(|id| id.generation).map(get_base);
+        let max_generation = ids.map(|id| id.generation).max();
+        (self.volume.iter_slots())
+            .map(|(index, _)| self.volume.get_slot_file(index))
+            .filter(|&id| Some(id.generation) > max_generation && Some(get_base(id)) != oldest_base)
+            .collect()
     }
 
     /// Returns the part of the tail that at least `file_count` files cover.

@@ -4,6 +4,7 @@ use clast_gateway::status::VolumeReport;
 use clast_harness::process::Signal;
 
 use super::*;
+use crate::slot_files::get_slot_path;
 
 /// A copy of the Raft stores of all nodes, taken at one instant.
 struct ClusterBackup {
@@ -96,32 +97,66 @@ async fn unknown_keys_in_a_tail_stop_a_running_gateway_until_a_recovery() {
     recover_from_backup("--volume-size=64MiB", false).await;
 }
 
-#[tokio::test]
-async fn tail_that_proves_no_lost_history_is_kept_as_unreferenced() {
-    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1", "--volume-size=64MiB"]).await;
+/// Loses the metadata of one part. The holders of `absent_slots` do not return.
+async fn assert_tail_is_kept(node_count_option: &str, absent_slots: &[usize]) {
+    let cluster = start_cluster(&[
+        node_count_option,
+        "--catalog-shards=1",
+        "--volume-size=64MiB",
+    ])
+    .await;
     let client = cluster.create_client(0);
     let upload = client.create_upload(BUCKET, "open").await.unwrap();
     let fetch_volume = async || cluster.get_report::<VolumeReport>("volumes/1", &[]).await;
     let start = fetch_volume().await.committed_length;
-    let backup = ClusterBackup::create(&cluster);
+    let mut backup = ClusterBackup::create(&cluster);
     (client.upload_part(BUCKET, "open", &upload, 1, generate_content(99)))
         .await
         .unwrap();
-    let end = fetch_volume().await.committed_length;
+    let VolumeReport {
+        committed_length: end,
+        slots,
+        ..
+    } = fetch_volume().await;
     cluster.run_dev("kill", &["gateway-0"]);
+    for &index in absent_slots {
+        cluster.run_dev("kill", &[&slots[index].node]);
+        backup.nodes.retain(|node| *node != slots[index].node);
+    }
     backup.restore_stores(&cluster);
     cluster.run_dev("start", &["gateway-0"]);
 
+    cluster.wait_until_repaired().await;
     put_objects(&cluster, BUCKET, 4..8).await;
     let mut volume = Value::Null;
-    wait_until("the volume is reopened", async || {
-        volume = cluster.get_report("volumes/1", &[]).await;
-        !volume["owner"].is_null()
-    })
+    wait_until(
+        "the volume is reopened, or all its slots have the tail",
+        async || {
+            volume = cluster.get_report("volumes/1", &[]).await;
+            let report: VolumeReport = serde_json::from_value(volume.clone()).unwrap();
+            report.owner.is_some()
+                || (!absent_slots.is_empty()
+                    && report.committed_length >= end
+                    && (0..report.slots.len()).all(|index| {
+                        let path = get_slot_path(&cluster, &report, index);
+                        path.metadata().is_ok_and(|file| file.len() >= end)
+                    }))
+        },
+    )
     .await;
     assert_eq!(
         volume["unreferenced"],
         json!([{"start": start, "end": end}])
     );
     verify_objects(&cluster, BUCKET, 0..8).await;
+}
+
+#[tokio::test]
+async fn tail_that_proves_no_lost_history_is_kept_as_unreferenced() {
+    assert_tail_is_kept("--nodes=9", &[]).await;
+}
+
+#[tokio::test]
+async fn tail_is_kept_although_a_slot_was_repaired_without_it() {
+    assert_tail_is_kept("--nodes=12", &[8]).await;
 }
