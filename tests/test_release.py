@@ -1,5 +1,6 @@
 """Uploads that yield no object give their disk space back, and no object loses a chunk."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -109,3 +110,28 @@ def test_absent_holders_catch_up_and_holes_are_not_damage(cluster, client, bucke
     wait_for_usage(0)
     wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "all nodes are up")
     assert cluster.get_report("status")["degraded_volume_count"] == 0
+
+
+def test_no_upload_expires_before_enough_holders_are_checked(start_small_cluster):
+    """The absent holders could prove that the metadata is a backup and the upload a file."""
+    with start_small_cluster("--gateways=1", node_count=9, CLAST_UPLOAD_EXPIRY="1s") as cluster:
+        client, absent_nodes = cluster.create_client(0), [f"node-{index}" for index in range(5, 9)]
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        cluster.run_dev_command("kill", "gateway-0", *absent_nodes)
+        cluster.run_dev_command("start", "gateway-0")
+        Upload(client, "archive", "open")
+
+        def has_upload() -> bool:
+            return "Uploads" in client.list_multipart_uploads(Bucket="archive")
+
+        # The scrub starts together with the expiry, whose passes are 2 s apart.
+        cluster.get_report("scrub")
+        wait_until(
+            lambda: cluster.get_report("scrub", "--status")["pending_volume_count"] == 0,
+            "the scrub ends",
+        )
+        time.sleep(5)
+        assert has_upload()
+        cluster.run_dev_command("start", *absent_nodes)
+        wait_until(lambda: not has_upload(), "the upload expires")

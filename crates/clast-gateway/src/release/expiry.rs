@@ -18,6 +18,10 @@ pub(super) async fn expire_uploads(
     context: Arc<Context>,
     expired_count: Counter,
 ) -> Result<(), MetadataError> {
+    // In metadata from a backup, an open upload may have been completed since.
+    if !context.is_history_consistent() {
+        return Ok(());
+    }
     let buckets = Vec::from_iter(context.cluster.get_view().buckets().cloned());
     for bucket in buckets {
         let mut uploads = list_open_uploads(&context, bucket.name);

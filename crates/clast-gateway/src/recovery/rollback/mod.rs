@@ -32,7 +32,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) enum HistoryState {
     #[default]
     Unchecked,
-    /// No reachable slot file contradicts the metadata.
+    /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
+    Inconclusive,
+    /// At most the tolerated number of holders was missing in a check that found no contradiction.
     Consistent,
     /// Has a description of the proof. Final, because a recovery restarts the process.
     Lost(String),
@@ -45,6 +47,11 @@ impl Context {
     pub(crate) fn check_history(&self) -> Result<(), MetadataError> {
         self.format_lost_history()
             .map_or(Ok(()), |message| Err(MetadataError::Unavailable(message)))
+    }
+
+    /// Returns whether enough slot files have been checked to destroy data on the metadata's word (I10).
+    pub(crate) fn is_history_consistent(&self) -> bool {
+        *self.history_state.borrow() == HistoryState::Consistent
     }
 
     /// Waits for the first check, and then calls [`Self::check_history`].
@@ -64,7 +71,7 @@ impl Context {
         self.spawn(async move {
             if context.confirm_history().await.is_ok() {
                 tokio::select! {
-                    () = context.wait_for_history(|state| *state != HistoryState::Consistent) => {}
+                    () = context.wait_for_history(|state| matches!(state, HistoryState::Lost(_))) => {}
                     () = task => {}
                 }
             }
@@ -117,9 +124,16 @@ pub(crate) async fn monitor_history(context: Arc<Context>) {
         let mut delay = POLL_INTERVAL;
         if is_complete || Instant::now() >= deadline {
             delay = MIN_CHECK_INTERVAL;
+            let missing_holders = view.topology().nodes().filter(|node| {
+                !listed_nodes.contains(&node.id) && view.count_node_volumes(node.id) > 0
+            });
+            let result = match has_failed || missing_holders.count() > profile.tolerance() {
+                true => HistoryState::Inconclusive,
+                false => HistoryState::Consistent,
+            };
             context.history_state.send_modify(|state| {
-                if *state == HistoryState::Unchecked {
-                    *state = HistoryState::Consistent;
+                if matches!(state, HistoryState::Unchecked | HistoryState::Inconclusive) {
+                    *state = result;
                 }
             });
         }

@@ -50,11 +50,9 @@ impl SlotFileSurvey {
             });
         let permits = &Semaphore::new(MAX_CONCURRENT_LISTING_COUNT);
         let mut calls = Vec::new();
-        for node in nodes {
-            // A node that is down takes no permit, so that its timeout delays no other listing.
-            let (peer, permit_count) = (get_peer(node), u32::from(node.is_up()));
+        for peer in nodes.iter().copied().map(get_peer) {
             calls.push(async move {
-                let _permit = permits.acquire_many(permit_count).await;
+                let _permit = permits.acquire().await;
                 let payload = Payload::empty();
                 let result = match search {
                     Some(search) => rpc.call(&peer, search, payload, LISTING_TIMEOUT).await,
