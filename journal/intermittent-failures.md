@@ -52,3 +52,20 @@ write of the key, a server-side copy, and its answer was a 409. The workload had
 the source's rotten chunk read wrong bytes, noticed that their hash differed, and reported that as a conflict. Every caller has already
 established that the content is equal, so a mismatch there is a fault of the gateway, such as bad memory. It is now a 503. The test is
 unchanged.
+
+## Raft tests on a starved machine
+
+`every_voter_is_replaced_from_a_compacted_log` normally takes 8 s of CPU time. Unoptimized and with `nice` at a load above 70, it took 32
+and 41 s and timed out. A few seconds after the old voters were removed, requests began to time out, and the groups did not recover.
+
+The first guess was the leader searches of the removed replicas. A backoff between them gained nothing (19 to 40 s against 13 to 27 s)
+and was dropped. Removed voters also campaign, and each receiver surveyed all members to authorize each pre-vote. A replica that has a
+leader now refuses those without a survey. Six concurrent runs per row gave:
+
+| CPU time | Before | After |
+|---|---|---|
+| `nice -n 12` | 10.9, 9.9, 11.2 s | 7.0, 7.8, 9.8 s |
+| `nice -n 16` | 22.8, 19.6, 30.0 s (timed out) | 12.9, 18.3, 18.8 s |
+
+The cost still grows with starvation. `cold_start_with_a_damaged_majority_waits_for_a_log_with_every_commit` had timed out at a load of
+about 150, but passed 16 of 16 runs with `nice` up to 15. In the slowest, of 107 s, several cold starts failed to fence every voter in turn.

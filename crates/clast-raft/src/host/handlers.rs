@@ -4,25 +4,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_rpc::{Identity, Method, Payload, Role, Router};
+use openraft::raft::VoteResponse;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Host;
+use super::authorization::describe_refusal;
 use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
     Addressed, DescribeHost, Enlist, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport,
-    Refusal, RestoreGroup, Resume,
+    Refusal, RequestVote, RestoreGroup, Resume,
 };
 use crate::replica::{Instance, Replica};
 use crate::storage::run_blocking;
-use crate::types::Member;
+use crate::types::{Member, TypeConfig};
 
 pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     let mut registry = Registry { host, router };
     registry
         .add_message(|_, instance, message| async move { instance.handle_append(message).await });
-    registry.add_message(|_, instance, message| async move { instance.handle_vote(message).await });
+    registry.add_method(handle_vote);
     registry
         .add_message(|_, instance, message| async move { instance.handle_transfer(message).await });
     registry
@@ -107,18 +109,47 @@ impl Registry<'_> {
     /// Registers a message that a member sends to one Raft instance.
     fn add_message<T, F>(&mut self, handler: fn(Arc<Replica>, Arc<Instance>, T) -> F)
     where
-        T: Send + 'static,
+        T: Send + Sync + 'static,
         Addressed<T>: Method<Error = Refusal>,
         F: Future<Output = Result<<Addressed<T> as Method>::Response, Refusal>> + Send + 'static,
     {
         self.add_method(move |host, caller, request: Addressed<T>| async move {
-            host.check_storage(request.group)?;
-            let replica = host.get_replica(request.group)?;
-            let instance = replica.find_instance(request.target).await?;
+            let (replica, instance) = find_target(&host, &request).await?;
             host.authorize_member(&replica, &caller.name).await?;
             handler(replica, instance, request.message).await
         });
     }
+}
+
+async fn find_target<T>(
+    host: &Host,
+    request: &Addressed<T>,
+) -> Result<(Arc<Replica>, Arc<Instance>), Refusal> {
+    host.check_storage(request.group)?;
+    let replica = host.get_replica(request.group)?;
+    let instance = replica.find_instance(request.target).await?;
+    Ok((replica, instance))
+}
+
+async fn handle_vote(
+    host: Arc<Host>,
+    caller: Arc<Identity>,
+    request: Addressed<RequestVote>,
+) -> Result<VoteResponse<TypeConfig>, Refusal> {
+    let (replica, instance) = find_target(&host, &request).await?;
+    // A removed voter campaigns until it learns of its removal, and each authorization of it surveys
+    // all members. A replica that has a leader grants no pre-vote, so it needs no survey.
+    if request.message.is_pre_vote
+        && instance.get_report().leader.is_some()
+        && !replica.is_known_member(&caller.name).await?
+    {
+        return Err(Refusal::Unavailable(describe_refusal(
+            replica.group,
+            &caller.name,
+        )));
+    }
+    host.authorize_member(&replica, &caller.name).await?;
+    instance.handle_vote(request.message).await
 }
 
 /// Returns the replica of `group`, if `caller` may change it.
