@@ -59,10 +59,12 @@ def cluster(clast_binary, tmp_path_factory):
 def start_small_cluster(clast_binary, tmp_path_factory):
     """For a module that overrides `cluster`: 12 nodes with the small profile."""
 
-    def start_with_options(*options: str, node_count: int = 12, **environment: str):
-        profile = ["--profile", "small", "--nodes", str(node_count), "--sites", "3"]
+    def start_with_options(
+        *options: str, node_count: int = 12, profile: str = "small", **environment: str
+    ):
+        topology = ["--profile", profile, "--nodes", str(node_count), "--sites", "3"]
         directory = tmp_path_factory.mktemp("cluster")
-        return start_cluster(clast_binary, directory, *profile, *options, **environment)
+        return start_cluster(clast_binary, directory, *topology, *options, **environment)
 
     return start_with_options
 

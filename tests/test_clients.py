@@ -2,7 +2,7 @@
 
 import os
 import socket
-import subprocess
+from functools import partial
 from pathlib import Path
 
 import h5py
@@ -12,7 +12,8 @@ import requests
 import s3fs
 from botocore.config import Config
 
-from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT
+from support.clients import run_client
+from support.cluster import COMMAND_TIMEOUT_SECONDS
 from support.s3 import MIB, Upload, generate_bytes, read_object
 
 FILES = {
@@ -45,32 +46,7 @@ def run_program(cluster, credentials, tmp_path):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
         os.utime(path, (1_700_000_000, 1_700_000_000))
-    environment = {name.upper(): value for name, value in credentials.items()} | {
-        "PATH": f"{REPOSITORY_ROOT}/.tools/bin:{os.environ['PATH']}",
-        "HOME": str(tmp_path),
-        "LC_ALL": "C.UTF-8",
-        "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_ENDPOINT_URL": cluster.endpoint,
-        "S3_ENDPOINT_URL": cluster.endpoint,
-        "RCLONE_CONFIG_CLAST_TYPE": "s3",
-        "RCLONE_CONFIG_CLAST_PROVIDER": "Other",
-        "RCLONE_CONFIG_CLAST_ENDPOINT": cluster.endpoint,
-        "RCLONE_CONFIG_CLAST_ACCESS_KEY_ID": credentials["aws_access_key_id"],
-        "RCLONE_CONFIG_CLAST_SECRET_ACCESS_KEY": credentials["aws_secret_access_key"],
-    }
-    if ca_bundle := cluster.description.get("ca_bundle"):
-        environment |= {"AWS_CA_BUNDLE": ca_bundle, "RCLONE_CA_CERT": ca_bundle}
-
-    def run_command_line(command_line: str) -> str:
-        return subprocess.check_output(
-            command_line.split(),
-            cwd=tmp_path,
-            env=environment,
-            text=True,
-            timeout=COMMAND_TIMEOUT_SECONDS,
-        )
-
-    return run_command_line
+    return partial(run_client, cluster, credentials, tmp_path)
 
 
 def read_directory(directory: Path) -> dict[str, bytes]:

@@ -1,6 +1,5 @@
 """Whatever a client has seen survives the loss of the catalog, wherever its writer stopped."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -31,17 +30,9 @@ def try_put(client, bucket: str, key: str, data: bytes) -> str:
     return "OK"
 
 
-def set_faults(cluster, names: list[str]) -> None:
-    """Replace the faults of both gateways, which need a build with `fault-injection`."""
-    for index in range(2):
-        path = cluster.directory / "config" / f"gateway-{index}.tmp"
-        path.write_text(json.dumps(dict.fromkeys(names, True)))
-        path.rename(path.with_suffix(".faults"))
-
-
 def abandon_writes(cluster, fault: str, bucket: str, keys: list[str]) -> None:
     """Set `fault`, let it fail a write of each key, and kill the gateway of these writes."""
-    set_faults(cluster, [fault])
+    cluster.set_gateway_faults([fault])
     # A running process would notice the fault only after a delay.
     cluster.run_dev_command("kill", "gateway-0")
     cluster.run_dev_command("start", "gateway-0")
@@ -76,7 +67,7 @@ def test_changes_without_a_manifest_copy_are_not_seen(cluster):
 def test_key_of_a_dead_writer_is_finished_by_other_gateways(cluster, other_client, bucket, fault):
     abandon_writes(cluster, fault, bucket, ["abandoned", "contested"])
     assert list_keys(other_client, bucket) == set()
-    set_faults(cluster, [])
+    cluster.set_gateway_faults([])
     with expect_error(409, "ObjectAlreadyExists"):
         other_client.put_object(Bucket=bucket, Key="contested", Body=b"second")
     assert read_object(other_client, bucket, "contested") == b"first"
@@ -89,7 +80,7 @@ def test_unreadable_key_of_a_dead_writer_stays_invisible(cluster, other_client, 
     with collect_new_records(cluster) as records:
         abandon_writes(cluster, "fail_manifest_copy", bucket, ["lost"])
     corrupt_records(cluster, records, range(9))
-    set_faults(cluster, [])
+    cluster.set_gateway_faults([])
     cluster.run_dev_command("start", "gateway-0")
     logs = list(cluster.directory.glob("logs/gateway-*"))
     wait_until(

@@ -111,9 +111,12 @@ def test_repeated_write_of_a_healthy_key_leaves_no_record(cluster, client, bucke
 
 
 @pytest.mark.parametrize(
-    "operation", ["put", "completion", "repeated completion", "copy", "part copy"]
+    "operation",
+    ["put", "completion", "long part completion", "repeated completion", "copy", "part copy"],
 )
 def test_acknowledgement_after_undetected_corruption(cluster, client, bucket, data, operation):
+    if operation == "long part completion":
+        data = generate_bytes(2 * MIB)
     upload, source = Upload(client, bucket, "key"), {"Bucket": bucket, "Key": "source"}
     with collect_new_records(cluster) as records:
         client.put_object(**source, Body=data)

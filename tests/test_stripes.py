@@ -155,13 +155,13 @@ def test_part_copies_share_the_stripes_that_they_cover(
 def test_aborted_upload_releases_its_stripes_but_not_shared_ones(
     cluster, client, bucket, assert_content
 ):
-    data, upload = generate_bytes(MIB), Upload(client, bucket, "copy")
+    data, upload = generate_bytes(STRIPE_SIZE), Upload(client, bucket, "copy")
     with collect_new_records(cluster) as source_records:
         client.put_object(Bucket=bucket, Key="source", Body=data)
     with collect_new_records(cluster) as records:
         copy_ranges(upload, "source", [(5, MIB - 5)])
         upload.upload_part(2, data[::-1])
-    assert len(records) == 4
+    assert len(records) == 8
     client.abort_multipart_upload(**upload.identity)
     wait_until(lambda: not records & list_records(cluster), "the uploaded part is released")
     assert source_records <= list_records(cluster)

@@ -7,7 +7,7 @@ import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -86,6 +86,13 @@ class Cluster:
             return report["active_version"] == report["latest_version"]
 
         wait_until(is_latest_format_active, "the latest format is active")
+
+    def set_gateway_faults(self, names: list[str], indices: Iterable[int] = (0, 1)) -> None:
+        """Replace the faults of gateways, which need a build with `fault-injection`."""
+        for index in indices:
+            path = self.directory / "config" / f"gateway-{index}.tmp"
+            path.write_text(json.dumps(dict.fromkeys(names, True)))
+            path.rename(path.with_suffix(".faults"))
 
     def create_key(self, *options: str) -> dict[str, str]:
         """Create an access key and return it as overrides for `create_client`."""

@@ -46,7 +46,7 @@ impl FormatVersion {
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::INTERLEAVED_STRIPES;
+    pub const LATEST: Self = Self::STAGING_VOLUMES;
 }
 
 impl fmt::Display for FormatVersion {

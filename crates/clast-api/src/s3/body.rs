@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_gateway::write::Content;
+use clast_gateway::write::{Content, ContentTarget};
 use futures::TryStreamExt;
 use http::HeaderMap;
 use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
@@ -49,6 +49,7 @@ pub(super) async fn receive_body<T>(
     gateway: &Gateway,
     request: &S3Request<T>,
     body: Option<dto::StreamingBlob>,
+    target: ContentTarget,
     required_algorithm: Option<Algorithm>,
 ) -> S3Result<(Content, BodyDigests)> {
     let size = find_content_length(&request.headers)
@@ -66,7 +67,7 @@ pub(super) async fn receive_body<T>(
         .map_err(|error| BodyError(error.to_string()));
     let (content, verifier) = gateway
         .objects()
-        .write_content(stream, size, get_access_key(request), verifier)
+        .write_content(stream, size, target, get_access_key(request), verifier)
         .await
         .map_s3_error()?;
     let trailers = request

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_gateway::object::{ObjectError, validate_part_number};
-use clast_gateway::write::Content;
+use clast_gateway::write::{Content, ContentTarget};
 use clast_metadata::{Part, UniqueId, Upload, UploadRef};
 use clast_planner::Timestamp;
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
@@ -98,7 +98,14 @@ pub(super) async fn upload_part(
     let input = &request.input;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
     let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
-    let (content, digests) = receive_body(gateway, &request, body, target.algorithm).await?;
+    let (content, digests) = receive_body(
+        gateway,
+        &request,
+        body,
+        ContentTarget::Part,
+        target.algorithm,
+    )
+    .await?;
     let headers = checksum::build_checksum_headers(digests.checksum.as_ref())?;
     let output = dto::UploadPartOutput {
         e_tag: Some(dto::ETag::Strong(digests.etag.clone())),

@@ -1,6 +1,7 @@
 //! PutObject.
 
 use clast_gateway::Gateway;
+use clast_gateway::write::ContentTarget;
 use s3s::{S3Request, S3Response, S3Result, dto};
 
 use super::attributes::parse_attributes;
@@ -17,7 +18,8 @@ pub(super) async fn put_object(
     let dto::PutObjectInput { bucket, key, .. } = &request.input;
     check_write_preconditions(gateway, &request.headers, bucket, key).await?;
 
-    let (content, digests) = receive_body(gateway, &request, body, None).await?;
+    let (content, digests) =
+        receive_body(gateway, &request, body, ContentTarget::Object, None).await?;
     let headers = build_checksum_headers(digests.checksum.as_ref())?;
     attributes.checksum = digests.checksum;
     let result = gateway

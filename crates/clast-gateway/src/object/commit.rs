@@ -1,6 +1,7 @@
 //! The steps of I8 that follow the commit of an object's chunks: check their holders, reserve the key
 //! if it is absent, and publish the winning manifest.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -84,18 +85,24 @@ impl Objects {
             attributes,
             index: content.index,
         };
-        let evidence = Evidence::ConfirmedSince(content.started_at);
-        self.commit_draft(draft, evidence, None).await
+        self.commit_draft(draft, content.started_at, None).await
     }
 
-    /// `evidence` is about the chunks of `draft`, and `completed` is the upload that it closes.
+    /// The pending chunks of `draft` were written after `start_time`. `completed` is the upload that it closes.
     pub(super) async fn commit_draft(
         &self,
         draft: Draft<'_>,
-        mut evidence: Evidence,
+        start_time: Instant,
         completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
         let mut proposal = draft.into_proposal().await?;
+        let written_chunks = HashSet::from_iter(
+            proposal
+                .owned_chunks
+                .iter()
+                .map(PendingChunk::get_reference),
+        );
+        let mut evidence = Evidence::Partial(&written_chunks, start_time);
         // P1 holds at the acknowledgement, which can be hours after the first chunk was stored.
         for _ in 0..MAX_ATTEMPT_COUNT {
             let (chunks, check_time) = (proposal.manifest.iter_chunks().collect(), Instant::now());
@@ -129,7 +136,8 @@ impl Objects {
             let evidence = Evidence::ConfirmedSince(check_time);
             self.ensure_durability(state, evidence, None).await?
         } else {
-            self.repeat_write(state, proposal, completed).await?
+            self.repeat_write(state, proposal, check_time, completed)
+                .await?
         };
         Ok(Committed { manifest, created })
     }
@@ -178,13 +186,17 @@ impl Objects {
         &self,
         state: KeyState,
         mut proposal: Proposal,
+        check_time: Instant,
         completed: Option<CompletedParts>,
     ) -> Result<Arc<Manifest>, ObjectError> {
         // A conflict also tells the client that the key exists.
         let state = self.publish_state(state).await?;
         let (source, stored) = (&proposal.manifest, (&state.manifest).into());
         let result = if self.has_same_content(source, &stored).await? {
-            let restoration = self.ensure_durability(state, Evidence::None, Some(source));
+            // A repeated copy or a concurrent completion has just verified the chunks that it shares.
+            let confirmed_chunks = HashSet::from_iter(source.iter_chunks());
+            let evidence = Evidence::Partial(&confirmed_chunks, check_time);
+            let restoration = self.ensure_durability(state, evidence, Some(source));
             Ok(restoration.await?)
         } else {
             Err(ObjectError::Conflict)

@@ -2,13 +2,28 @@
 //!
 //! A copied part shares every stripe of its source that it touches. A manifest has only whole
 //! stripes, so it shares those that consecutive parts cover, and the other bytes are written again.
+//! A manifest never refers to a staging volume, so consecutive staged parts are written again too, in
+//! the stripes that one body with their bytes would have.
 
 use std::ops::Range;
 
+use clast_codec::Profile;
 use clast_metadata::{Part, Stripe, StripeList};
+use clast_node::record::ChunkKind;
+use clast_planner::stripe::split_stripes;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
 use crate::release::PendingChunk;
+
+/// The stripes of one completion that are being read, encoded, appended or committed.
+const MAX_CONCURRENT_STRIPES: usize = 10;
+
+/// The origin of one stripe of the manifest.
+enum StripeSource {
+    Shared(Stripe),
+    Rewritten(StripeList, Range<u64>),
+}
 
 impl Objects {
     /// Returns stripes that hold the bytes of `parts`, and the chunks that were written for them.
@@ -16,20 +31,58 @@ impl Objects {
         &self,
         parts: &[Part],
     ) -> Result<(StripeList, Vec<PendingChunk>), ObjectError> {
+        let sources = plan_stripes(self.context.profile, parts, self.writer.get_max_depth());
+        let mut results = stream::iter(sources)
+            .map(|source| self.resolve_stripe(source))
+            .buffered(MAX_CONCURRENT_STRIPES);
         let (mut stripes, mut pending_chunks) = (Vec::new(), Vec::new());
-        for (stripe, range) in list_stripe_ranges(parts) {
-            if range == (0..stripe.length()) {
-                stripes.push(stripe);
-                continue;
-            }
-            let content = StripeList::from_iter([stripe]);
-            for copy in self.rewrite_range(&content, range).await? {
-                stripes.push(copy.stripe);
-                pending_chunks.extend(copy.chunks);
-            }
+        while let Some((stripe, chunks)) = results.try_next().await? {
+            stripes.push(stripe);
+            pending_chunks.extend(chunks);
         }
         Ok((StripeList::from_iter(stripes), pending_chunks))
     }
+
+    async fn resolve_stripe(
+        &self,
+        source: StripeSource,
+    ) -> Result<(Stripe, Vec<PendingChunk>), ObjectError> {
+        match source {
+            StripeSource::Shared(stripe) => Ok((stripe, Vec::new())),
+            StripeSource::Rewritten(content, range) => {
+                #[cfg(feature = "fault-injection")]
+                if range.start > 0 {
+                    super::faults::wait_while_set("pause_rewrite").await;
+                }
+                let copy = self
+                    .copy_stripe(&content, range, ChunkKind::FileData, None)
+                    .await?;
+                Ok((copy.stripe, copy.chunks))
+            }
+        }
+    }
+}
+
+fn plan_stripes(profile: Profile, parts: &[Part], max_depth: usize) -> Vec<StripeSource> {
+    let is_staged = |stripe: &Stripe| stripe.chunks()[0].address.volume.is_staging();
+    let mut sources = Vec::new();
+    // A staged stripe is never shared, so its range is always the whole stripe.
+    for group in
+        list_stripe_ranges(parts).chunk_by(|left, right| is_staged(&left.0) && is_staged(&right.0))
+    {
+        let (first_stripe, first_range) = &group[0];
+        if !is_staged(first_stripe) && *first_range == (0..first_stripe.length()) {
+            sources.push(StripeSource::Shared(first_stripe.clone()));
+            continue;
+        }
+        let content = StripeList::from_iter(group.iter().map(|(stripe, _)| stripe.clone()));
+        let length = group.iter().map(|(_, range)| range.end - range.start).sum();
+        let offset = first_range.start;
+        sources.extend(split_stripes(profile, length, max_depth).map(|range| {
+            StripeSource::Rewritten(content.clone(), offset + range.start..offset + range.end)
+        }));
+    }
+    sources
 }
 
 /// Returns the longest ranges of stripes whose concatenation is that of `parts`.

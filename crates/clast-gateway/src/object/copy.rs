@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use clast_metadata::{Manifest, ObjectAttributes, Stripe, StripeList};
@@ -16,7 +17,7 @@ use crate::compute::run_job;
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
 use crate::waveform::read_directory;
-use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError};
+use crate::write::{Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError};
 
 impl Objects {
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
@@ -47,7 +48,7 @@ impl Objects {
             etag: source.etag.clone(),
             attributes,
         };
-        self.commit_draft(draft, Evidence::None, None).await
+        self.commit_draft(draft, Instant::now(), None).await
     }
 
     /// Shows the content of `source` to `observer`.
@@ -91,6 +92,7 @@ impl Objects {
             .await
             .map_err(ReceiveError::Body)?;
         let request = ContentRequest {
+            target: ContentTarget::Part,
             size: range.end - range.start,
             access_key,
             shared_stripes,

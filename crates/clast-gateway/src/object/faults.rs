@@ -2,6 +2,7 @@
 //! the history checker can fail.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -23,4 +24,11 @@ pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
         return Err(ObjectError::Unavailable(format!("injected fault {name}")));
     }
     Ok(())
+}
+
+/// Returns once the fault `name` is not set.
+pub(super) async fn wait_while_set(name: &str) {
+    while clast_faults::is_fault_set(name) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }

@@ -46,7 +46,9 @@ pub use self::multipart::{
 pub use self::reindex::ReindexOutcome;
 use crate::context::Context;
 use crate::read::{Reader, is_released};
-use crate::write::{Content, ContentObserver, ContentRequest, ReceiveError, WriteError, Writer};
+use crate::write::{
+    Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
+};
 
 /// The longest key in bytes of UTF-8, as in S3.
 pub const MAX_KEY_LENGTH: usize = 1024;
@@ -70,6 +72,7 @@ pub struct Objects {
     reader: Reader,
     manifests: Arc<ManifestCache>,
     check_permits: Arc<Semaphore>,
+    stripe_read_permits: Arc<Semaphore>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
 }
@@ -85,6 +88,7 @@ impl Objects {
             reader,
             manifests: Arc::new(ManifestCache::new()),
             check_permits: Arc::new(Semaphore::new(redundancy::MAX_CONCURRENT_CHECKS)),
+            stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),
         };
         objects.spawn_maintenance();
         objects
@@ -122,16 +126,18 @@ impl Objects {
     /// Stores `body`, which must have `size` bytes, and shows them to `observer`.
     ///
     /// The content has no name until it is passed to [`Self::commit_object`] or
-    /// [`Self::commit_part`], so the caller can check its checksums first.
+    /// [`Self::commit_part`], as `target` says, so the caller can check its checksums first.
     pub async fn write_content<E, O: ContentObserver>(
         &self,
         body: impl Stream<Item = Result<Bytes, E>>,
         size: u64,
+        target: ContentTarget,
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
         (self.check_format()).map_err(|error| WriteError::Unavailable(error.to_string()))?;
         let request = ContentRequest {
+            target,
             size,
             access_key,
             shared_stripes: None,

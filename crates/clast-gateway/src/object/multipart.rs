@@ -1,14 +1,16 @@
 //! Multipart uploads. All their state is in the catalog, so any gateway can serve any step.
 //!
 //! Each part is cut into stripes by itself, so parts can arrive in any order and have any size, and
-//! a completion concatenates their lists of stripes.
+//! a completion concatenates their lists of stripes. It rewrites short parts, which are staged.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use clast_codec::hash_file;
 use clast_metadata::{
-    Checksum, CompletedParts, FileName, ListRequest, Listing, Manifest, MetadataError,
-    ObjectAttributes, Part, PartListing, Rejection, UniqueId, Upload, UploadRef, UploadState,
+    Checksum, CompletedParts, FileName, ListRequest, Listing, MAX_CHUNK_COUNT, Manifest,
+    MetadataError, ObjectAttributes, Part, PartListing, Rejection, UniqueId, Upload, UploadRef,
+    UploadState,
 };
 use clast_planner::Timestamp;
 use crc_fast::{CrcAlgorithm, checksum_combine};
@@ -173,9 +175,20 @@ impl Objects {
         etag: String,
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
-        let (upload, parts) = (&assembly.upload.to_ref(), &assembly.parts);
-        let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
-        let index = assemble_index(&self.reader, parts, &stripes, get_index_version()).await?;
+        let (upload, parts, size) = (&assembly.upload.to_ref(), &assembly.parts, assembly.size);
+        if size > MAX_CHUNK_COUNT as u64 * self.context.profile.chunk_size() as u64 {
+            return Err(ObjectError::ObjectTooLarge { size });
+        }
+        let start_time = Instant::now();
+        let join_parts = async {
+            let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
+            let index = assemble_index(&self.reader, parts, &stripes, get_index_version()).await?;
+            Ok((stripes, pending_chunks, index))
+        };
+        let (stripes, pending_chunks, index) = match join_parts.await {
+            Ok(joined) => joined,
+            Err(error) => return self.resolve_failed_completion(upload, &etag, error).await,
+        };
         let draft = Draft {
             bucket: &upload.bucket,
             key: &upload.key,
@@ -186,14 +199,39 @@ impl Objects {
             crc64: assembly.crc64,
             etag,
             attributes,
-            index: store_index(&self.writer, index, assembly.size).await?,
+            index: store_index(&self.writer, index, size).await?,
         };
         let completed = CompletedParts {
             upload: upload.clone(),
             parts: parts.iter().map(|part| (part.number, part.id)).collect(),
         };
-        self.commit_draft(draft, Evidence::None, Some(completed))
-            .await
+        self.commit_draft(draft, start_time, Some(completed)).await
+    }
+
+    /// Returns `error` if `upload` is still open. Otherwise a concurrent request has closed it and
+    /// freed its parts, and a completion with `etag` gets the answer of a repeated one.
+    async fn resolve_failed_completion(
+        &self,
+        upload: &UploadRef,
+        etag: &str,
+        error: ObjectError,
+    ) -> Result<Committed, ObjectError> {
+        if !matches!(
+            self.get_upload(upload).await,
+            Err(ObjectError::NoSuchUpload)
+        ) {
+            return Err(error);
+        }
+        match self.repeat_completion(upload).await? {
+            Completion::Done {
+                manifest,
+                proposed_etag,
+            } if proposed_etag == etag => Ok(Committed {
+                manifest,
+                created: false,
+            }),
+            _ => Err(ObjectError::NoSuchUpload),
+        }
     }
 
     /// Discards `upload` and its parts.

@@ -9,14 +9,14 @@
 //! The view lags behind failures and knows nothing of undetected bit rot, so it can only show that a
 //! chunk is degraded. That a chunk is complete must come from each of its holders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_node::protocol::NodeReport;
 use clast_planner::{ChunkAddress, NodeId, Volume};
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -37,12 +37,14 @@ pub(super) const MAX_CONCURRENT_CHECKS: usize = 64;
 
 /// What is already known about a set of chunks.
 #[derive(Clone, Copy)]
-pub(super) enum Evidence {
+pub(super) enum Evidence<'chunks> {
     /// Nothing, so each holder must read and verify its records.
     None,
     /// Since this time in the current request, each holder has stored or verified its records. It
     /// only has to be still running on the same disk.
     ConfirmedSince(Instant),
+    /// `ConfirmedSince` for the chunks in the set, and `None` for the others.
+    Partial(&'chunks HashSet<ChunkRef>, Instant),
 }
 
 impl Objects {
@@ -52,11 +54,21 @@ impl Objects {
     pub(super) async fn find_degraded_chunks(
         &self,
         chunks: Vec<ChunkRef>,
-        evidence: Evidence,
+        evidence: Evidence<'_>,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         match evidence {
             Evidence::None => self.verify_records(chunks).await,
             Evidence::ConfirmedSince(time) => self.probe_holders(&chunks, time).await,
+            Evidence::Partial(confirmed_chunks, time) => {
+                let (confirmed, unknown): (Vec<_>, _) = chunks
+                    .into_iter()
+                    .partition(|chunk| confirmed_chunks.contains(chunk));
+                let checks = try_join(
+                    self.probe_holders(&confirmed, time),
+                    self.verify_records(unknown),
+                );
+                checks.await.map(|(left, right)| &left | &right)
+            }
         }
     }
 
@@ -121,6 +133,9 @@ impl Objects {
         &self,
         mut chunks: Vec<ChunkRef>,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
+        if chunks.is_empty() {
+            return Ok(BTreeSet::new());
+        }
         let profile = self.context.profile;
         let view = self.context.cluster.refresh().await?;
         let mut degraded = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.address));

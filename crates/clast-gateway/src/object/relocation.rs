@@ -7,14 +7,18 @@ use std::ops::Range;
 use clast_metadata::{Manifest, Stripe, StripeList};
 use clast_node::record::ChunkKind;
 use clast_planner::ChunkAddress;
-use clast_planner::stripe::{StripeGeometry, split_stripes};
+use clast_planner::stripe::StripeGeometry;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
+use crate::compute::run_job;
 use crate::release::PendingChunk;
 use crate::write::PendingStripe;
 
 const MAX_CONCURRENT_COPIES: usize = 4;
+
+/// The stripes that all rewrites of a gateway keep in read memory, which they share with clients.
+pub(super) const MAX_CONCURRENT_READS: usize = 4;
 
 /// Rewrites have their own queue for memory, so that manifest copies do not wait behind whole stripes.
 const REWRITE_ACCESS_KEY: &str = "(rewrite)";
@@ -107,29 +111,8 @@ impl Objects {
         Ok(copy)
     }
 
-    /// Stores `range` of `content` in the stripes that an upload of those bytes would have.
-    pub(super) async fn rewrite_range(
-        &self,
-        content: &StripeList,
-        Range { start, end }: Range<u64>,
-    ) -> Result<Vec<PendingStripe>, ObjectError> {
-        let ranges = split_stripes(
-            self.context.profile,
-            end - start,
-            self.writer.get_max_depth(),
-        );
-        let copies = Vec::from_iter(ranges.map(|range| {
-            let range = start + range.start..start + range.end;
-            self.copy_stripe(content, range, ChunkKind::FileData, None)
-        }));
-        stream::iter(copies)
-            .buffered(MAX_CONCURRENT_COPIES)
-            .try_collect()
-            .await
-    }
-
     /// Stores `range` of `content` as one stripe, with `geometry` or else with that of a new stripe.
-    async fn copy_stripe(
+    pub(super) async fn copy_stripe(
         &self,
         content: &StripeList,
         range: Range<u64>,
@@ -137,21 +120,22 @@ impl Objects {
         geometry: Option<StripeGeometry>,
     ) -> Result<PendingStripe, ObjectError> {
         let length = (range.end - range.start) as usize;
+        // The read takes no write memory, so that it overlaps the appends of earlier stripes.
+        let read_permit = self.stripe_read_permits.acquire().await;
+        let read = (self.reader).read_buffers(content.clone(), range, REWRITE_ACCESS_KEY);
+        let (blocks, memory_permit) = read.await?;
         let mut buffer = self
             .writer
             .reserve_buffer(length, REWRITE_ACCESS_KEY)
             .await?;
-        let mut body = self
-            .reader
-            .read_range(content.clone(), range, REWRITE_ACCESS_KEY)
-            .await?;
-        while let Some(bytes) = body.try_next().await? {
-            buffer.append_bytes(&bytes);
-        }
-        drop(body);
-        Ok(self
-            .writer
-            .store_stripe(kind, buffer.into_stripe(geometry))
-            .await?)
+        let data = run_job(move || {
+            for block in blocks {
+                buffer.append_bytes(&block);
+            }
+            buffer.into_stripe(geometry)
+        })
+        .await;
+        drop((read_permit, memory_permit));
+        Ok(self.writer.store_stripe(kind, data).await?)
     }
 }

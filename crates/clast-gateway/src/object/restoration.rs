@@ -50,7 +50,7 @@ impl Objects {
     pub(super) async fn ensure_durability(
         &self,
         mut state: KeyState,
-        mut evidence: Evidence,
+        mut evidence: Evidence<'_>,
         source: Option<&Manifest>,
     ) -> Result<Arc<Manifest>, ObjectError> {
         let mut evidence_version = state.get_version();

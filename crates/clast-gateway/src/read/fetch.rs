@@ -95,7 +95,11 @@ impl Fetcher {
         reads: &[ChunkRead],
         origin: ReadOrigin,
     ) -> Result<SymbolMap, ReadError> {
-        let Some(cache) = &self.cache else {
+        // A staged part is read once, and would only displace the runs of files.
+        let is_staged = reads
+            .iter()
+            .any(|read| read.chunk.address.volume.is_staging());
+        let Some(cache) = self.cache.as_ref().filter(|_| !is_staged) else {
             return self.fetch_symbols(reads, origin).await;
         };
         let fetcher = self.clone();

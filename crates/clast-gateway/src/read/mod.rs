@@ -40,15 +40,20 @@ use std::{
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
+use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
 
 pub(crate) use self::replacement::is_released;
 pub(crate) use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};
 use self::{
-    attempt::ReadOrigin, eviction::DownloadRegistry, fetch::Fetcher, segment::SegmentCursor,
+    attempt::ReadOrigin,
+    eviction::DownloadRegistry,
+    fetch::Fetcher,
+    segment::{Segment, SegmentCursor},
 };
-use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY};
+use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
+use crate::compute::start_task;
 use crate::context::Context;
 
 /// The memory of admitted reads grows with the threads, as the achievable read rate does.
@@ -203,6 +208,31 @@ impl Reader {
     ) -> Result<Bytes, ReadError> {
         let stream = self.read_range(stripes, range, access_key).await?;
         collect_bytes(stream).await
+    }
+
+    /// Reads all segments of `range` concurrently, and waits instead of being refused. The permit
+    /// accounts for the memory of the buffers.
+    pub(crate) async fn read_buffers(
+        &self,
+        stripes: StripeList,
+        range: Range<u64>,
+        access_key: &str,
+    ) -> Result<(Vec<Bytes>, Permit), ReadError> {
+        let segments = Vec::from_iter(self.split_segments(stripes, range)?);
+        let memory_cost = segments.iter().map(Segment::get_memory_cost).sum();
+        let access_key = Arc::from(access_key);
+        let permit = self
+            .admission
+            .admit_continuation(&access_key, memory_cost)
+            .await;
+        let reads = Vec::from_iter(segments.into_iter().map(|segment| {
+            start_task(
+                self.fetcher
+                    .clone()
+                    .read_segment(segment, ReadOrigin::Continuation),
+            )
+        }));
+        Ok((try_join_all(reads).await?.concat(), permit))
     }
 
     /// Like [`Self::read_bytes`], for a response that has begun. It waits instead of being refused.

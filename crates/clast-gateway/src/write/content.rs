@@ -9,6 +9,7 @@ use clast_codec::Hash;
 use clast_metadata::StripeList;
 use clast_mseed::{IndexLimitError, Indexer};
 use clast_node::record::ChunkKind;
+use clast_planner::VolumeClass;
 use clast_planner::stripe::split_stripes;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
@@ -46,8 +47,18 @@ impl<O: ContentObserver> ContentObserver for (Digest, Indexer, O) {
     }
 }
 
+/// What a body becomes when it is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContentTarget {
+    /// A whole object.
+    Object,
+    /// A part of a multipart upload.
+    Part,
+}
+
 /// Describes a body to store.
 pub(crate) struct ContentRequest<'key> {
+    pub target: ContentTarget,
     pub size: u64,
     /// The key on whose share of the memory the body is admitted.
     pub access_key: &'key str,
@@ -117,6 +128,7 @@ impl Writer {
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
         let ContentRequest {
+            target,
             size,
             access_key,
             shared_stripes,
@@ -128,6 +140,7 @@ impl Writer {
         let started_at = Instant::now();
         let profile = self.context.profile;
         let max_depth = if must_store { self.get_max_depth() } else { 1 };
+        let class = must_store.then(|| self.select_volume_class(target, size, max_depth));
         let max_stripe_count = MAX_UNCOMMITTED_BYTES.div_ceil(max_depth * profile.chunk_size());
         let (store_sender, stores) = mpsc::channel(max_stripe_count);
         // MD5 is the slowest stage. It catches up while the stripes wait for their holders.
@@ -148,7 +161,7 @@ impl Writer {
                     || number % max_stripe_count.div_ceil(2) == 0
                     || self.memory.is_exhausted();
                 let sections = data.list_sections();
-                let store = Arc::clone(self).hash_and_store_stripe(data, must_store);
+                let store = Arc::clone(self).hash_and_store_stripe(data, class);
                 // A receiver is dropped early only by an error that also cancels this future.
                 let _ = store_sender.send(start_task(store)).await;
                 for section in sections {
@@ -207,15 +220,16 @@ impl Writer {
         Ok((content, observer))
     }
 
+    /// Without a `class`, the stripe is only hashed.
     async fn hash_and_store_stripe(
         self: Arc<Self>,
         data: StripeData,
-        must_store: bool,
+        class: Option<VolumeClass>,
     ) -> StripeResult {
-        if !must_store {
+        let Some(class) = class else {
             return Ok((None, data.hash_sections().await));
-        }
-        let store = self.store_stripe(ChunkKind::FileData, data.clone());
+        };
+        let store = self.store_stripe_in_class(class, ChunkKind::FileData, data.clone());
         let (stored, hashes) = if data.layout.has_section_symbols() {
             let (stored, hashes) = (store.await?, data.derive_section_hashes());
             (stored, hashes.expect("every chunk has been encoded"))

@@ -27,11 +27,12 @@ use std::time::Duration;
 
 use clast_metadata::Stripe;
 use clast_node::record::{ChunkKind, get_record_length};
+use clast_planner::VolumeClass;
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use self::content::ContentRequest;
-pub use self::content::{Content, ContentObserver, MAX_CONTENT_SIZE, ReceiveError};
+pub use self::content::{Content, ContentObserver, ContentTarget, MAX_CONTENT_SIZE, ReceiveError};
 use self::md5::Md5Scheduler;
 use self::memory::MemoryBudget;
 use self::pool::VolumePool;
@@ -63,7 +64,8 @@ pub struct Writer {
     context: Arc<Context>,
     memory: MemoryBudget,
     md5_scheduler: Arc<Md5Scheduler>,
-    pool: Arc<VolumePool>,
+    archive_pool: Arc<VolumePool>,
+    staging_pool: Arc<VolumePool>,
     spool: Spool,
     written_bytes: Counter,
     retry_count: Counter,
@@ -73,13 +75,15 @@ impl Writer {
     /// Creates a writer and starts opening volumes in the background.
     pub fn new(context: Arc<Context>) -> Arc<Self> {
         let memory = MemoryBudget::new(context.profile, context.config.write_memory);
-        let pool = VolumePool::start(&context);
+        let [archive_pool, staging_pool] =
+            VolumePool::start_pools(&context, [VolumeClass::Archive, VolumeClass::Staging]);
         let mut registry = context.metrics.lock();
         Arc::new(Self {
             context: context.clone(),
             memory,
             md5_scheduler: Md5Scheduler::new(),
-            pool,
+            archive_pool,
+            staging_pool,
             spool: Spool::new(
                 context.config.spool_size,
                 registry.add_metric(
@@ -98,7 +102,7 @@ impl Writer {
 
     /// Succeeds if a volume is open on nodes that are up.
     pub fn check_ready(&self) -> Result<(), WriteError> {
-        self.pool.check_ready()
+        self.archive_pool.check_ready()
     }
 
     /// Returns the nominal depth of new stripes.
@@ -116,6 +120,24 @@ impl Writer {
             .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&context.profile, chunk_size));
         let setting = context.cluster.get_view().settings().get_max_stripe_depth();
         setting.min(1 << (max_chunk_count / 2).max(1).ilog2())
+    }
+
+    /// Returns the class of the volumes for `size` bytes. A part shorter than a full stripe is staged.
+    fn select_volume_class(
+        &self,
+        target: ContentTarget,
+        size: u64,
+        max_depth: usize,
+    ) -> VolumeClass {
+        if target == ContentTarget::Part
+            && max_depth > 1
+            && size < (max_depth * self.context.profile.chunk_size()) as u64
+            && self.context.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
+        {
+            VolumeClass::Staging
+        } else {
+            VolumeClass::Archive
+        }
     }
 
     /// Waits for the memory that storing a stripe of `length` bytes takes, on the share of `access_key`.
@@ -157,15 +179,29 @@ impl Writer {
         Ok(chunks)
     }
 
-    /// Returns once `data` is durable on all holders of one volume, below its committed length.
+    /// Returns once `data` is durable on all holders of one archive volume, below its committed length.
     pub(crate) async fn store_stripe(
         &self,
         kind: ChunkKind,
         data: StripeData,
     ) -> Result<PendingStripe, WriteError> {
+        self.store_stripe_in_class(VolumeClass::Archive, kind, data)
+            .await
+    }
+
+    async fn store_stripe_in_class(
+        &self,
+        class: VolumeClass,
+        kind: ChunkKind,
+        data: StripeData,
+    ) -> Result<PendingStripe, WriteError> {
+        let pool = match class {
+            VolumeClass::Archive => &self.archive_pool,
+            VolumeClass::Staging => &self.staging_pool,
+        };
         let attempts = async {
             loop {
-                match self.pool.submit_stripe(kind, &data).await?.await {
+                match pool.submit_stripe(kind, &data).await?.await {
                     Ok(result) => return result,
                     Err(_volume_failed) => self.retry_count.inc(),
                 };

@@ -67,7 +67,7 @@ struct Startup {
     grown_at: Instant,
 }
 
-/// Opens one volume at a time.
+/// Opens one volume of each class at a time.
 pub(super) struct Opener {
     context: Arc<Context>,
     /// The time of each node's latest failure.
@@ -115,10 +115,16 @@ impl Opener {
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
     ///
-    /// Unless `is_urgent`, no volume is created while one with room awaits repair.
-    pub(super) async fn open_volume(&self, is_urgent: bool) -> Result<Appender, OpenError> {
-        self.seal_orphaned_volumes();
-        let (view, volume) = self.acquire_volume(is_urgent).await.inspect_err(|error| {
+    /// Unless `is_urgent`, no archive volume is created while one with room awaits repair. A staging
+    /// volume is always new.
+    pub(super) async fn open_volume(
+        &self,
+        class: VolumeClass,
+        is_urgent: bool,
+    ) -> Result<Appender, OpenError> {
+        self.seal_orphaned_volumes(class);
+        let result = self.acquire_volume(class, is_urgent).await;
+        let (view, volume) = result.inspect_err(|error| {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
             if !matches!(error, OpenError::Deferred) {
                 self.suspects.lock().clear();
@@ -158,11 +164,14 @@ impl Opener {
         });
     }
 
-    /// Seals volumes that were opened by a command whose response never arrived.
-    fn seal_orphaned_volumes(&self) {
+    /// Seals the volumes of `class` that were opened by a command whose response never arrived.
+    fn seal_orphaned_volumes(&self, class: VolumeClass) {
         let owner = Some(self.context.session);
         for volume in self.context.cluster.get_view().open_volumes() {
-            if volume.owner == owner && self.owned_volumes.lock().insert(volume.id) {
+            if volume.owner == owner
+                && volume.id.get_class() == class
+                && self.owned_volumes.lock().insert(volume.id)
+            {
                 self.seal_volume(volume.id, volume.current_write_epoch());
             }
         }
@@ -172,6 +181,7 @@ impl Opener {
     /// which it was chosen.
     async fn acquire_volume(
         &self,
+        class: VolumeClass,
         is_urgent: bool,
     ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
         let metadata = &self.context.metadata;
@@ -185,7 +195,7 @@ impl Opener {
             let Candidate {
                 existing,
                 mut holders,
-            } = self.choose_candidate(&view)?;
+            } = self.choose_candidate(class, &view)?;
             let reopened = existing.map(|(id, _)| id);
             let (reports, check) = tokio::join!(
                 probe_nodes(&self.context, view.topology(), &holders),
@@ -211,11 +221,11 @@ impl Opener {
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
-                if !is_urgent && self.has_reusable_volume(&view) {
+                if class.is_archive() && !is_urgent && self.has_reusable_volume(&view) {
                     return Err(OpenError::Deferred);
                 }
                 let volume = metadata
-                    .create_volume(session, VolumeClass::Archive, matrix, holders)
+                    .create_volume(session, class, matrix, holders)
                     .await?;
                 return Ok((view, volume));
             };
@@ -244,9 +254,15 @@ impl Opener {
         move |node| accepts_data(node) && !suspects.contains_key(&node.id)
     }
 
-    fn choose_candidate(&self, view: &ClusterView) -> Result<Candidate, OpenError> {
+    fn choose_candidate(
+        &self,
+        class: VolumeClass,
+        view: &ClusterView,
+    ) -> Result<Candidate, OpenError> {
         let is_usable = self.build_node_filter();
-        if let Some(volume) = self.choose_sealed_volume(view, &is_usable) {
+        if class.is_archive()
+            && let Some(volume) = self.choose_sealed_volume(view, &is_usable)
+        {
             return Ok(Candidate {
                 existing: Some((volume.id, volume.epoch)),
                 holders: volume.iter_nodes().collect(),
@@ -279,7 +295,8 @@ impl Opener {
         view.volumes_by_length()
             .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
             .filter(|volume| {
-                view.security().has_current_tag_key(volume.id)
+                !volume.id.is_staging()
+                    && view.security().has_current_tag_key(volume.id)
                     && !volume.is_unreconciled()
                     && !self.full_volumes.lock().contains_key(&volume.id)
             })

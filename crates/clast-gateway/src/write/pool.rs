@@ -1,10 +1,13 @@
-//! Keeps a volume open for stripes, and another to succeed it.
+//! Keeps volumes of one class open for stripes.
+//!
+//! An archive pool always has a volume, and another to succeed it. A staging pool has one only while
+//! it receives stripes, and replaces it regularly, because only a sealed volume can be deleted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_node::record::ChunkKind;
-use clast_planner::VolumeId;
+use clast_planner::{VolumeClass, VolumeId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -21,17 +24,24 @@ use crate::context::Context;
 /// sync and length commit covers as many of them as possible.
 const OPEN_VOLUME_COUNT: usize = 2;
 
+/// A staging volume is sealed when it has received no stripe for this long.
+const STAGING_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A staging volume is replaced at this age.
+const STAGING_ROTATION_INTERVAL: Duration = Duration::from_mins(1);
+
+const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Chunks wait for a volume until opening one has been failing for this long.
 const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-/// The open volumes of this gateway.
+/// This gateway's open volumes of one class.
 pub(super) struct VolumePool {
     context: Arc<Context>,
-    opener: Opener,
-    committer: Committer,
+    class: VolumeClass,
+    opener: Arc<Opener>,
+    committer: Arc<Committer>,
     state: Mutex<PoolState>,
     /// Notified when a volume is removed, or a stripe starts to wait for one.
     volume_needed: Notify,
@@ -42,6 +52,10 @@ pub(super) struct VolumePool {
 struct PoolState {
     /// Oldest first; the first receives the stripes.
     volumes: Vec<VolumeHandle>,
+    /// When a volume was last opened.
+    open_time: Option<Instant>,
+    /// When a stripe was last submitted.
+    submission_time: Option<Instant>,
     /// The bytes submitted since a volume was last opened.
     submitted_bytes: u64,
     /// Whether a stripe has found no volume since one was last opened.
@@ -68,8 +82,31 @@ impl PoolState {
         self.has_waiting_stripe || self.submitted_bytes > volume_size / 2
     }
 
-    fn add_volume(&mut self, volume: VolumeHandle) {
+    /// Closes an idle staging volume, and returns whether a new one is needed.
+    fn update_staging_demand(&mut self) -> bool {
+        let has_elapsed =
+            |time: Option<Instant>, period| time.is_some_and(|time| time.elapsed() >= period);
+        if has_elapsed(
+            self.open_time.max(self.submission_time),
+            STAGING_IDLE_TIMEOUT,
+        ) {
+            self.volumes.clear();
+        }
+        let is_needed = self.has_waiting_stripe
+            || !self.volumes.is_empty() && has_elapsed(self.open_time, STAGING_ROTATION_INTERVAL);
+        if !is_needed {
+            // Without further attempts, nothing else would end an outage.
+            self.clear_failures();
+        }
+        is_needed
+    }
+
+    fn add_volume(&mut self, class: VolumeClass, volume: VolumeHandle) {
+        if class == VolumeClass::Staging {
+            self.volumes.clear();
+        }
         self.volumes.push(volume);
+        self.open_time = Some(Instant::now());
         self.submitted_bytes = 0;
         self.has_waiting_stripe = false;
         self.is_deferred = false;
@@ -104,18 +141,26 @@ impl PoolState {
 }
 
 impl VolumePool {
-    /// Creates the pool and the task that fills it.
-    pub(super) fn start(context: &Arc<Context>) -> Arc<Self> {
-        let pool = Arc::new(Self {
-            context: Arc::clone(context),
-            opener: Opener::new(Arc::clone(context)),
-            committer: Committer::start(context),
-            state: Mutex::default(),
-            volume_needed: Notify::new(),
-            open_attempted: Notify::new(),
-        });
-        context.spawn(Arc::clone(&pool).open_volumes());
-        pool
+    /// Creates a pool for each of `classes`, and the tasks that fill them.
+    pub(super) fn start_pools<const N: usize>(
+        context: &Arc<Context>,
+        classes: [VolumeClass; N],
+    ) -> [Arc<Self>; N] {
+        let opener = Arc::new(Opener::new(Arc::clone(context)));
+        let committer = Arc::new(Committer::start(context));
+        classes.map(|class| {
+            let pool = Arc::new(Self {
+                context: Arc::clone(context),
+                class,
+                opener: Arc::clone(&opener),
+                committer: Arc::clone(&committer),
+                state: Mutex::default(),
+                volume_needed: Notify::new(),
+                open_attempted: Notify::new(),
+            });
+            context.spawn(Arc::clone(&pool).open_volumes());
+            pool
+        })
     }
 
     pub(super) fn check_ready(&self) -> Result<(), WriteError> {
@@ -162,6 +207,7 @@ impl VolumePool {
             return Ok(None);
         };
         let receipt = volume.submit_stripe(kind, data.clone());
+        state.submission_time = Some(Instant::now());
         state.submitted_bytes += data.geometry().length();
         self.remove_closed_volumes(&mut state);
         Ok(Some(receipt))
@@ -182,15 +228,23 @@ impl VolumePool {
         }
     }
 
+    fn update_demand(&self) -> bool {
+        match self.class {
+            VolumeClass::Archive => self.lock_state().volumes.len() < OPEN_VOLUME_COUNT,
+            VolumeClass::Staging => self.lock_state().update_staging_demand(),
+        }
+    }
+
     async fn open_volumes(self: Arc<Self>) {
         loop {
-            while self.lock_state().volumes.len() >= OPEN_VOLUME_COUNT {
-                self.volume_needed.notified().await;
+            while !self.update_demand() {
+                let demand = self.volume_needed.notified();
+                let _ = tokio::time::timeout(DEMAND_CHECK_INTERVAL, demand).await;
             }
             let is_urgent = self
                 .lock_state()
                 .is_volume_urgent(self.context.config.volume_size);
-            let result = self.opener.open_volume(is_urgent).await;
+            let result = self.opener.open_volume(self.class, is_urgent).await;
             let has_failed = result.is_err();
             match result {
                 Ok(appender) => self.start_volume(appender),
@@ -213,7 +267,7 @@ impl VolumePool {
         let (volume, write_epoch) = (appender.volume.id, appender.volume.current_write_epoch());
         tracing::debug!(%volume, %write_epoch, "opened a volume");
         let (handle, mut task) = VolumeTask::new(&self.context, appender);
-        self.state.lock().add_volume(handle);
+        self.state.lock().add_volume(self.class, handle);
         let pool = Arc::clone(self);
         self.context.spawn(async move {
             if let Err(error) = task.run(&pool.committer).await {

@@ -10,16 +10,17 @@ use std::time::SystemTime;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
-use clast_planner::split_range;
 use futures::{StreamExt, TryStreamExt, stream};
 use walkdir::{DirEntry, WalkDir};
 
 use super::ObjectUrl;
-use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
+use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
 use super::verify::has_same_content;
 use crate::waveform_service::UnservedDetector;
 
 const MAX_PART_COUNT: u64 = 10_000;
+/// A full stripe of the default profile. A gateway writes shorter parts twice.
+const MIN_PART_SIZE: u64 = 32 << 20;
 
 #[derive(Args)]
 pub struct PutArguments {
@@ -135,7 +136,7 @@ async fn upload_file(
         modification_time: file.metadata()?.modified()?,
         file,
     });
-    if source.size <= PART_SIZE {
+    if source.size < 2 * MIN_PART_SIZE {
         let _permit = context.part_permits.acquire().await?;
         client
             .put_object(bucket, key, source.read_part(transfer.range.clone()).await?)
@@ -161,8 +162,18 @@ async fn upload_parts(
     let part_size = source
         .size
         .div_ceil(MAX_PART_COUNT)
-        .next_multiple_of(PART_SIZE);
-    let mut parts: Vec<_> = stream::iter(split_range(0..source.size, part_size).zip(1..))
+        .next_multiple_of(MIN_PART_SIZE);
+    // The last part absorbs the remainder.
+    let part_count = source.size / part_size;
+    let ranges = (1..=part_count).map(|number| {
+        let end = if number == part_count {
+            source.size
+        } else {
+            number * part_size
+        };
+        (number - 1) * part_size..end
+    });
+    let mut parts: Vec<_> = stream::iter(ranges.zip(1..))
         .map(async |(range, part_number)| {
             let _permit = context.part_permits.acquire().await?;
             let body = source.clone().read_part(range.clone()).await?;

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use super::ObjectUrl;
 use crate::output::{Report, ReportArguments};
 
-/// Bytes per request; a multiple of the default chunk size.
+/// Bytes per request of a download; a multiple of the default chunk size.
 pub const PART_SIZE: u64 = 16 << 20;
 
 #[derive(Args)]

@@ -40,6 +40,11 @@ fn generate_content(index: u64) -> Bytes {
     Content::new(index).generate_bytes(400_000)
 }
 
+/// Returns a part of one full stripe, which is stored in an archive volume.
+fn generate_long_part() -> Bytes {
+    Content::new(99).generate_bytes(2 << 20)
+}
+
 /// Returns a miniSEED 2 record of 100 samples at 1 Hz from 2024-01-01T12:00:00.
 fn build_miniseed_record(channel: &str) -> Bytes {
     let mut record = format!("000001D STA01  {channel}XX").into_bytes();

@@ -110,7 +110,7 @@ async fn assert_tail_is_kept(node_count_option: &str, absent_slots: &[usize]) {
     let fetch_volume = async || cluster.get_report::<VolumeReport>("volumes/1", &[]).await;
     let start = fetch_volume().await.committed_length;
     let mut backup = ClusterBackup::create(&cluster);
-    (client.upload_part(BUCKET, "open", &upload, 1, generate_content(99)))
+    (client.upload_part(BUCKET, "open", &upload, 1, generate_long_part()))
         .await
         .unwrap();
     let VolumeReport {

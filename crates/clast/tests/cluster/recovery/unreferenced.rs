@@ -30,7 +30,7 @@ async fn volume_with_a_missed_release_stays_unreconciled_until_its_holders_retur
     let cluster = start_cluster(&OPTIONS).await;
     let (nodes, client) = (list_running_nodes(&cluster), cluster.create_client(0));
     let upload = client.create_upload(BUCKET, "aborted").await.unwrap();
-    let part = client.upload_part(BUCKET, "aborted", &upload, 1, generate_content(99));
+    let part = client.upload_part(BUCKET, "aborted", &upload, 1, generate_long_part());
     part.await.unwrap();
     put_objects(&cluster, BUCKET, 4..6).await;
     let backup = RaftBackup::create(&cluster, "node-0");

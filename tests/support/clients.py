@@ -1,0 +1,36 @@
+"""Runs command-line S3 clients against a test cluster."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, Cluster
+
+
+def run_client(
+    cluster: Cluster, credentials: dict[str, str], directory: Path, command_line: str
+) -> str:
+    """Run the AWS CLI, rclone or s5cmd in `directory`, and return its output."""
+    environment = {name.upper(): value for name, value in credentials.items()} | {
+        "PATH": f"{REPOSITORY_ROOT}/.tools/bin:{os.environ['PATH']}",
+        "HOME": str(directory),
+        "LC_ALL": "C.UTF-8",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_ENDPOINT_URL": cluster.endpoint,
+        "S3_ENDPOINT_URL": cluster.endpoint,
+        "RCLONE_CONFIG_CLAST_TYPE": "s3",
+        "RCLONE_CONFIG_CLAST_PROVIDER": "Other",
+        "RCLONE_CONFIG_CLAST_ENDPOINT": cluster.endpoint,
+        "RCLONE_CONFIG_CLAST_ACCESS_KEY_ID": credentials["aws_access_key_id"],
+        "RCLONE_CONFIG_CLAST_SECRET_ACCESS_KEY": credentials["aws_secret_access_key"],
+    }
+    if ca_bundle := cluster.description.get("ca_bundle"):
+        environment |= {"AWS_CA_BUNDLE": ca_bundle, "RCLONE_CA_CERT": ca_bundle}
+
+    return subprocess.check_output(
+        command_line.split(),
+        cwd=directory,
+        env=environment,
+        text=True,
+        timeout=COMMAND_TIMEOUT_SECONDS,
+    )
