@@ -99,6 +99,26 @@ def test_repeated_write_replaces_a_lost_manifest_copy(cluster, client, bucket, d
     assert new_records - select_content(new_records)
 
 
+def test_put_restores_only_the_degraded_files_of_a_batch(cluster, client, bucket, tmp_path):
+    records = []
+    for index in range(12):
+        data = generate_bytes(1000, seed=index)
+        (tmp_path / str(index)).write_bytes(data)
+        with collect_new_records(cluster) as new_records:
+            client.put_object(Bucket=bucket, Key=str(index), Body=data)
+        records.append(new_records)
+        # This leaves a released range between the files.
+        with collect_new_records(cluster) as released_records:
+            client.put_object(Bucket=bucket, Key=str(index), Body=data)
+    wait_until(lambda: not released_records & list_records(cluster), "the ranges are released")
+    (tmp_path / "new").write_bytes(b"new")
+    corrupt_records(cluster, select_content(records[3]), LAST_GROUP)
+    corrupt_records(cluster, records[7] - select_content(records[7]), LAST_GROUP)
+    for expected in [(3, 10), (0, 13)]:
+        report = cluster.get_report("put", tmp_path, f"s3://{bucket}/")
+        assert (report["transferred_file_count"], report["skipped_file_count"]) == expected
+
+
 def test_repeated_write_of_a_healthy_key_leaves_no_record(cluster, client, bucket, data):
     client.put_object(Bucket=bucket, Key="key", Body=data)
     records = list_records(cluster)

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use clast_metadata::Manifest;
+use clast_gateway::object::BatchInspectionRequest;
+use clast_metadata::{Manifest, Permission};
 use s3s::{HttpResponse, S3Result};
 
 use super::fragments::parse_index;
@@ -25,6 +26,16 @@ pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpR
     let objects = request.gateway.objects();
     let report = objects.inspect_object(&name, first_chunk, &caller.id).await;
     encode_report(&report.map_s3_error()?)
+}
+
+/// Has the holders verify several small objects, and lists the keys of the durable ones.
+pub(super) async fn find_durable_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let batch: BatchInspectionRequest = request.parse_command()?;
+    request
+        .authorize_bucket(&batch.bucket, Permission::Read)
+        .await?;
+    let keys = request.gateway.objects().find_durable_keys(batch).await;
+    encode_report(&keys.map_s3_error()?)
 }
 
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.

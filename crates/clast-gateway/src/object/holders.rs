@@ -4,14 +4,18 @@
 //! view lists it as down. Silence and overload are no evidence, so the request is repeated until one of
 //! those appears or [`ANSWER_TIMEOUT`] expires.
 
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_node::protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
-use clast_planner::{Node, SlotIndex, Volume};
+use clast_planner::{Node, NodeId, SlotIndex, Volume};
 use clast_rpc::{CallError, Payload, TransportError};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::ObjectError;
@@ -23,6 +27,22 @@ use crate::read::get_record_range;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The bytes that all checks of a gateway may have requested from one holder.
+const MAX_PENDING_BYTES: u32 = 16 << 20;
+/// What a shorter request counts as.
+const MIN_REQUEST_COST: u64 = 512 << 10;
+
+/// Keeps checks waiting in the gateway, where they have no timeout, instead of in a disk's queue.
+#[derive(Default)]
+pub(super) struct CheckLimits(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+
+impl CheckLimits {
+    fn get_semaphore(&self, node: NodeId) -> Arc<Semaphore> {
+        let create_semaphore = || Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize));
+        Arc::clone(self.0.lock().entry(node).or_insert_with(create_semaphore))
+    }
+}
 
 /// A holder that is listed as up neither confirmed nor denied that it has its records.
 #[derive(Debug, thiserror::Error)]
@@ -98,27 +118,30 @@ pub(super) async fn probe_holder(
     Ok(report.filter(|report| report.ready))
 }
 
-/// Returns those of the adjacent chunks in `run` that `slot` has, and reports the others for repair.
+/// Returns those of the ascending chunks in `run` that `slot` has, and reports the others for repair.
 ///
 /// The holder reads the records and verifies their checksums. As with an append, the gateway accepts
 /// its answer: a proof would be larger than a short run, and the scrub detects a lie.
 pub(super) async fn find_valid_records(
     context: &Context,
+    limits: &CheckLimits,
     volume: &Volume,
     slot: SlotIndex,
     run: &[ChunkRef],
-) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
-    let (mut range, mut valid_chunks) = (get_run_range(context.profile, run), Vec::new());
+) -> Result<HashSet<ChunkRef>, UnknownRedundancy> {
+    let (mut remaining, mut valid_chunks) = (run, HashSet::new());
     // A report ends early on a busy disk, and where the tag key changes.
-    while !range.is_empty() {
-        let report = audit_range(context, volume, slot, range.clone()).await?;
+    while !remaining.is_empty() {
+        let range = get_run_range(context.profile, remaining);
+        let report = audit_range(context, limits, volume, slot, range.clone()).await?;
         let Some(report) = report.filter(|report| report.end <= range.end) else {
-            return Ok(Vec::new());
+            return Ok(HashSet::new());
         };
-        let record_ends = (run.iter()).map(|chunk| get_record_range(context.profile, chunk).end);
-        match record_ends.take_while(|&end| end <= report.end).last() {
-            Some(end) if end > range.start => range.start = end,
-            _ => return Ok(Vec::new()),
+        match remaining
+            .partition_point(|chunk| get_record_range(context.profile, chunk).end <= report.end)
+        {
+            0 => return Ok(HashSet::new()),
+            covered_count => remaining = &remaining[covered_count..],
         }
         valid_chunks.extend(report.records.iter().map(|record| ChunkRef {
             address: record.address,
@@ -141,6 +164,7 @@ fn get_run_range(profile: Profile, run: &[ChunkRef]) -> Range<u64> {
 
 async fn audit_range(
     context: &Context,
+    limits: &CheckLimits,
     volume: &Volume,
     slot: SlotIndex,
     range: Range<u64>,
@@ -149,6 +173,7 @@ async fn audit_range(
     let Some(node) = view.topology().get_node(entry.node) else {
         return Ok(None);
     };
+    let cost = (range.end - range.start).clamp(MIN_REQUEST_COST, MAX_PENDING_BYTES.into());
     let request = Audit {
         slot_file: volume.get_slot_file(slot),
         row: volume.matrix.row(slot.as_usize()).to_vec(),
@@ -159,10 +184,16 @@ async fn audit_range(
         },
         seed: AuditSeed::generate(),
         omits_proof: true,
-        class: IoClass::Append,
+        class: IoClass::Background,
     };
     let peer = get_peer(node);
     let is_down = |view: &ClusterView| !entry.is_available(view.topology());
+    let semaphore = limits.get_semaphore(node.id);
+    let _permit = tokio::select! {
+        biased;
+        permit = semaphore.acquire_many(cost as u32) => permit,
+        () = wait_for_view(context, |view| is_down(view).then_some(())) => return Ok(None),
+    };
     let send_audit = |timeout| context.rpc.call(&peer, &request, Payload::empty(), timeout);
     query_holder(context, node, is_down, send_audit).await
 }

@@ -4,18 +4,35 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ChunkRef, FileName, Stripe, StripeList};
+use clast_metadata::{ChunkRef, FileName, KeyState, Stripe, StripeList};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
+use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::read::ReadError;
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
 const PAGE_CHUNK_COUNT: usize = 256;
 const MAX_CONCURRENT_READS: usize = 2;
 const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks which of several small files satisfy P1.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchInspectionRequest {
+    /// The bucket of `keys`.
+    pub bucket: String,
+    /// Only the first [`Self::MAX_KEY_COUNT`] are inspected.
+    pub keys: Vec<String>,
+}
+
+impl BatchInspectionRequest {
+    /// The number of keys that one request inspects.
+    pub const MAX_KEY_COUNT: usize = 128;
+    /// A key with more chunks, including those of its time index and manifest copy, is not inspected.
+    const MAX_CHUNKS_PER_KEY: usize = 8;
+}
 
 /// The condition of consecutive chunks of a file, its time index and its manifest copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +74,46 @@ impl Objects {
                 .await?,
             next_chunk,
         })
+    }
+
+    /// Returns those keys of `request` that it has inspected and found durable. The records of files that were
+    /// uploaded together are close to each other, so one request per holder covers many of them.
+    pub async fn find_durable_keys(
+        &self,
+        mut request: BatchInspectionRequest,
+    ) -> Result<Vec<String>, ObjectError> {
+        self.check_format()?;
+        request.keys.truncate(BatchInspectionRequest::MAX_KEY_COUNT);
+        let names = Vec::from_iter(
+            request
+                .keys
+                .iter()
+                .map(|key| FileName::new(&request.bucket, key)),
+        );
+        let mut lookups = stream::iter(names)
+            .map(|name| async move {
+                let state = self.context.metadata.get_key_state(name.clone()).await?;
+                state
+                    .map(|state| self.authenticate_state(&name, state))
+                    .transpose()
+            })
+            .buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
+        let mut states = Vec::new();
+        while let Some(state) = lookups.try_next().await? {
+            // Only a published state has a copy.
+            states.extend(state.filter(|state| {
+                !state.copy_chunks.is_empty()
+                    && state.iter_chunks().count() <= BatchInspectionRequest::MAX_CHUNKS_PER_KEY
+            }));
+        }
+        let chunks = states.iter().flat_map(KeyState::iter_chunks).collect();
+        let degraded = self.find_degraded_chunks(chunks, Evidence::None).await?;
+        states.retain(|state| {
+            state
+                .iter_chunks()
+                .all(|chunk| !degraded.contains(&chunk.address))
+        });
+        Ok(states.into_iter().map(|state| state.manifest.key).collect())
     }
 
     /// Reads `chunks` without the cache, and returns the cause if one is unreadable. Those that form

@@ -38,7 +38,7 @@ use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;
 pub use self::error::ObjectError;
-pub use self::inspection::InspectionReport;
+pub use self::inspection::{BatchInspectionRequest, InspectionReport};
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{
     Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
@@ -71,7 +71,7 @@ pub struct Objects {
     writer: Arc<Writer>,
     reader: Reader,
     manifests: Arc<ManifestCache>,
-    check_permits: Arc<Semaphore>,
+    check_limits: Arc<holders::CheckLimits>,
     stripe_read_permits: Arc<Semaphore>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
@@ -87,7 +87,7 @@ impl Objects {
             writer,
             reader,
             manifests: Arc::new(ManifestCache::new()),
-            check_permits: Arc::new(Semaphore::new(redundancy::MAX_CONCURRENT_CHECKS)),
+            check_limits: Arc::default(),
             stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),
         };
         objects.spawn_maintenance();

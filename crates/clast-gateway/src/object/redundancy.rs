@@ -22,18 +22,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::holders::{UnknownRedundancy, find_valid_records, probe_holder};
 use super::{ObjectError, Objects};
-use crate::context::wait_for_view;
 use crate::read::{get_record_range, is_released};
 
 /// Holders that confirmed their records this recently are not probed.
 const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
 
-/// The most adjacent records that a holder verifies for one request: 4 MiB in the default profile.
-const MAX_RUN_LENGTH: usize = 32;
+/// The bytes of a slot file that a holder verifies for one request: 32 records of the default profile.
+const MAX_RUN_LENGTH: u64 = 4200 << 10;
+/// A holder reads through a gap of this length, which costs less than another request and seek.
+const MAX_GAP_LENGTH: u64 = 256 << 10;
 /// The runs that one request has verified at once.
 const MAX_CONCURRENT_RUNS: usize = 16;
-/// The same limit for all requests of a gateway.
-pub(super) const MAX_CONCURRENT_CHECKS: usize = 64;
 
 /// What is already known about a set of chunks.
 #[derive(Clone, Copy)]
@@ -145,11 +144,7 @@ impl Objects {
         });
         chunks.sort_by_key(|chunk| chunk.address);
         chunks.dedup();
-        let are_adjacent = |left: &ChunkRef, right: &ChunkRef| {
-            left.address.volume == right.address.volume
-                && get_record_range(profile, left).end == right.address.offset
-        };
-        let runs = (chunks.chunk_by(are_adjacent)).flat_map(|run| run.chunks(MAX_RUN_LENGTH));
+        let runs = split_runs(profile, &chunks).into_iter();
         let checks = Vec::from_iter(runs.map(|run| self.find_complete_chunks(run)));
         let mut results = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_RUNS);
         while let Some(complete_chunks) = results.try_next().await? {
@@ -160,30 +155,26 @@ impl Objects {
         Ok(degraded)
     }
 
-    /// Returns those of the adjacent chunks in `run` that every holder has.
+    /// Returns those of the chunks in `run` that every holder has.
     async fn find_complete_chunks(
         &self,
         run: &[ChunkRef],
     ) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
         let context = &*self.context;
-        let is_degraded = |view: &ClusterView| {
-            (run.iter()).all(|chunk| get_complete_volume(context.profile, view, chunk).is_none())
-        };
-        let _permit = tokio::select! {
-            biased;
-            () = wait_for_view(context, |view| is_degraded(view).then_some(())) => {
-                return Ok(Vec::new());
-            }
-            permit = self.check_permits.acquire() => permit,
-        };
-        // A slot may have moved during the wait.
         let view = context.cluster.get_view();
-        let Some(volume) = view.get_volume(run[0].address.volume) else {
+        let find_volume = |chunk| get_complete_volume(context.profile, &view, chunk);
+        let Some(volume) = run.iter().find_map(find_volume) else {
             return Ok(Vec::new());
         };
         let mut checks = FuturesUnordered::new();
         for (slot, _) in volume.iter_slots() {
-            checks.push(find_valid_records(context, volume, slot, run));
+            checks.push(find_valid_records(
+                context,
+                &self.check_limits,
+                volume,
+                slot,
+                run,
+            ));
         }
         let mut complete_chunks = run.to_vec();
         while !complete_chunks.is_empty()
@@ -207,7 +198,9 @@ impl Objects {
         for (index, slot) in volume.iter_slots() {
             if !slot.damaged.overlaps(&get_record_range(profile, &chunk)) {
                 checks.push(async move {
-                    let answer = find_valid_records(context, volume, index, &[chunk]).await;
+                    let answer =
+                        find_valid_records(context, &self.check_limits, volume, index, &[chunk])
+                            .await;
                     let is_absent = answer.is_ok_and(|chunks| !chunks.contains(&chunk));
                     (!is_absent).then_some(index.as_usize())
                 });
@@ -216,6 +209,21 @@ impl Objects {
         let rows = Vec::from_iter(join_all(checks).await.into_iter().flatten());
         Ok(volume.matrix.select_rows(rows).compute_rank() < profile.symbol_count())
     }
+}
+
+/// Splits the sorted `chunks` into runs, for each of which a holder reads one range.
+fn split_runs(profile: Profile, chunks: &[ChunkRef]) -> Vec<&[ChunkRef]> {
+    let mut run_start = None;
+    let extends_run = |left: &ChunkRef, right: &ChunkRef| {
+        let start = run_start.unwrap_or(left.address.offset);
+        let [left_range, right_range] = [left, right].map(|chunk| get_record_range(profile, chunk));
+        let is_near = left.address.volume == right.address.volume
+            && right_range.start <= left_range.end + MAX_GAP_LENGTH
+            && right_range.end <= start + MAX_RUN_LENGTH;
+        run_start = is_near.then_some(start);
+        is_near
+    };
+    chunks.chunk_by(extends_run).collect()
 }
 
 /// After a recovery, an address beyond its write epoch may not be a record boundary.

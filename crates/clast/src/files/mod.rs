@@ -1,5 +1,6 @@
 //! Commands that transfer and inspect files.
 
+mod durability;
 mod get;
 mod list;
 mod put;

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use walkdir::{DirEntry, WalkDir};
 
 use super::ObjectUrl;
+use super::durability::DurabilityChecker;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
 use super::verify::has_same_content;
 use crate::waveform_service::UnservedDetector;
@@ -50,8 +51,9 @@ impl PutArguments {
             }
         }
         let detector = UnservedDetector::default();
+        let checker = DurabilityChecker::new(&self.destination.bucket, entries.iter().flatten());
         let store_file = async |context: &TransferContext, file: &FileTransfer| {
-            let outcome = upload_file(context, file).await?;
+            let outcome = upload_file(context, &checker, file).await?;
             detector.examine_file(&context.client, &file.url).await;
             Ok(outcome)
         };
@@ -114,6 +116,7 @@ impl SourceFile {
 
 async fn upload_file(
     context: &TransferContext,
+    checker: &DurabilityChecker,
     transfer: &FileTransfer,
 ) -> anyhow::Result<Outcome> {
     let client = &context.client;
@@ -125,7 +128,7 @@ async fn upload_file(
             "the key holds other content, and keys are write-once"
         );
         // A skip tells the user that the file is saved, so it needs P1 as an upload does.
-        if transfer.url.inspect_chunks(client).await?.durable {
+        if checker.is_durable(client, &transfer.url).await? {
             return Ok(Outcome::Skipped);
         }
     }
