@@ -211,6 +211,41 @@ def test_exported_stripe_is_decoded_to_the_bytes_of_its_file(cluster, client, bu
     assert output_path.read_bytes() == data[STRIPE_SIZE:]
 
 
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_stripes_of_a_killed_gateway_are_marked(cluster, client, bucket, object_url, is_restarted):
+    data = generate_bytes(STRIPE_SIZE)
+    client.put_object(Bucket=bucket, Key="before", Body=data)
+    expected_bytes = read_counter(cluster, "written_bytes") + len(data)
+    with collect_new_records(cluster) as records:
+        connection = SignedRequest(cluster, "PUT", object_url).begin(2 * len(data), data)
+        wait_until(
+            lambda: read_counter(cluster, "written_bytes") >= expected_bytes, "a stripe is stored"
+        )
+    upload = Upload(client, bucket, "open")
+    parts = upload.upload_parts([data])
+    client.put_object(Bucket=bucket, Key="after", Body=data)
+    cluster.run_dev_command("kill", "gateway-0")
+    connection.close()
+
+    def count_marked_bytes() -> int:
+        url = f"{cluster.description['gateways'][1]['endpoint']}/clast-admin/v1/volumes"
+        volumes = SignedRequest(cluster, "GET", url).send(b"").json()
+        marks = [mark for volume in volumes for mark in volume["unreferenced"]]
+        return sum(mark["end"] - mark["start"] for mark in marks)
+
+    if not is_restarted:
+        wait_until(count_marked_bytes, "the other gateway marks the stripe")
+    cluster.run_dev_command("up")
+    wait_until(count_marked_bytes, "the stripe is marked")
+    # Each of the 8 records has 64 KiB and a header.
+    assert count_marked_bytes() == 8 * (65_536 + 512)
+    cluster.get_report("volume", "release-unreferenced", "--all")
+    assert not records & list_records(cluster)
+    upload.complete(parts)
+    for key in ["before", "after", "open"]:
+        assert read_object(client, bucket, key) == data
+
+
 def test_catalog_recovery_restores_the_geometry(cluster, client, bucket, assert_content):
     data = generate_bytes(2 * STRIPE_SIZE + 5)
     client.put_object(Bucket=bucket, Key="key", Body=data)

@@ -131,6 +131,7 @@ impl UnregisteredGateway {
         let (mut context, damage_receiver) = (self.context, self.damage_receiver);
         retry_while_unavailable(|| activate_if_new(&context)).await?;
         retry_while_unavailable(|| install_initial_key(&context)).await?;
+        let initial_view = context.cluster.get_view();
         context.session = retry_while_unavailable(|| context.metadata.register_gateway()).await?;
         context.metadata.raft().pin_histories();
         if let Some(lock) = &self.session_lock {
@@ -154,7 +155,7 @@ impl UnregisteredGateway {
 
         context.spawn(crate::recovery::monitor_history(context.clone()));
         crate::repair::spawn(&context);
-        crate::release::spawn(&context);
+        crate::release::spawn(&context, initial_view);
         crate::integrity::spawn(&context);
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());

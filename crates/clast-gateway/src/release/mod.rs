@@ -6,10 +6,12 @@
 //!
 //! A range to which nothing only *seems* to refer is not freed (I10). `references` searches the catalog,
 //! `marks` records the result, and `unreferenced` frees marked ranges at an operator's request.
+//! `orphans` starts a search when a gateway's session ends.
 
 mod drain;
 mod expiry;
 mod marks;
+mod orphans;
 mod pending;
 mod references;
 mod staging;
@@ -18,7 +20,7 @@ mod unreferenced;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::MetadataError;
+use clast_metadata::{ClusterView, MetadataError};
 use prometheus_client::metrics::counter::Counter;
 
 pub(crate) use self::marks::{describe_marked_volumes, mark_ranges};
@@ -33,8 +35,8 @@ use crate::metrics::AddMetric;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
 
-/// Starts the background tasks.
-pub(crate) fn spawn(context: &Arc<Context>) {
+/// Starts the background tasks. `initial_view` precedes the registration of this gateway's session.
+pub(crate) fn spawn(context: &Arc<Context>, initial_view: Arc<ClusterView>) {
     let mut registry = context.metrics.lock();
     let released_bytes: Counter =
         registry.add_metric("released_bytes", "Chunk bytes released, before coding");
@@ -48,6 +50,10 @@ pub(crate) fn spawn(context: &Arc<Context>) {
     context.spawn_after_history_check(
         staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes(),
     );
+    context.spawn_after_history_check(orphans::run_orphan_marker(
+        Arc::clone(context),
+        initial_view,
+    ));
     context.spawn(marks::run_mark_verifier(Arc::clone(context)));
     let scan_interval =
         (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);

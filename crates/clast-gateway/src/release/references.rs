@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::ops::Range;
 
 use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejection};
 use clast_planner::{RangeSet, VolumeId};
@@ -27,9 +28,52 @@ pub(crate) async fn find_unreferenced_ranges(
         volume,
         ranges,
         referring_keys: BTreeSet::new(),
+        referenced_records: None,
     };
     search.remove_referenced_ranges().await?;
     Ok(search.ranges)
+}
+
+/// Returns the parts of `range` that hold no chunk of a key, of its manifest copy or of an open upload.
+pub(super) async fn find_unreferenced_records(
+    context: &Context,
+    volume: VolumeId,
+    range: Range<u64>,
+) -> Result<RangeSet, MetadataError> {
+    let mut search = ReferenceSearch {
+        context,
+        volume,
+        ranges: RangeSet::from_iter(Some(range.clone())),
+        referring_keys: BTreeSet::new(),
+        referenced_records: Some(Vec::new()),
+    };
+    search.remove_referenced_ranges().await?;
+    for shard in 0..context.metadata.raft().get_catalog_shard_count() {
+        let mut range = range.clone();
+        while !range.is_empty() {
+            let copies = list_next_copies(context, shard, volume, &mut range).await?;
+            search
+                .examine_keys(copies.into_iter().map(|(_, name)| name).collect())
+                .await?;
+        }
+    }
+    let mut records = search.referenced_records.unwrap_or_default();
+    records.sort_unstable_by_key(|record| record.start);
+    Ok(search.ranges.difference(&RangeSet::from_iter(records)))
+}
+
+/// Returns a page of the manifest copies of `shard` in `range`, and moves the start of `range` beyond it.
+async fn list_next_copies(
+    context: &Context,
+    shard: u32,
+    volume: VolumeId,
+    range: &mut Range<u64>,
+) -> Result<Vec<(u64, FileName)>, MetadataError> {
+    let copies = (context.metadata)
+        .list_volume_copies(shard, volume, range.clone())
+        .await?;
+    range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
+    Ok(copies)
 }
 
 /// Stores the manifest copies that the catalog records in `ranges` again. A search ignores those.
@@ -43,10 +87,7 @@ pub(crate) async fn replace_manifest_copies(
     for shard in 0..metadata.raft().get_catalog_shard_count() {
         for mut range in ranges.iter() {
             while !range.is_empty() {
-                let copies = metadata
-                    .list_volume_copies(shard, volume, range.clone())
-                    .await?;
-                range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
+                let copies = list_next_copies(context, shard, volume, &mut range).await?;
                 let replace_copy =
                     |(offset, name)| objects.replace_manifest_copy(name, volume, offset);
                 stream::iter(copies)
@@ -68,6 +109,8 @@ pub(crate) struct ReferenceSearch<'a> {
     /// For each range that has left `ranges`, at most one key that refers to it. These keys are
     /// examined first, so that a repeated search with the same result does not scan the volume.
     pub referring_keys: BTreeSet<FileName>,
+    /// If present, it collects all referenced records and manifest copies, and `ranges` is not reduced.
+    pub referenced_records: Option<Vec<Range<u64>>>,
 }
 
 impl ReferenceSearch<'_> {
@@ -110,9 +153,10 @@ impl ReferenceSearch<'_> {
         while !self.ranges.is_empty()
             && let Some(state) = states.try_next().await?
         {
-            if let Some(state) = state
-                && self.remove_ranges(state.manifest.iter_chunks())
-            {
+            let Some(state) = state else { continue };
+            if self.referenced_records.is_some() {
+                self.remove_ranges(state.iter_chunks());
+            } else if self.remove_ranges(state.manifest.iter_chunks()) {
                 self.referring_keys.insert(state.manifest.get_name());
             }
         }
@@ -151,6 +195,10 @@ impl ReferenceSearch<'_> {
         let records = chunks
             .filter(|chunk| chunk.address.volume == self.volume)
             .map(|chunk| get_record_range(self.context.profile, &chunk));
+        if let Some(referenced_records) = &mut self.referenced_records {
+            referenced_records.extend(records);
+            return false;
+        }
         let records = RangeSet::from_iter(records);
         let unreferenced = self.ranges.iter().filter(|range| !records.overlaps(range));
         let unreferenced = RangeSet::from_iter(unreferenced);

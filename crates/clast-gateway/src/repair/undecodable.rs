@@ -100,6 +100,7 @@ impl RangeExaminer {
             volume: volume.id,
             ranges: undecodable.clone(),
             referring_keys,
+            referenced_records: None,
         };
         search.remove_referenced_ranges().await?;
         // An outage makes whole volumes undecodable, and their copies return with their holders.
