@@ -192,7 +192,8 @@ impl Testbed {
             usize::MAX,
             usize::MAX,
         ][rng.random_range(0..5)];
-        let volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
+        let mut volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
+        volumes.retain(|volume| !volume.is_staging());
         for _ in 0..MAX_DRAW_COUNT {
             let volume = volumes.choose(rng).context("there is no volume")?;
             let mut holders = volume.get_holders(&volume.draw_fatal_losses(self.profile, rng));

@@ -71,7 +71,8 @@ impl Testbed {
         self.workload
             .store_file(0, &file, &WriteMethod::Put)
             .await?;
-        let volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
+        let mut volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
+        volumes.retain(|volume| !volume.is_staging());
         let blocks = volumes.iter().flat_map(|volume| {
             let offsets = (BLOCK_LENGTH..volume.committed_length).step_by(BLOCK_LENGTH as usize);
             offsets

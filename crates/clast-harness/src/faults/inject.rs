@@ -63,7 +63,8 @@ impl Testbed {
         }
         let others = exclude_names(&self.list_processes(), &victims);
         Ok(match fault.kind {
-            KillNodes | KillLeaders | KillGateway | KillSite => {
+            KillGateway => self.kill_completing_gateway(victim, rng).await,
+            KillNodes | KillLeaders | KillSite => {
                 vec![HealStep::Start(self.kill_processes(&victims))]
             }
             PauseNodes | PauseLeaders | PauseGateway => {

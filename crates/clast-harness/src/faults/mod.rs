@@ -22,6 +22,7 @@ mod retention;
 mod scenarios;
 mod schedule;
 mod shim;
+mod staging;
 mod storage;
 mod testbed;
 mod undecodable;

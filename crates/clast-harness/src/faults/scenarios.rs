@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::checker::ViolationKind;
 use super::inject::{HealStep, exclude_names};
 use super::reports::{Stat, Volume};
+use super::staging::get_long_part_length;
 use super::storage::SLOT_HEADER_LENGTH;
 use super::testbed::Testbed;
 use super::workload::BUCKET;
@@ -86,7 +87,12 @@ impl Testbed {
             self.workload.clone(),
             rng.random_range(0..self.gateways.len()),
         );
-        let file = workload.declare_file(600_000, 1);
+        let length = if rng.random() {
+            600_000
+        } else {
+            get_long_part_length(self.profile)
+        };
+        let file = workload.declare_file(length, 1);
         let find_volumes = async {
             let upload = workload.upload_parts(gateway, &file).await?;
             self.kill_processes(&victims);

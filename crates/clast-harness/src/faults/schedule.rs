@@ -95,6 +95,7 @@ impl Testbed {
         for round in &schedule.rounds {
             self.run_round(round, &mut rng).await?;
             self.wait_until_healthy().await?;
+            self.repeat_interrupted_completions().await?;
             if round.iter().any(|fault| fault.kind.is_slot_rot()) {
                 self.run_scrub().await?;
                 self.wait_until_healthy().await?;
@@ -109,6 +110,7 @@ impl Testbed {
             result?;
         }
         clients.shutdown().await;
+        self.wait_for_staging_deletion().await?;
         self.check_final_state().await?;
         self.finish_retention_check().await
     }

@@ -21,7 +21,7 @@ use super::history::History;
 use super::reports::RaftGroup;
 use super::retention::RetentionChecker;
 use super::shim::{ControlField, DISK_COUNT, Machine, compile_shim};
-use super::workload::{BUCKET, Workload};
+use super::workload::{BUCKET, PendingUpload, TestFile, Workload};
 use super::{Counts, FaultKind, LinkRule, Schedule};
 use crate::TestCluster;
 
@@ -35,6 +35,8 @@ pub(super) struct Testbed {
     pub profile: Profile,
     /// File bytes per volume.
     pub volume_size: u64,
+    /// The completions whose gateway was killed in the current round.
+    pub interrupted_completions: Vec<(TestFile, PendingUpload)>,
     pub workload: Arc<Workload>,
     pub retention: Arc<Mutex<RetentionChecker>>,
     pub nodes: Vec<String>,
@@ -123,6 +125,7 @@ impl Testbed {
             cluster,
             profile: schedule.profile,
             volume_size,
+            interrupted_completions: Vec::new(),
             workload: Workload::new(history, clients),
             nodes,
             gateways,

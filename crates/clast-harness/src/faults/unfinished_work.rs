@@ -11,6 +11,7 @@ use serde_json::json;
 use super::checker::{Violation, ViolationKind};
 use super::health::RECOVERY_TIMEOUT;
 use super::reports::Volume;
+use super::staging::get_long_part_length;
 use super::testbed::Testbed;
 use super::workload::PendingUpload;
 
@@ -22,7 +23,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 impl Testbed {
     /// Stores the part of an upload in the open volume of each gateway, followed by other files.
     pub async fn start_unused_uploads(&self) -> Vec<(String, PendingUpload)> {
-        let length = self.profile.chunk_size() as u64 * 3 / 2;
+        let length = get_long_part_length(self.profile);
         let uploads = (0..self.gateways.len())
             .map(|gateway| self.workload.start_unused_upload(gateway, length));
         let uploads = join_all(uploads).await;

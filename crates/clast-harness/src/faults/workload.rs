@@ -47,6 +47,8 @@ pub(super) struct Workload {
     pub history: History,
     /// One for each gateway, without retries.
     pub clients: Vec<Client>,
+    /// The key and ID of every multipart upload.
+    pub created_uploads: Mutex<Vec<(String, String)>>,
     files: Mutex<Vec<TestFile>>,
 }
 
@@ -55,6 +57,7 @@ impl Workload {
         Arc::new(Self {
             history,
             clients,
+            created_uploads: Mutex::default(),
             files: Mutex::default(),
         })
     }
@@ -247,6 +250,9 @@ impl Workload {
         let body = Content::new(file.content_seeds[0]).generate_bytes(file.length as usize);
         let upload = async {
             let (id, mut parts) = (client.create_upload(BUCKET, &file.key).await?, Vec::new());
+            self.created_uploads
+                .lock()
+                .push((file.key.clone(), id.clone()));
             for (part, number) in body.chunks(MIN_PART_LENGTH).zip(1..) {
                 parts.push(
                     client
