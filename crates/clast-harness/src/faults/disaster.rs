@@ -99,9 +99,12 @@ impl Testbed {
                 format!("{lost_names:?} were created again, so `cluster recover` refuses to run")
             })?;
         }
-        self.resume_service(&absent, gateway_steps, rng).await?;
+        let are_holders_wiped = self.resume_service(&absent, gateway_steps, rng).await?;
         self.set_repair_rate(DEFAULT_REPAIR_RATE).await?;
         self.wait_for_absent_keys().await?;
+        if are_holders_wiped {
+            self.finalize_volumes().await?;
+        }
         self.wait_until_healthy().await?;
         Ok(self.check_all_keys().await?)
     }
@@ -244,12 +247,13 @@ impl Testbed {
     }
 
     /// Lets the recovered cluster run without `absent`, and then returns these nodes and the gateways.
+    /// Returns whether any node has lost its disks.
     async fn resume_service(
         &mut self,
         absent: &[String],
         mut gateway_steps: Vec<HealStep>,
         rng: &mut StdRng,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         // A paused gateway stays paused until new writes have used the recovered volumes.
         if let [HealStep::Start(_)] = gateway_steps[..] {
             self.heal_fault(std::mem::take(&mut gateway_steps), rng)
@@ -263,10 +267,11 @@ impl Testbed {
         }
         self.run_workload(draw_duration(6000, rng)).await?;
         self.heal_fault(gateway_steps, rng).await?;
-        if is_tolerated && rng.random() {
+        let are_wiped = is_tolerated && rng.random() && !absent.is_empty();
+        if are_wiped {
             self.wipe_nodes(absent)?;
         }
         self.start_with_variables(absent, &DEFAULT_BOOTSTRAP);
-        Ok(())
+        Ok(are_wiped)
     }
 }

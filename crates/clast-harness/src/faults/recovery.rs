@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::checker::{Violation, ViolationKind};
 use super::health::RECOVERY_TIMEOUT;
+use super::reports::Volume;
 use super::schedule::draw_duration;
 use super::testbed::Testbed;
 use super::workload::BUCKET;
@@ -152,6 +153,16 @@ impl Testbed {
             .wait_until(ViolationKind::MissingKey, RECOVERY_TIMEOUT, check_listing)
             .await?;
         history.lock_checker().forbid_absences(history.get_time());
+        Ok(())
+    }
+
+    /// Finalizes the volumes that wait for holders which cannot return.
+    pub async fn finalize_volumes(&self) -> Result<(), Violation> {
+        let volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
+        for volume in volumes.iter().filter(|volume| volume.is_unreconciled) {
+            let id = volume.id.to_string();
+            (self.retry_command(&["volume", "finalize", &id, "--accept-data-loss"])).await?;
+        }
         Ok(())
     }
 
