@@ -28,6 +28,8 @@ The library skips the real `fsync` and sleeps 2 ms, so many clusters can share o
 | Seed 2 | 18 s of EIO on reads, followed by clean audits, put two honest nodes in quarantine | An error is damage, not a false read |
 | Seed 255 | The restart check accepted an old disk that lacked the file of a fully released volume. No data was lost, but the slot stayed active, and a holder without the file refuses to reopen the volume | The check requires that file |
 | Seed 0, with aborted uploads and unfinished repairs | Four stopped holders missed a release, and a recovery drew new rows for some slots. One returned file was its slot's most complete one, but its row no longer certified. Every reconciliation marked that slot as lost again, and waited for the range to become decodable | A dropped file yields to one with the final row. A marked range is not awaited once every slot is known to have or lack it |
+| Seeds 275 and 279, with dead disks | A node that restarted while the disk of its Raft store was dead created a store on another disk. When the first disk worked again, the node refused to start with two | It creates no store while any data directory is out of use |
+| Seeds 321 and 347, with unmounted disks | An unmount prevented the creation of a slot file. After the remount, the node reported that file as lost | It expects only files that it has created |
 | Code reading; then seeds 111, 115, 122, 125 and 128 | A second process with a node's certificate replaces its address, so the original stays down after the second has gone | A node that is listed as down at another address registers again |
 | Code reading | Repair deliveries were written out of order, so a disk image could have the full length and a hole | They are written in offset order |
 | Code reading | A failure time or retry time from a fast clock postponed repair by that clock's error | Probers correct future failure times, and a backward jump clears the backoffs |

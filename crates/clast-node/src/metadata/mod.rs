@@ -153,8 +153,8 @@ async fn prepare_location(
         config.metadata_directory.clone(),
         node.store.list_directories(),
     );
-    // A new store would be a second one once the absent disk returns.
-    let needs_existing_store = configured.is_none() && node.store.has_absent_directory();
+    // A new store would be a second one once a missing, hung or failed disk works again.
+    let needs_existing_store = configured.is_none() && node.store.has_closed_directory();
     let search = run_blocking(move || {
         let location = Location::choose(configured.as_deref(), directories)?;
         if needs_existing_store && !location.has_existing_store() {

@@ -154,6 +154,11 @@ impl Store {
         self.entries.iter().any(DirectoryEntry::is_absent)
     }
 
+    /// Returns whether a directory is absent or has failed.
+    pub fn has_closed_directory(&self) -> bool {
+        (self.entries.iter()).any(|entry| entry.get_directory().is_none())
+    }
+
     pub fn is_every_disk_stalled(&self) -> bool {
         (self.entries.iter()).all(|entry| entry.build_report().disk.state == DiskState::Stalled)
     }

@@ -74,6 +74,7 @@ pub struct SlotFile {
     /// A copy of the writer's write epoch, for threads that must not wait for the disk.
     write_epoch: AtomicU32,
     lost: AtomicBool,
+    is_created: AtomicBool,
     pub(super) was_opened: AtomicBool,
     pub(super) read_errors: Mutex<ReadErrors>,
     writer: Mutex<Writer>,
@@ -91,6 +92,7 @@ impl SlotFile {
             length: AtomicU64::new(0),
             write_epoch: AtomicU32::new(WriteEpoch::default().0),
             lost: AtomicBool::new(false),
+            is_created: AtomicBool::new(false),
             was_opened: AtomicBool::new(false),
             read_errors: Mutex::default(),
             writer: Mutex::new(Writer {
@@ -145,6 +147,11 @@ impl SlotFile {
     /// Returns the header's write epoch.
     pub fn get_write_epoch(&self) -> WriteEpoch {
         WriteEpoch(self.write_epoch.load(Ordering::Acquire))
+    }
+
+    /// Returns whether the file has a header on its disk. Unlike the writer's mode, this needs no lock.
+    pub(super) fn is_created(&self) -> bool {
+        self.is_created.load(Ordering::Acquire)
     }
 
     /// Stops serving the file until it is deleted or the node restarts.
@@ -248,6 +255,7 @@ impl SlotFile {
     pub(super) fn reset_writer(&self, writer: &mut Writer, write_epoch: WriteEpoch) {
         let mode = WriteMode::Closed;
         *writer = Writer { write_epoch, mode };
+        self.is_created.store(true, Ordering::Release);
         self.write_epoch.store(write_epoch.0, Ordering::Release);
     }
 

@@ -42,7 +42,9 @@ impl SlotTable {
     pub fn remove_files(&mut self, directory: &Arc<DataDirectory>) -> Vec<Arc<SlotFile>> {
         let removed = (self.files).extract_if(|_, slot| Arc::ptr_eq(slot.directory(), directory));
         let removed = Vec::from_iter(removed.map(|(_, slot)| slot));
-        self.absent.extend(removed.iter().map(|slot| {
+        // A file whose creation the unmount prevented will not return, and is no loss.
+        let expected = (removed.iter()).filter(|slot| slot.is_created() || slot.is_lost());
+        self.absent.extend(expected.map(|slot| {
             let absent = AbsentSlot {
                 requirement: SlotRequirement {
                     slot_file: slot.id(),
