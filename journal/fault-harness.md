@@ -50,6 +50,8 @@ expire by wall clock, which costs only the help of a node whose clock is 15 minu
   now requires every node to be ready, and every slot that was logged as lost to be replaced.
 - That fix missed `SharedNodeCertificate`, where the killed second process counted as up. The harness now also compares
   each node's registered address with its own, and checks health again after a write.
+- It wiped the holders that a recovery had not reached, and then expected `volume release-unreferenced` to succeed. That is refused while a
+  volume waits for them, which failed seeds 312, 360, 368 and 375. It now finalizes those volumes, as docs/recovery.md tells an operator to.
 
 ## Destroyed records
 
