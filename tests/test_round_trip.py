@@ -81,7 +81,7 @@ def test_sample_files_round_trip(check_round_trip, pytestconfig):
         "miniseed/IU/2015/199/ULN.IU.2015.199#2",
         "a b+c%20d&e=f?<g>'\"",
         "/leading//and/../trailing/",
-        "Zürich/地震\t\x01",
+        "Zürich/地震\t\r\x7f",
         pytest.param("k" * 1024, id="longest"),
     ],
 )
