@@ -51,6 +51,12 @@ static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 #define HANDLE(info) ((struct handle *)(info)->fh)
 static long to_status(long result) { return result < 0 ? -errno : result; }
 
+static double get_time(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + time.tv_nsec / 1e9;
+}
+
 static struct disk *find_disk(const char *path) {
     char name[64];
     snprintf(name, sizeof name, "%.*s", (int)strcspn(path + 1, "/"), path + 1);
@@ -76,9 +82,7 @@ static int count_earlier_pieces(struct handle *handle, off_t offset, double now)
 
 static void wait_for_disk(struct handle *handle, enum operation operation, off_t offset, size_t length) {
     struct disk *disk = handle->disk;
-    struct timespec time;
-    clock_gettime(CLOCK_MONOTONIC, &time);
-    double now = time.tv_sec + time.tv_nsec / 1e9, cost = operation == SYNC ? SYNC_SECONDS : length / BYTES_PER_SECOND;
+    double now = get_time(), cost = operation == SYNC ? SYNC_SECONDS : length / BYTES_PER_SECOND;
     pthread_mutex_lock(&mutex);
     int earlier_count = operation == SYNC ? 0 : count_earlier_pieces(handle, offset, now);
     if (operation != SYNC && !earlier_count) {
@@ -99,13 +103,14 @@ static void wait_for_disk(struct handle *handle, enum operation operation, off_t
     disk->busy_until = fmax(disk->busy_until, now) + has_delays * cost;
     double deadline = earlier_count ? now + has_delays * cost : disk->busy_until;
     pthread_mutex_unlock(&mutex);
-    time = (struct timespec){deadline, fmod(deadline, 1) * 1e9};
+    struct timespec time = {deadline, fmod(deadline, 1) * 1e9};
     clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
     pthread_mutex_lock(&mutex);
     disk->queue_depth--;
+    // The gap starts now and not at `deadline`, so that a late wake-up of this thread is not charged as a seek.
     if (length >= MIN_PIECE_LENGTH)
         disk->recent_pieces[disk->piece_index++ % RECENT_PIECE_COUNT] =
-            (struct piece){fuse_get_context()->pid, handle->inode, offset + length, deadline, earlier_count + 1};
+            (struct piece){fuse_get_context()->pid, handle->inode, offset + length, get_time(), earlier_count + 1};
     pthread_mutex_unlock(&mutex);
 }
 
