@@ -35,6 +35,19 @@ second for each gateway of 3,000 nodes.
   pays for its handshake once.
 - Reads and appends already had separate connections, so neither waits behind the other.
 
+## Results
+
+`occasional --data-gibibytes 3 --seconds 15 --warmup-seconds 0` ran three times on each of two builds in turn, on 32 AMD EPYC cores, with 180 nodes,
+stripes and the sysctl file. The first build also had the earlier emulators. A run has only about 45 reads of 4 MiB and 150 of 64 KiB, so its p99
+is its slowest or second slowest read.
+
+| Milliseconds | Connections on demand | Open and padded | Target |
+|---|---|---|---|
+| 4 MiB, p50 | 360, 358, 358 | 84, 85, 85 | 90 |
+| 4 MiB, p99 | 430, 426, 430 | 147, 122, 150 | 200 |
+| 64 KiB, p50 | 228, 227, 228 | 43, 43, 43 | 60 |
+| 64 KiB, p99 | 350, 379, 319 | 106, 105, **130** | 120 |
+
 ## What remains
 
 One loss during the padding ends Reno's slow start, and the window then grows by one segment per round trip. `ss` showed such connections with
@@ -51,3 +64,20 @@ a host whose default is BBR keeps it.
 
 These ran in turn on a busy 8-core machine. Splicing failed because a reply of 1 MiB and its header exceed the largest pipe, so libfuse copied
 the data anyway. The remaining cost is two copies and the switches between threads.
+
+The two builds above also ran `read-4mib --rate 500 --data-gibibytes 3 --seconds 6 --warmup-seconds 3`:
+
+| Cores | Before | After |
+|---|---|---|
+| Disk emulator | 1.15, 1.12, 1.15 | 1.09, 1.06, 1.11 |
+| Link emulator | 1.73, 1.68, 1.78 | 1.86, 1.83, 1.87 |
+
+The link emulator got three queues per site, batched wake-ups, reused buffers and `tcp_tso_rtt_log = 20`, which were not measured separately. The
+guess that they would make it cheaper was wrong: together they cost 7% more. They stay because one thread no longer limits a site.
+
+The p99 of those short runs was 134, 283 and 344 ms before, and 214, 239 and 101 ms after, with the disks only 40% busy. That tail was not traced.
+Connections with a small window are a candidate, which `--congestion-control bbr` would test.
+
+FUSE splits a run into two requests. The disk emulator charged the second as a new read if it came 10 ms after the *scheduled* end of the first, so
+its own late wake-ups added seeks. On a busy machine, 1,800 reads counted as 1,810 and 1,805. With the gap measured from the wake-up, they counted as
+1,800 and 1,803.
