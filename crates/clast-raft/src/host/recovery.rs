@@ -35,6 +35,7 @@ pub(super) async fn recover_replica(host: &Host, replica: &Replica) {
         backoff,
         is_preferred: true,
         countdown: None,
+        first_attempt_time: None,
     };
     while !replica.closed.is_cancelled() {
         if let Err(error) = recovery.run_round().await {
@@ -57,6 +58,8 @@ struct Recovery<'a> {
     /// Whether this node was the preferred coordinator in the last survey.
     is_preferred: bool,
     countdown: Option<Countdown>,
+    /// When this replica first coordinated the cold start that is still needed.
+    first_attempt_time: Option<Instant>,
 }
 
 /// Runs while every round finds a cold start both needed and possible.
@@ -69,6 +72,7 @@ struct Countdown {
 impl Recovery<'_> {
     async fn run_round(&mut self) -> Result<(), Refusal> {
         let countdown = self.countdown.take();
+        let first_attempt_time = self.first_attempt_time.take();
         if !self.replica.is_leaderless() {
             return Ok(());
         }
@@ -93,7 +97,9 @@ impl Recovery<'_> {
         };
 
         let (now, term) = (Instant::now(), survey.get_max_term());
-        let grace_period_end = now + self.host.config.timing.cold_start_grace_period;
+        let grace_period = self.host.config.timing.cold_start_grace_period;
+        let grace_period_end = now + grace_period;
+        self.first_attempt_time = first_attempt_time;
         let mut countdown = countdown
             .filter(|countdown| countdown.term == term)
             .unwrap_or(Countdown {
@@ -112,7 +118,15 @@ impl Recovery<'_> {
             self.countdown = Some(countdown);
             return Ok(());
         }
-        self.coordinate_cold_start(survey, plan.absent_count).await
+        // A voter that has lost its log and its peer cache answers surveys, but can authorize no
+        // coordinator until the group has a leader. After the grace period it counts as absent.
+        let is_overdue = now >= *self.first_attempt_time.get_or_insert(now) + grace_period;
+        let max_absent_count = if is_overdue {
+            usize::MAX
+        } else {
+            plan.absent_count
+        };
+        self.coordinate_cold_start(survey, max_absent_count).await
     }
 
     /// Deletes the replica if `leader` has committed a membership without this node.
@@ -159,7 +173,7 @@ impl Recovery<'_> {
     async fn coordinate_cold_start(
         &self,
         survey: Survey,
-        absent_count: usize,
+        max_absent_count: usize,
     ) -> Result<(), Refusal> {
         let (group, peers, members) = (self.replica.group, &self.host.peers, &survey.members);
         let term = survey.get_max_term().saturating_add(TERM_INCREMENT);
@@ -177,11 +191,11 @@ impl Recovery<'_> {
         });
         let reports: Reports = join_all(fences).await.into_iter().flatten().collect();
         let plan = plan_cold_start(&reports, survey.committed_log_id)
-            .filter(|plan| plan.absent_count <= absent_count)
+            .filter(|plan| plan.absent_count <= max_absent_count)
             .ok_or_else(|| {
                 Refusal::Unavailable(format!("a surveyed voter did not move to term {term}"))
             })?;
-        tracing::info!(%group, term, voter_count = plan.assignments.len(), absent_count, "cold start");
+        tracing::info!(%group, term, voter_count = plan.assignments.len(), absent_count = plan.absent_count, "cold start");
         let best_log_id = plan.best_log_id;
         join_all(plan.assignments.iter().map(|(name, &id)| async move {
             let request = Resume {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use clast_raft::GroupId;
 use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 
@@ -159,6 +160,25 @@ async fn cold_start_with_a_damaged_majority_waits_for_a_log_with_every_commit() 
     cluster.start_nodes([8]).await;
     cluster.assert_marker("on-a-bare-quorum").await;
     wait_until_rebuilt(&cluster, &replicas, &[3, 4, 5, 6, 7]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_start_continues_without_a_voter_that_has_lost_its_log_and_its_peer_cache() {
+    let mut cluster = Cluster::new(VOTER_COUNT);
+    cluster.activate_format();
+    cluster = cluster.bootstrap().await;
+    let replica = cluster.find_replica(8, GroupId::Cluster);
+    cluster.stop_nodes(0..VOTER_COUNT).await;
+    damage_journal(&replica);
+    flip_bit(&cluster.get_directory(8).join("peers"), 12);
+
+    cluster.start_nodes([8]).await;
+    cluster.start_nodes(0..8).await;
+    cluster.assert_marker("bootstrapped").await;
+    cluster
+        .wait_for_intact_voters(GroupId::Cluster, VOTER_COUNT)
+        .await;
+    assert!(!replica.exists());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
