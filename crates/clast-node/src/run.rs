@@ -283,7 +283,7 @@ async fn check_deferred_files(
     Ok(())
 }
 
-/// Returns `None` for a slot that need not have a file.
+/// Returns `None` for a staged slot, and a length of 0 if the volume is empty.
 fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
     let is_unreconciled = (slot.write_epochs.last())
         .is_some_and(|&(epoch, start)| epoch.is_reserved() && start == slot.committed_length);
@@ -293,11 +293,12 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
     // The entry of an unreconciled volume may cover records that were never committed, and a short
     // file may have the only copy of others. So it must only exist, and the reconciler audits it.
     if is_unreconciled {
-        return (slot.committed_length > 0).then_some(SlotRequirement {
+        let length = slot.committed_length.min(1);
+        return Some(SlotRequirement {
             slot_file: slot.file,
-            length: 1,
+            length,
             write_epoch: WriteEpoch::UNFINISHED,
-            committed_length: 1,
+            committed_length: length,
         });
     }
     // A recovery can keep a tail that most files lack, and lists it as their damage.
@@ -309,10 +310,9 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
         .last()
         .map_or(slot.committed_length, |range| range.end);
     // A write epoch is committed before holders learn of it, so only one with records counts.
-    let &(write_epoch, _) = slot
-        .write_epochs
-        .iter()
-        .rfind(|&&(_, start)| start < length)?;
+    let write_epoch = (slot.write_epochs.iter())
+        .rfind(|&&(_, start)| start < length)
+        .map_or(WriteEpoch::UNFINISHED, |&(write_epoch, _)| write_epoch);
     Some(SlotRequirement {
         slot_file: slot.file,
         length,
@@ -342,8 +342,8 @@ mod tests {
     }
 
     #[test]
-    fn only_an_empty_volume_needs_no_file() {
-        assert_eq!(get_required_length(0, vec![], vec![]), None);
+    fn only_an_empty_volume_requires_no_bytes() {
+        assert_eq!(get_required_length(0, vec![], vec![]), Some(0));
         assert_eq!(
             get_required_length(1536, vec![(512, 1536)], vec![]),
             Some(512)

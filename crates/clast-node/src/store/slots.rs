@@ -28,6 +28,8 @@ struct AbsentSlot {
     requirement: SlotRequirement,
     /// False while the file may be on a missing or hung disk, and is only down.
     is_lost: bool,
+    /// The volume had no records at the restart check, so the file may never have been created.
+    is_optional: bool,
 }
 
 /// No ID is in both maps.
@@ -53,14 +55,17 @@ impl SlotTable {
                     committed_length: slot.length(),
                 },
                 is_lost: slot.is_lost(),
+                is_optional: false,
             };
             (slot.id(), absent)
         }));
         removed
     }
 
-    /// Marks every absent file as lost, because no disk is left that could have it.
+    /// Marks every absent file as lost, because no disk is left that could have it. An optional
+    /// file can be created again instead.
     pub fn mark_absent_files_lost(&mut self) {
+        self.absent.retain(|_, slot| !slot.is_optional);
         for (id, slot) in self.absent.iter_mut().filter(|(_, slot)| !slot.is_lost) {
             slot.is_lost = true;
             tracing::warn!(slot_file = ?id, reason = "no data directory has it", "slot file is lost");
@@ -82,22 +87,26 @@ impl SlotTable {
 
 impl Store {
     /// The restart check (I7): marks each file that is short or from an older write epoch as lost.
-    /// A missing file is down while a directory is absent, and otherwise lost.
+    /// A missing file is down while a directory is absent, and otherwise lost. One without records is
+    /// down too, so that no second copy of it is created on another disk.
     pub async fn check_slots(&self, requirements: &[SlotRequirement]) {
-        for &requirement in requirements.iter().filter(|required| required.length > 0) {
-            let (id, is_lost) = (requirement.slot_file, false);
+        for &requirement in requirements {
+            let (id, is_optional) = (requirement.slot_file, requirement.length == 0);
             let slot = {
                 let table = &mut *self.slots.write();
                 if !table.files.contains_key(&id) {
                     let absent = AbsentSlot {
                         requirement,
-                        is_lost,
+                        is_lost: false,
+                        is_optional,
                     };
-                    table.absent.entry(id).or_insert(absent).requirement = requirement;
+                    let absent = table.absent.entry(id).or_insert(absent);
+                    absent.requirement = requirement;
+                    absent.is_optional &= is_optional;
                 }
                 table.files.get(&id).cloned()
             };
-            if let Some(slot) = slot {
+            if let Some(slot) = slot.filter(|_| !is_optional) {
                 check_slot(&slot, requirement).await;
             }
         }

@@ -1,6 +1,8 @@
 use std::fs::{self, File};
 
-use clast_node::protocol::{DiskState, Probe};
+use clast_node::SlotRequirement;
+use clast_node::protocol::{DiskState, Probe, SlotError};
+use clast_planner::WriteEpoch;
 use clast_rpc::{Activation, FormatVersion};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
@@ -46,4 +48,28 @@ async fn unusable_directories_are_missing_and_the_others_serve() {
         node.fill_slot(slot, &TestVolume::new(&[1000])).await;
         assert!(node.get_slot_path(slot).exists());
     }
+}
+
+#[tokio::test]
+async fn the_file_of_an_empty_volume_is_created_again_only_if_no_disk_is_missing() {
+    let network = TestNetwork::new();
+    let slot_file = create_slot_id(0, 1);
+    let requirement = SlotRequirement {
+        slot_file,
+        length: 0,
+        write_epoch: WriteEpoch::UNFINISHED,
+        committed_length: 0,
+    };
+    let directories = ["healthy", "file/data"].map(|name| network.get_directory(name));
+    fs::write(network.get_directory("file"), "").unwrap();
+    let node = network.open_node("node", &directories).await.unwrap();
+    node.storage.check_slots(vec![requirement]).await;
+    let result = node.open_slot(slot_file, 2, 0).await;
+    assert!(matches!(result, Err(SlotError::DiskStalled)), "{result:?}");
+    assert_eq!(node.call(Probe).await.unwrap().down_slots, [slot_file]);
+
+    let node = network.start_node("complete", &[requirement]).await;
+    let report = node.call(Probe).await.unwrap();
+    assert!(report.down_slots.is_empty() && report.lost_slots.is_empty());
+    node.open_slot(slot_file, 2, 0).await.unwrap();
 }
