@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::checker::{Violation, ViolationKind};
 use super::manifest_copies::ManifestCopies;
 use super::reports::{Status, Volume};
-use super::storage::check_matrix;
+use super::storage::{MissedRelease, check_matrix};
 use super::testbed::Testbed;
 use super::workload::TestFile;
 
@@ -328,12 +328,26 @@ impl Testbed {
         self.check_all_keys().await?;
         let workload = self.workload.clone();
         // A slot may move, or a range may be released, between the report and the reading of the files.
-        Ok(workload
-            .history
-            .wait_until(ViolationKind::InvalidSlotFile, READ_TIMEOUT, async || {
-                self.check_storage().await
-            })
-            .await?)
+        let (history, kind) = (&workload.history, ViolationKind::InvalidSlotFile);
+        let find_missed_release = async || match self.check_storage().await {
+            Err(error) if error.is::<MissedRelease>() => Ok(true),
+            result => result.map(|()| false),
+        };
+        if history
+            .wait_until(kind, READ_TIMEOUT, find_missed_release)
+            .await?
+        {
+            // A recovery may miss a release that freed no disk block (docs/recovery.md). The scrub
+            // must then find it, and a gateway marks the range only if nothing refers to it.
+            self.run_scrub().await?;
+            self.wait_for_healthy_reports().await?;
+            let check_storage = async || self.check_storage().await;
+            history
+                .wait_until(kind, READ_TIMEOUT, check_storage)
+                .await?;
+            self.check_all_keys().await?;
+        }
+        Ok(())
     }
 
     /// Checks the slot files of `volumes`, which must hold a manifest copy of each of `files`.

@@ -94,6 +94,7 @@ pub(super) struct Member {
 #[derive(Deserialize)]
 pub(super) struct Volume {
     pub id: u64,
+    pub epoch: u64,
     pub committed_length: u64,
     pub released: Vec<Range<u64>>,
     #[serde(default)]

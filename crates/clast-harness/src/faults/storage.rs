@@ -23,6 +23,16 @@ const CHUNK_HASH_RANGE: Range<usize> = 40..72;
 const MANIFEST_COPY_KIND: u8 = 2;
 /// Up to this many slots, every set of losses is enumerated instead of trusting the certifier.
 const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
+/// Volume epochs from this one on follow a recovery of the `cluster` group.
+const FIRST_RECOVERED_EPOCH: u64 = 1 << 40;
+
+/// A record of a recovered volume that more slots have zeroed than failures can explain.
+#[derive(Debug, thiserror::Error)]
+#[error("offset {offset}: {slot_count} slots have zeroed a record that is not released")]
+pub(super) struct MissedRelease {
+    offset: usize,
+    slot_count: usize,
+}
 
 impl Volume {
     pub fn get_slot_path(&self, cluster_directory: &Path, index: usize) -> PathBuf {
@@ -190,6 +200,12 @@ impl Volume {
                 .iter()
                 .map(|file| &file[SLOT_HEADER_LENGTH + offset..])
                 .collect();
+            let is_zeroed = |record: &[u8]| record.starts_with(&[0; RECORD_ALIGNMENT]);
+            let slot_count = records.iter().filter(|record| is_zeroed(record)).count();
+            ensure!(
+                self.epoch < FIRST_RECOVERED_EPOCH || slot_count <= profile.tolerance(),
+                MissedRelease { offset, slot_count }
+            );
             let (chunk, length) = decode_records(profile, &matrix, &plan, &records)
                 .with_context(|| format!("offset {offset}"))?;
             let mut address = &records[0][16..];
