@@ -82,6 +82,8 @@ pub(super) trait Holders: Combiners + Sync {
     fn assess_slot(&self, slot: usize) -> SlotStatus;
     /// Returns, for each slot, the cost of using it as a source of a recovery.
     fn estimate_costs(&self) -> Vec<Duration>;
+    /// Returns whether hedges around `slot` are exempt from their budget.
+    fn is_outage_confirmed(&self, slot: usize) -> bool;
     /// Returns whether a new client request that needs `slot` should be refused.
     fn is_backlogged(&self, slot: usize) -> bool;
     /// Returns as many unverified bytes as the records of `chunks` have.
@@ -112,7 +114,7 @@ enum Event<'a> {
 pub(super) enum Trigger {
     Start,
     Failure,
-    Late(Lateness),
+    Late,
 }
 
 pub(super) struct Attempt<'a, H> {
@@ -192,7 +194,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 if lateness == Lateness::Overdue {
                     self.overdue_slots |= 1 << slot;
                 }
-                Ok(Some(Trigger::Late(lateness)))
+                Ok(Some(Trigger::Late))
             }
             Event::Sum(SumEvent::Response(index, response)) => {
                 let (statuses, fragments) = (&mut self.statuses, &mut self.fragments);
@@ -201,19 +203,18 @@ impl<'a, H: Holders> Attempt<'a, H> {
             Event::Sum(SumEvent::Overdue(index, response)) => {
                 self.events.push(response.map(Event::Sum).boxed());
                 self.sums.mark_overdue(index);
-                Ok(Some(Trigger::Late(Lateness::Overdue)))
+                Ok(Some(Trigger::Late))
             }
             Event::HedgeRetry => {
-                // Another read may have confirmed the suspicion, which lifts the budget.
-                let is_suspect = |slot| self.holders.assess_slot(slot) == SlotStatus::Suspect;
-                let is_confirmed = iter_indices(self.overdue_slots).all(is_suspect)
-                    && !self.sums.has_overdue_request();
-                let lateness = if is_confirmed {
-                    Lateness::Unreachable
-                } else {
-                    Lateness::Overdue
-                };
-                Ok(Some(Trigger::Late(lateness)))
+                // A late source of a sum has no open request whose response would clear its status.
+                for (slot, status) in self.statuses.iter_mut().enumerate() {
+                    if (*status, self.requested_chunks[slot]) == (SlotStatus::Late, 0)
+                        && self.holders.assess_slot(slot) == SlotStatus::Available
+                    {
+                        *status = SlotStatus::Available;
+                    }
+                }
+                Ok(Some(Trigger::Late))
             }
         }
     }
@@ -294,7 +295,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
         }
         let extra_bytes =
             self.compute_extra_memory(&plan, &runs) + self.sums.compute_memory(&sum_requests);
-        if trigger == Trigger::Late(Lateness::Overdue) {
+        if trigger == Trigger::Late && self.has_unconfirmed_outage() {
             if !(self.budget.try_spend_hedges(run_count) && self.memory.try_reserve(extra_bytes)) {
                 self.events
                     .push(sleep(HEDGE_RETRY_DELAY).map(|()| Event::HedgeRetry).boxed());
@@ -316,6 +317,13 @@ impl<'a, H: Holders> Attempt<'a, H> {
             self.send_request(slot, chunks, self.get_cause(trigger, &plan, slot));
         }
         Ok(())
+    }
+
+    fn has_unconfirmed_outage(&self) -> bool {
+        let is_unconfirmed = |slot: usize| {
+            self.statuses[slot] == SlotStatus::Late && !self.holders.is_outage_confirmed(slot)
+        };
+        self.sums.has_overdue_request() || (0..self.statuses.len()).any(is_unconfirmed)
     }
 
     fn find_plan(&mut self) -> Result<ReadPlan, AttemptError> {
@@ -396,7 +404,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
         match trigger {
             _ if self.origin == ReadOrigin::Internal => FetchCause::Internal,
             Trigger::Failure => FetchCause::Retry,
-            Trigger::Late(_) => FetchCause::Hedge,
+            Trigger::Late => FetchCause::Hedge,
             Trigger::Start if plan.is_direct(slot) => FetchCause::Direct,
             Trigger::Start if plan.is_global => FetchCause::GlobalRecovery,
             Trigger::Start => FetchCause::LocalRecovery,

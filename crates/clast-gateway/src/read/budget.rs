@@ -10,7 +10,7 @@ use tokio::{
 
 /// A read that waits this long for recovery memory is refused.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hedges around holders that answer probes may request one run in this time.
+/// Hedges around holders whose outage is unconfirmed may request one run in this time.
 const HEDGED_RUN_INTERVAL: Duration = Duration::from_millis(16);
 /// Unused hedges accumulate for this long.
 const HEDGE_BURST_DURATION: Duration = Duration::from_secs(8);

@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `shedding` | Refuses new reads while the cluster is congested |
 //! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
 //! | `eviction` | Takes memory back from stalled downloads |
@@ -26,6 +27,7 @@ mod recoded_request;
 mod replacement;
 mod request;
 mod segment;
+mod shedding;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -51,6 +53,7 @@ use self::{
     eviction::DownloadRegistry,
     fetch::Fetcher,
     segment::{Segment, SegmentCursor},
+    shedding::LoadShedder,
 };
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
 use crate::compute::start_task;
@@ -91,6 +94,7 @@ pub enum ReadError {
 pub struct Reader {
     fetcher: Arc<Fetcher>,
     admission: Arc<Admission>,
+    shedder: Arc<LoadShedder>,
     downloads: Arc<DownloadRegistry>,
     max_segment_length: usize,
 }
@@ -110,6 +114,7 @@ impl Reader {
         let reader = Self {
             fetcher: Arc::new(Fetcher::new(context.clone(), memory_limit / 2)),
             admission: Arc::new(Admission::new(limits)),
+            shedder: Arc::new(LoadShedder::new()),
             downloads: Arc::new(DownloadRegistry::new(limits)),
             max_segment_length: memory_limit / MIN_CONCURRENT_SEGMENTS,
         };
@@ -132,10 +137,14 @@ impl Reader {
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
         let open_download = async {
+            let congestion_delay = self.fetcher.context.peer_health.get_congestion_delay();
+            let opening = (self.shedder.try_admit_read(&access_key, congestion_delay))
+                .ok_or(ReadError::SlowDown)?;
             let send_buffer = self
                 .downloads
                 .reserve_send_buffer(&access_key, range.end - range.start)?;
             let stream = stream::open_stream(self, segments, access_key.clone()).await?;
+            opening.record_success();
             Ok(self.register_download(stream, stripes, range, access_key, send_buffer))
         };
         let result = open_download.await;
@@ -229,7 +238,7 @@ impl Reader {
             start_task(
                 self.fetcher
                     .clone()
-                    .read_segment(segment, ReadOrigin::Continuation),
+                    .read_segment(segment, ReadOrigin::Internal),
             )
         }));
         Ok((try_join_all(reads).await?.concat(), permit))

@@ -212,7 +212,7 @@ impl<'a, H: Holders> SumSet<'a, H> {
                 if statuses[slot] != SlotStatus::Requested {
                     statuses[slot] = statuses[slot].max(SlotStatus::Late);
                 }
-                return Some(Trigger::Late(Lateness::Unreachable));
+                return Some(Trigger::Late);
             }
             SumResponse::Failed => {
                 self.plain_slots |= self.withdraw_request(index, SumStatus::Failed);

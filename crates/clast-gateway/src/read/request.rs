@@ -22,8 +22,11 @@ use crate::peers::PeerLoad;
 
 /// Longer than any attempt, whose own timeout cancels its requests.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// A request is overdue when it is this much older than twice its holder's queue delay.
+/// A request is overdue when it is this much older than twice its holder's queue delay plus twice
+/// the congestion delay.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
+/// A shorter silence may come from an overloaded processor.
+const OUTAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(150);
 /// New client requests are refused at a disk with a longer queue, so that a backlog drains quickly.
@@ -123,6 +126,13 @@ impl Holders for RecordSource<'_> {
         slots.map(estimate_cost).collect()
     }
 
+    fn is_outage_confirmed(&self, slot: usize) -> bool {
+        let duration =
+            (self.context.peer_health).get_suspect_duration(self.locate_record(slot, 0).1);
+        self.assess_slot(slot) != SlotStatus::Available
+            && duration.is_none_or(|duration| duration >= OUTAGE_CONFIRMATION_DELAY)
+    }
+
     fn is_backlogged(&self, slot: usize) -> bool {
         let load = self.get_load(slot);
         load.queue_delay > MAX_QUEUE_DELAY && load.open_request_count >= MIN_OPEN_REQUEST_COUNT
@@ -173,7 +183,9 @@ impl Holders for RecordSource<'_> {
             let mut due_time = start_time + OVERDUE_MARGIN;
             while Instant::now() < due_time {
                 sleep_until(due_time).await;
-                due_time = start_time + OVERDUE_MARGIN + 2 * self.get_load(slot).queue_delay;
+                let delay = self.get_load(slot).queue_delay
+                    + self.context.peer_health.get_congestion_delay();
+                due_time = start_time + OVERDUE_MARGIN + 2 * delay;
             }
         };
         tokio::select! {

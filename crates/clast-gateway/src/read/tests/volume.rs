@@ -179,6 +179,10 @@ impl Holders for MockHolders<'_> {
             .collect()
     }
 
+    fn is_outage_confirmed(&self, slot: usize) -> bool {
+        self.get_fault(slot) == Some(Fault::Paused)
+    }
+
     fn is_backlogged(&self, slot: usize) -> bool {
         self.get_fault(slot) == Some(Fault::Backlogged)
     }

@@ -4,6 +4,8 @@
 //! only orders choices: a suspect is still asked when nothing else suffices, and is no reason to
 //! repair anything (I11).
 
+mod congestion;
+
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,23 +17,29 @@ use clast_planner::{Node, NodeId};
 use clast_rpc::{Client, Payload, Peer};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::congestion::CongestionMeter;
 use crate::context::get_peer;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
-/// A node is silent if a probe takes this long, or three times as long as the previous one.
+/// A node is silent if a probe takes this long, and three times as long as the previous one and as
+/// the congestion delay.
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(1800);
 /// Lets a gateway that was itself paused read the answers that arrived meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// If more than one in this many nodes are late at once, this gateway is probably the slow one.
-const NODES_PER_LATE_NODE: usize = 5;
+/// If more than one in this many nodes are silent at once, this gateway is probably the slow one.
+const NODES_PER_SILENT_NODE: usize = 5;
+/// Disks rarely hang together, and each avoided node adds load to the others.
+const NODES_PER_STUCK_NODE: usize = 30;
+const MIN_STUCK_LIMIT: usize = 2;
 /// An older report says nothing about a queue.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// Limits the effect of a false report.
@@ -50,6 +58,7 @@ struct Shared {
     cluster: ClusterWatcher,
     shutdown: CancellationToken,
     tolerance: usize,
+    congestion: Arc<CongestionMeter>,
     records: RwLock<HashMap<NodeId, Arc<PeerRecord>>>,
 }
 
@@ -68,16 +77,11 @@ struct PeerState {
     is_stuck: bool,
     is_probing: bool,
     probe_latency: Duration,
+    min_read_latency: Option<Duration>,
     last_answer_time: Option<Instant>,
     open_request_count: u32,
     last_report: Option<(Instant, Duration)>,
     service_time: Option<Duration>,
-}
-
-impl PeerState {
-    fn is_late(&self) -> bool {
-        self.is_silent || self.is_stuck
-    }
 }
 
 /// The load of a node's disks, as far as this gateway's reads show it.
@@ -99,22 +103,30 @@ impl PeerLoad {
 }
 
 /// Counts a read as open until it is dropped.
-pub struct OpenRequest(Arc<PeerRecord>);
+pub struct OpenRequest {
+    record: Arc<PeerRecord>,
+    congestion: Arc<CongestionMeter>,
+    start_time: Instant,
+}
 
 impl OpenRequest {
     /// Records the `report` in the response.
     pub fn record_report(self, report: IoReport) {
-        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        let (mut state, now) = (self.record.state.lock(), Instant::now());
         state.last_answer_time = Some(now);
         state.last_report = Some((now, report.queue_delay.min(MAX_QUEUE_DELAY)));
         let mean = state.service_time.unwrap_or(INITIAL_SERVICE_TIME);
         state.service_time = Some((7 * mean + report.service_time.min(MAX_SERVICE_TIME)) / 8);
+        let latency = now - self.start_time;
+        let min_latency = state.min_read_latency.unwrap_or(latency).min(latency);
+        state.min_read_latency = Some(min_latency);
+        self.congestion.record_delay(latency - min_latency);
     }
 }
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.0.state.lock().open_request_count -= 1;
+        self.record.state.lock().open_request_count -= 1;
     }
 }
 
@@ -131,6 +143,7 @@ impl PeerHealth {
             cluster,
             shutdown,
             tolerance,
+            congestion: Arc::default(),
             records: RwLock::default(),
         }))
     }
@@ -158,16 +171,20 @@ impl PeerHealth {
         })
     }
 
-    /// Estimates the time that one more read would spend at the disk of `node`.
-    pub fn get_expected_delay(&self, node: NodeId) -> Duration {
-        self.get_load(node).estimate_delay()
+    /// Returns the mean time by which recent reads exceeded the lowest latency of their nodes.
+    pub fn get_congestion_delay(&self) -> Duration {
+        self.0.congestion.get_delay()
     }
 
     /// Registers a read from the disk of `node`.
     pub fn open_request(&self, node: NodeId) -> OpenRequest {
         let record = self.get_record(node);
         record.state.lock().open_request_count += 1;
-        OpenRequest(record)
+        OpenRequest {
+            record,
+            congestion: self.0.congestion.clone(),
+            start_time: Instant::now(),
+        }
     }
 
     /// Makes `node` suspect after a connection error, until it answers a probe.
@@ -195,10 +212,16 @@ impl PeerHealth {
     /// Makes `node` suspect because a read hung or was very slow, until it answers `trial`.
     pub fn record_stuck_read(&self, node: &Node, trial: Read) {
         let (record, id) = (self.get_record(node.id), node.id);
+        let limit = (self.count_nodes() / NODES_PER_STUCK_NODE).max(MIN_STUCK_LIMIT);
         let mut was_stuck = true;
-        self.mark_late(&record, || {
-            was_stuck = std::mem::replace(&mut record.state.lock().is_stuck, true);
-        });
+        self.mark_within_limit(
+            &record,
+            limit,
+            |state| state.is_stuck,
+            || {
+                was_stuck = std::mem::replace(&mut record.state.lock().is_stuck, true);
+            },
+        );
         if was_stuck {
             return;
         }
@@ -206,7 +229,8 @@ impl PeerHealth {
         self.spawn_task(async move {
             sleep(TRIAL_INTERVAL).await;
             while let Some(peer) = health.find_live_peer(id) {
-                let call = (health.0.rpc).call(&peer, &trial, Payload::empty(), TRIAL_INTERVAL);
+                let trial_timeout = TRIAL_INTERVAL + 3 * health.get_congestion_delay();
+                let call = (health.0.rpc).call(&peer, &trial, Payload::empty(), trial_timeout);
                 if !call.await.is_err_and(|error| error.is_timeout()) {
                     break;
                 }
@@ -227,15 +251,38 @@ impl PeerHealth {
         record.unwrap_or_else(|| self.0.records.write().entry(node).or_default().clone())
     }
 
-    /// Calls `mark` unless `record` would exceed the limit on late nodes.
-    fn mark_late(&self, record: &PeerRecord, mark: impl FnOnce()) {
-        let node_count = self.0.cluster.get_view().topology().nodes().len();
-        let limit = (node_count / NODES_PER_LATE_NODE).max(self.0.tolerance + 1);
+    fn count_nodes(&self) -> usize {
+        self.0.cluster.get_view().topology().nodes().len()
+    }
+
+    /// Calls `mark` unless `is_marked` already holds for `limit` nodes other than that of `record`.
+    fn mark_within_limit(
+        &self,
+        record: &PeerRecord,
+        limit: usize,
+        is_marked: fn(&PeerState) -> bool,
+        mark: impl FnOnce(),
+    ) {
         // The exclusive lock makes counting and marking one step.
         let records = self.0.records.write();
-        let is_late = |record: &PeerRecord| record.state.lock().is_late();
-        if is_late(record) || records.values().filter(|other| is_late(other)).count() < limit {
+        let has_mark = |record: &PeerRecord| is_marked(&record.state.lock());
+        if has_mark(record) || records.values().filter(|other| has_mark(other)).count() < limit {
             mark();
+        }
+    }
+
+    /// Completes when the node of `record` has answered nothing since `start_time` for too long.
+    async fn wait_for_silence(&self, record: &PeerRecord, start_time: Instant) {
+        let get_due_time = || {
+            let congestion_delay = self.get_congestion_delay();
+            let state = record.state.lock();
+            let duration = (3 * state.probe_latency.max(congestion_delay))
+                .clamp(MIN_SUSPICION_TIMEOUT, MAX_SUSPICION_TIMEOUT);
+            state.last_answer_time.unwrap_or(start_time).max(start_time) + duration
+        };
+        while Instant::now() < get_due_time() {
+            sleep_until(get_due_time()).await;
+            sleep(GRACE_PERIOD).await;
         }
     }
 
@@ -274,22 +321,17 @@ impl PeerHealth {
     /// Returns whether `peer` is ready, and starts an outage as soon as it seems not to be.
     async fn probe_peer(&self, peer: &Peer, record: &PeerRecord) -> bool {
         let start_time = Instant::now();
-        let suspicion_timeout =
-            (3 * record.state.lock().probe_latency).clamp(MIN_SUSPICION_TIMEOUT, PROBE_TIMEOUT / 2);
         let mut call = pin!((self.0.rpc).call(peer, &Probe, Payload::empty(), PROBE_TIMEOUT));
-        let wait_for_suspicion = async {
-            sleep(suspicion_timeout).await;
-            sleep(GRACE_PERIOD).await;
-        };
         let result = tokio::select! {
-            biased;
-            result = &mut call => result,
-            () = wait_for_suspicion => {
-                tracing::debug!(%peer, "a node is silent");
-                self.mark_late(record, || record.start_outage(true));
-                call.await
-            }
-        };
+                    biased;
+                    result = &mut call => result,
+                    () = self.wait_for_silence(record, start_time) => {
+                        tracing::debug!(%peer, "a node is silent");
+                        let limit = (self.count_nodes() / NODES_PER_SILENT_NODE).max(self.0.tolerance + 1);
+        self.mark_within_limit(record, limit, |state| state.is_silent, || record.start_outage(true));
+                        call.await
+                    }
+                };
         match result {
             Ok((report, _)) if report.ready => {
                 let mut state = record.state.lock();
