@@ -70,6 +70,10 @@ struct PoolState {
     is_unavailable: bool,
 }
 
+fn has_elapsed(start_time: Option<Instant>, period: Duration) -> bool {
+    start_time.is_some_and(|time| time.elapsed() >= period)
+}
+
 impl PoolState {
     fn describe_outage(&self) -> WriteError {
         let cause = self.open_error.as_deref();
@@ -83,17 +87,18 @@ impl PoolState {
     }
 
     /// Closes an idle staging volume, and returns whether a new one is needed.
-    fn update_staging_demand(&mut self) -> bool {
-        let has_elapsed =
-            |time: Option<Instant>, period| time.is_some_and(|time| time.elapsed() >= period);
+    fn update_staging_demand(&mut self, volume_size: u64) -> bool {
         if has_elapsed(
             self.open_time.max(self.submission_time),
             STAGING_IDLE_TIMEOUT,
         ) {
             self.volumes.clear();
         }
-        let is_needed = self.has_waiting_stripe
-            || !self.volumes.is_empty() && has_elapsed(self.open_time, STAGING_ROTATION_INTERVAL);
+        let is_needed = match self.volumes.len() {
+            0 => self.has_waiting_stripe,
+            1 if self.is_volume_urgent(volume_size) => true,
+            _ => has_elapsed(self.open_time, STAGING_ROTATION_INTERVAL),
+        };
         if !is_needed {
             // Without further attempts, nothing else would end an outage.
             self.clear_failures();
@@ -102,7 +107,7 @@ impl PoolState {
     }
 
     fn add_volume(&mut self, class: VolumeClass, volume: VolumeHandle) {
-        if class == VolumeClass::Staging {
+        if class == VolumeClass::Staging && has_elapsed(self.open_time, STAGING_ROTATION_INTERVAL) {
             self.volumes.clear();
         }
         self.volumes.push(volume);
@@ -231,7 +236,9 @@ impl VolumePool {
     fn update_demand(&self) -> bool {
         match self.class {
             VolumeClass::Archive => self.lock_state().volumes.len() < OPEN_VOLUME_COUNT,
-            VolumeClass::Staging => self.lock_state().update_staging_demand(),
+            VolumeClass::Staging => self
+                .lock_state()
+                .update_staging_demand(self.context.config.volume_size),
         }
     }
 
