@@ -1,6 +1,6 @@
 //! Automatic repair. The gateways' caches are off, so every read reaches the nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
@@ -10,6 +10,7 @@ use clast_gateway::status::{SlotReport, StatusReport, VolumeReport};
 use clast_harness::faults::LinkRule;
 use clast_harness::process::Signal;
 use clast_harness::{Content, TestCluster, wait_until};
+use clast_planner::{GatewayId, rendezvous::select_gateways};
 use http::Method;
 
 use crate::PROGRAM;
@@ -112,6 +113,29 @@ impl Fixture {
             .into_iter()
             .map(|slot| volume.slots[slot].node.clone())
             .collect()
+    }
+
+    /// Returns two nodes that share a group in a volume of each gateway, so that both gateways
+    /// need the second node to repair the first.
+    async fn find_neighbours_of_both_coordinators(&self) -> [String; 2] {
+        let mut coordinators = BTreeMap::<_, BTreeSet<_>>::new();
+        let volumes = self.list_volumes().await.into_iter();
+        for volume in volumes.filter(|volume| volume.committed_length > 0) {
+            let coordinator = select_gateways(volume.id, [1, 2].map(GatewayId), 1)[0];
+            for first in &volume.slots {
+                let is_neighbour =
+                    |slot: &&SlotReport| slot.group == first.group && slot.node != first.node;
+                for second in volume.slots.iter().filter(is_neighbour) {
+                    let pair = [first.node.clone(), second.node.clone()];
+                    coordinators.entry(pair).or_default().insert(coordinator);
+                }
+            }
+        }
+        coordinators.retain(|_, gateways| gateways.len() == 2);
+        coordinators
+            .into_keys()
+            .next()
+            .expect("no two nodes share a group in volumes of both gateways")
     }
 
     fn get_slot_path(&self, volume: &VolumeReport, index: usize) -> PathBuf {
@@ -341,7 +365,7 @@ async fn a_helper_that_answers_only_gateways_is_avoided() {
 #[tokio::test]
 async fn a_silent_helper_is_dropped_although_it_is_listed_as_up() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
-    let holders = fixture.get_holders([0, 1]).await;
+    let holders = fixture.find_neighbours_of_both_coordinators().await;
     // The vote of gateway-1 keeps the helper up.
     let nodes = fixture.cluster.load_cluster_file().nodes.into_iter();
     let rule = LinkRule {
