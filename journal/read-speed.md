@@ -115,7 +115,7 @@ miss in a VM. Rates drifted by 30% within a minute, so this pass compared shares
 |---|---|---|
 | Fewer allocations per request, foldhash, and no lookup in the descriptor cache | Nodes' user time 10.3% to 9.3%; no visible change in rate | Yes |
 | Each process copies its code to private huge pages | No gain | No |
-| The code's shared mapping gets huge pages (`code_pages.rs`) | 10.2% to 7.9% | Yes, although it needs `unsafe` outside the codec |
+| The code's shared mapping gets huge pages (`code_pages.rs`) | 10.2% to 7.9% | In 0.2.0. Since removed: it needed `unsafe` outside the codec, its gain was per request, and stripes need an eighth of the requests |
 | Page cache filled by sequential reads, for large folios | 3%, within the noise. Random reads and `POSIX_FADV_WILLNEED` create none | No |
 | BLAKE3 with 32 instead of 16 lanes | Best case 27% faster; median 0 to 11% on shared cores, or 1% of a read | No |
 | Smaller fetch groups | 6% more CPU time | No |

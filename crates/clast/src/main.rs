@@ -2,7 +2,6 @@
 
 mod bench;
 mod cluster;
-mod code_pages;
 mod connection;
 mod demo;
 mod dev;
@@ -95,9 +94,8 @@ fn run_command() -> anyhow::Result<()> {
     let command = Command::from_arg_matches(&parser.get_matches())?;
     memory::allow_huge_pages(true);
     match command {
-        Command::Gateway(_) => code_pages::map_code_with_huge_pages(),
+        Command::Gateway(_) => {}
         Command::Node(_) | Command::Nodes(_) => {
-            code_pages::map_code_with_huge_pages();
             memory::configure_node_memory();
         }
         _ => memory::configure_client_memory(),
