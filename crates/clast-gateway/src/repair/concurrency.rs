@@ -38,6 +38,7 @@ pub(super) struct SpanWindow {
 
 #[derive(Default)]
 struct State {
+    /// The total weight of the running spans.
     running_count: usize,
     /// How far the window is below its upper bound.
     reduction: f64,
@@ -47,27 +48,31 @@ struct State {
 pub(super) struct SpanPermit<'a> {
     window: &'a SpanWindow,
     max_count: usize,
+    weight: usize,
 }
 
 impl SpanWindow {
-    /// Waits until the window, whose upper bound is `max_count`, has room for a span.
-    pub async fn acquire_permit(&self, max_count: usize) -> SpanPermit<'_> {
+    /// Waits until the window, whose upper bound is `max_count`, has room for a span. That span
+    /// then counts `weight` times.
+    pub async fn acquire_permit(&self, max_count: usize, weight: usize) -> SpanPermit<'_> {
         let _position = self.queue.lock().await;
         let has_room = |state: &State| {
             (state.running_count as f64) < (max_count as f64 - state.reduction).max(1.0)
         };
         drop(self.state.subscribe().wait_for(has_room).await);
-        self.state.send_modify(|state| state.running_count += 1);
+        self.state
+            .send_modify(|state| state.running_count += weight);
         SpanPermit {
             window: self,
             max_count,
+            weight,
         }
     }
 }
 
 impl SpanPermit<'_> {
-    /// Records that the span restored `length` bytes in `duration`. A window of congested spans
-    /// halves it, and a window of others adds a quarter.
+    /// Records that the span restored `length` bytes in `duration`. A congested span shrinks the
+    /// window by 0.5, and any other grows it by 0.25.
     pub fn record_span(self, length: u64, duration: Duration) {
         let is_congested = duration > MIN_CONGESTED_DURATION
             && (length as f64) < CONGESTED_RATE * duration.as_secs_f64();
@@ -87,7 +92,7 @@ impl SpanPermit<'_> {
 
 impl Drop for SpanPermit<'_> {
     fn drop(&mut self) {
-        (self.window.state).send_modify(|state| state.running_count -= 1);
+        (self.window.state).send_modify(|state| state.running_count -= self.weight);
     }
 }
 
@@ -98,6 +103,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn heavy_spans_fill_the_window_sooner() {
+        let window = SpanWindow::default();
+        let try_acquire = || window.acquire_permit(10, 4).now_or_never();
+        for _ in 0..2 {
+            assert_eq!(Vec::from_iter(std::iter::from_fn(try_acquire)).len(), 3);
+        }
+    }
+
+    #[test]
     fn the_window_follows_the_rate_of_its_spans_between_one_and_its_bound() {
         let window = SpanWindow::default();
         let mut permits = Vec::new();
@@ -106,7 +120,7 @@ mod tests {
                 if let Some::<SpanPermit>(permit) = permits.pop() {
                     permit.record_span(length, Duration::from_secs(8));
                 }
-                let try_acquire = || window.acquire_permit(8).now_or_never();
+                let try_acquire = || window.acquire_permit(8, 1).now_or_never();
                 permits.extend(std::iter::from_fn(try_acquire));
             }
             permits.len()

@@ -98,7 +98,12 @@ impl Span<'_> {
             )
             .await;
         let window = &span_windows[self.class as usize];
-        let permit = window.acquire_permit(get_volume_limit(&self.view)).await;
+        // A chain across sites occupies the disks and the memory of several chains within one.
+        let hop_count: usize = chains.iter().map(|chain| chain.hops.len()).sum();
+        let weight = hop_count.div_ceil(context.profile.group_size()).max(1);
+        let permit = window
+            .acquire_permit(get_volume_limit(&self.view), weight)
+            .await;
         let start_time = Instant::now();
         let runs = (0..chains.len()).map(|index| self.stream_chain(index, length_limit));
         let (result, duration) = (try_join_all(runs).await, start_time.elapsed());
