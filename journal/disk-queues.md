@@ -45,6 +45,14 @@ repair themselves, and sent scrub audits in the repair class.
 | `overload-disks` | 305 reads/s in the closed loop. Of 914 offered, 558 succeed, with no repair and 0.77 hedged fragments per read. The rate rises because long queues over 6 GiB merge: 17 seeks per read instead of 31. A real archive would not gain that |
 | `maintenance --rate 130` | p99 142 ms healthy, **2,654 ms during scrub**, and 132 ms during scrub and repair. The cause of the middle figure is not established; the overload scenario ran at about that time |
 
+That figure did not recur once scrub had its own class and at most one volume per gateway on this cluster. One run of
+`maintenance --rate 130 --max-stripe-depth 1 --seconds 12`, alone on 32 cores, had a p99 of 131 ms when healthy, 216 ms during scrub, and 136 ms
+during scrub and repair. The read path and the TCP settings had changed too, so the run does not isolate a cause.
+
+It does show why the middle phase is the worst. Scrub added 14 points of disk utilization and 1.9 MB between sites per read there, but only 5 points and 0.8 MB
+in the next phase. Shortening the interval makes every volume due at once, and a slot of 4 MiB needs a whole proof of 1 MiB. Gateways used to start 48
+volumes together, which is 38 audits on each disk, in a class that takes 20% from disks that reads already kept up to 83% busy.
+
 ## The cost on loopback
 
 A cached read now changes threads twice. With 60 nodes at depth 1 on the same VM, two runs each:

@@ -1,5 +1,7 @@
 # Repair yields to reads
 
+The disks' queues have since [replaced this window](repair-concurrency.md).
+
 ## The problem
 
 The baseline's p99 in the outage run was 6.3 s at 400 reads/s. The first suspect was the 10 paused
