@@ -42,4 +42,9 @@ found during the harness's final check, and the range was correctly marked as un
 
 The manual already allowed a missed release, so the checker was wrong. The pattern is a record that more than `tolerance` slots have
 zeroed, in a volume whose epoch follows a recovery of `cluster`. The harness then scrubs once, releases the marked ranges, and repeats
-the whole check without any exception. A range that a key refers to is never marked, so it still fails.
+the whole check without any exception. File data that a key refers to is never marked, so it still fails.
+
+A model review found the first form of this change weaker than the old check. It stopped at the zeroed record, so the scrub could repair
+later damage, or replace a destroyed manifest copy, before either was seen. Every other record and every key's manifest copy are now
+checked before the scrub. One weakness remains: after it wipes absent holders, the harness finalizes every unreconciled volume, which
+would hide a stuck reconciler in those rounds.

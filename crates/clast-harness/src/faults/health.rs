@@ -353,12 +353,19 @@ impl Testbed {
     /// Checks the slot files of `volumes`, which must hold a manifest copy of each of `files`.
     pub fn check_volumes(&self, volumes: &[Volume], files: &[TestFile]) -> anyhow::Result<()> {
         let mut copies = ManifestCopies::default();
+        // A missed release is reported last, because the scrub that follows could hide other damage.
+        let mut missed_release = Ok(());
         for volume in volumes {
-            volume
+            let result = volume
                 .check_slot_files(self.cluster.directory(), self.profile, &mut copies)
-                .with_context(|| format!("volume {}", volume.id))?;
+                .with_context(|| format!("volume {}", volume.id));
+            match result {
+                Err(error) if error.is::<MissedRelease>() => missed_release = Err(error),
+                result => result?,
+            }
         }
-        copies.check_files(files, &self.workload.history)
+        copies.check_files(files, &self.workload.history)?;
+        missed_release
     }
 
     async fn check_storage(&mut self) -> anyhow::Result<()> {

@@ -187,6 +187,7 @@ impl Volume {
         let matrix = self.build_matrix(profile);
         let plan = plan_decoding(profile, &matrix, files.len())?;
         let (mut offset, mut previous_write_epoch) = (0, 0);
+        let mut missed_release = None;
         while offset < self.committed_length as usize {
             if let Some(range) = self
                 .released
@@ -202,10 +203,11 @@ impl Volume {
                 .collect();
             let is_zeroed = |record: &[u8]| record.starts_with(&[0; RECORD_ALIGNMENT]);
             let slot_count = records.iter().filter(|record| is_zeroed(record)).count();
-            ensure!(
-                self.epoch < FIRST_RECOVERED_EPOCH || slot_count <= profile.tolerance(),
-                MissedRelease { offset, slot_count }
-            );
+            if self.epoch >= FIRST_RECOVERED_EPOCH && slot_count > profile.tolerance() {
+                missed_release.get_or_insert(MissedRelease { offset, slot_count });
+                offset += RECORD_ALIGNMENT;
+                continue;
+            }
             let (chunk, length) = decode_records(profile, &matrix, &plan, &records)
                 .with_context(|| format!("offset {offset}"))?;
             let mut address = &records[0][16..];
@@ -228,7 +230,7 @@ impl Volume {
             }
             (offset, previous_write_epoch) = (offset + length, write_epoch);
         }
-        Ok(())
+        missed_release.map_or(Ok(()), |error| Err(error.into()))
     }
 }
 
