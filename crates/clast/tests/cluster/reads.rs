@@ -1,5 +1,6 @@
 //! The read path on real processes: dead, paused and corrupt holders, and the cache.
 
+#[cfg(feature = "fault-injection")]
 mod recoded;
 
 use std::{fs, os::unix::fs::FileExt};

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bucket_names;
+#[cfg(feature = "fault-injection")]
 mod failed_metadata_disks;
 mod histories;
 mod returning_holders;
