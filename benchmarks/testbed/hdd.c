@@ -11,6 +11,7 @@
 #include <err.h>
 #include <errno.h>
 #include <fuse.h>
+#include <fuse_lowlevel.h>
 #include <malloc.h>
 #include <math.h>
 #include <pthread.h>
@@ -114,7 +115,22 @@ static void wait_for_disk(struct handle *handle, enum operation operation, off_t
     pthread_mutex_unlock(&mutex);
 }
 
+// libfuse adds workers one at a time. While it does, pieces miss MAX_PIECE_GAP_SECONDS and are charged a seek.
+enum { INITIAL_WORKER_COUNT = 1024 };
+static void *run_worker(void *session) {
+    fuse_session_loop(session);
+    return NULL;
+}
+static void start_workers(void) {
+    for (int index = 0; index < INITIAL_WORKER_COUNT; index++) {
+        pthread_t thread;
+        if (pthread_create(&thread, NULL, run_worker, fuse_get_session(fuse_get_context()->fuse))) abort();
+    }
+}
+
 static int hdd_create(const char *path, mode_t mode, struct fuse_file_info *info) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, start_workers);
     int fd = open(RELATIVE(path), info->flags & ~(O_DIRECT | O_SYNC), mode);
     if (fd < 0) return -errno;
     struct stat status;
