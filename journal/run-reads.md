@@ -64,6 +64,25 @@ These runs of `main` have the read path of `eb76361`, and repair from before `c2
 
 Without the surplus, the failure itself makes about 20 reads late. At 600, most late reads come during repair, with the disks and the processors both about 88% busy.
 
+## Three runs of each configuration
+
+A release build of `40a1df3` ran `main` on one VM with 32 AMD EPYC cores, in the order of the table. Its emulator still started workers **on demand**.
+No timeline was kept, so it is unknown whether the surplus caused these failures.
+
+| Rate | Sysctl file | p99 | Worst second | Late | Refused | Repair | Disk time per read | Steal time | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 500 | No | 492 ms | Refusals | 750 | 90 | 29.4 MB/s | 59.9 ms | 0.4% | Failed |
+| 500 | Yes | 186 ms | 426 ms | 110 | 0 | 34.9 MB/s | 58.4 ms | 1.9% | Passed |
+| 400 | Yes | 264 ms | 664 ms | 258 | 0 | 36.8 MB/s | 60.4 ms | 0.0% | Failed |
+| 500 | No | 387 ms | Refusals | 782 | 24 | 28.9 MB/s | 59.7 ms | 11.3% | Failed |
+| 500 | Yes | Refusals | Refusals | 7,732 | 810 | 18.3 MB/s | 66.5 ms | 12.7% | Failed |
+| 400 | Yes | 154 ms | 420 ms | 82 | 0 | 34.8 MB/s | 58.6 ms | 0.0% | Passed |
+| 500 | No | Refusals | Refusals | 3,965 | 319 | 22.4 MB/s | 63.1 ms | 9.9% | Failed |
+| 500 | Yes | 324 ms | 651 ms | 534 | 3 | 24.2 MB/s | 59.8 ms | 0.2% | Failed |
+| 400 | Yes | 276 ms | 659 ms | 283 | 0 | 34.8 MB/s | 60.3 ms | 0.2% | Failed |
+
+Neither rate passed three times, and steal time cannot explain four of the seven failures. Three runs with workers started in advance remain to be done.
+
 ## An overload that never ended
 
 The first version refused reads only at a disk with 0.5 s of backlog, limited late nodes to 12, and exempted hedges around suspects from the budget.
