@@ -14,11 +14,16 @@ static CORE_PERMITS: LazyLock<Semaphore> =
 /// Runs the CPU-bound `job` off the I/O threads. Jobs start in the order of their arrival.
 pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     let permit = CORE_PERMITS.acquire().await;
-    let handle = tokio::task::spawn_blocking(move || {
+    run_blocking(move || {
         let _permit = permit;
         job()
-    });
-    join_task(handle).await
+    })
+    .await
+}
+
+/// Runs `job` off the I/O threads, without waiting for other jobs.
+pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    join_task(tokio::task::spawn_blocking(job)).await
 }
 
 /// Starts `task` at once. Dropping the returned future cancels it.

@@ -15,6 +15,7 @@ use clast_planner::{Membership, Node, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
+use crate::compute::run_blocking;
 
 /// A request to change the membership of some nodes together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,9 +111,7 @@ impl Gateway {
         let nodes: Vec<Node> = names.into_iter().map(find_node).collect::<Result<_, _>>()?;
         let (profile, checked_nodes) = (context.profile, nodes.clone());
         let check = move || check_change(profile, &view, checked_nodes, membership);
-        let evacuations = tokio::task::spawn_blocking(check)
-            .await
-            .expect("the check does not panic")?;
+        let evacuations = run_blocking(check).await?;
         for node in nodes.iter().filter(|_| !request.dry_run) {
             context
                 .metadata

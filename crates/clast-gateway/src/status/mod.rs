@@ -37,6 +37,7 @@ pub use self::stop_check::{
 };
 pub use self::verdict::{Loss, Safety, Verdict};
 use self::volume::describe_volume;
+use crate::compute::run_blocking;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
@@ -58,11 +59,10 @@ impl Gateway {
         let ((refreshed, faulty_disks), groups) = tokio::join!(refresh, check_groups(context));
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
-        tokio::task::spawn_blocking(move || {
+        run_blocking(move || {
             describe_cluster(&context, is_current, groups, faulty_disks, &activity)
         })
         .await
-        .expect("building the report does not panic")
     }
 
     /// Returns the recent read and repair rates, oldest first.

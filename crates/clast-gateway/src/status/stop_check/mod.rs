@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::assessment::{Observations, ProbeResult};
 use super::groups::check_groups;
 use crate::Gateway;
+use crate::compute::run_blocking;
 use crate::context::{Context, get_peer};
 use crate::health::wait_for_renewal;
 
@@ -140,9 +141,7 @@ impl Gateway {
             has_other_gateway,
         };
         let assess = move || observations.assess_stop(view.volumes().map(AsRef::as_ref));
-        Ok(tokio::task::spawn_blocking(assess)
-            .await
-            .expect("the assessment does not panic"))
+        Ok(run_blocking(assess).await)
     }
 }
 
