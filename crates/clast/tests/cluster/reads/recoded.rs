@@ -108,7 +108,16 @@ async fn one_sum_crosses_sites_and_liars_neither_corrupt_nor_frame_nor_stall() {
             events.into_iter().filter(|event| *event == fault).count()
         };
         wait_until("a lie spoils a sum", async || {
-            chunk.measure_read(["failed_sums"]).await != [0] && count_injections() > 0
+            for _ in 0..30 {
+                if chunk.measure_read(["failed_sums"]).await != [0] && count_injections() > 0 {
+                    return true;
+                }
+            }
+            // A sum that failed before this lie makes the gateway avoid its combiner for minutes.
+            if count_injections() == 0 {
+                chunk.restart_gateway().await;
+            }
+            false
         })
         .await;
         // With a random combiner, about half of these reads would meet the lie again.
