@@ -108,3 +108,15 @@ Exempting empty volumes is sound, because only a missing file is excused and I2 
 `repair_survives_its_newcomer_and_its_coordinator` paused one of two spare nodes, killed one of two gateways and accepted
 a finished transfer, so it could pass without interrupting anything. It now stalls the chain with a network fault, and
 kills the newcomer that the volume table names together with both gateways.
+
+## The run with stripes
+
+Seeds 250 to 449 on `40a1df3`: 192 passed. None of the eight failures has been run again.
+
+| Seeds | Violation | State |
+|---|---|---|
+| 365 | A status request panicked while a superseded gateway exited | Fixed |
+| 291, 376 | An orphaned staging volume; a race in the checker | [Changed](seeds-291-376.md) |
+| 346, and probably 378 | A kept tail lacks records in most slots, which do not list the damage (I2) | [Open](seed-346.md). Releasing the tail before the check would only hide it, so the harness is unchanged |
+| 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Open; the cause is unknown |
+| 366, 372 | A volume stays unreconciled after `LostAllGroups`, which blocks `release-unreferenced` | Open; not investigated |
