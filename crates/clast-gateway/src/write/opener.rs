@@ -165,7 +165,9 @@ impl Opener {
     }
 
     /// Seals the volumes of `class` that were opened by a command whose response never arrived.
-    fn seal_orphaned_volumes(&self, class: VolumeClass) {
+    ///
+    /// It must not run concurrently with [`Self::open_volume`] for the same `class`.
+    pub(super) fn seal_orphaned_volumes(&self, class: VolumeClass) {
         let owner = Some(self.context.session);
         for volume in self.context.cluster.get_view().open_volumes() {
             if volume.owner == owner
