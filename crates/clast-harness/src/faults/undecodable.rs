@@ -200,14 +200,18 @@ impl Testbed {
     async fn check_loss_report(&mut self, target: &Target) -> Result<(), Violation> {
         let (expected, mut has_started_scrub) = (target.list_keys(), false);
         let clients = &self.workload.clients;
+        // A transfer that had read the record before the rot makes it decodable again, and so does a
+        // repair from a superseded slot file.
+        let is_record_decodable = async || {
+            let volume = self.fetch_volume(target.volume.id).await?;
+            anyhow::Ok(volume.is_decodable(self.cluster.directory(), self.profile, &target.range))
+        };
         let check_reports = async || {
             if !has_started_scrub {
                 clients[0].post_command::<IgnoredAny>("scrub", &()).await?;
                 has_started_scrub = true;
             }
-            // A transfer that had read the record before the rot makes it decodable again.
-            let volume = self.fetch_volume(target.volume.id).await?;
-            if volume.is_decodable(self.cluster.directory(), self.profile, &target.range) {
+            if is_record_decodable().await? {
                 return Ok(false);
             }
             for (gateway, client) in clients.iter().enumerate() {
@@ -219,6 +223,10 @@ impl Testbed {
                     .require_that(named.is_subset(&expected), describe_keys)?;
                 ensure!(named == expected, describe_keys());
                 let status: Status = client.get_report("status", &[]).await?;
+                // A repair may have committed since the slot files were read.
+                if status.verdict.is_safe() && is_record_decodable().await? {
+                    return Ok(false);
+                }
                 ViolationKind::WrongReport.require_that(!status.verdict.is_safe(), || {
                     format!("gateway {gateway} calls the data safe without {expected:?}")
                 })?;
