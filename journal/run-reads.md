@@ -109,3 +109,8 @@ a third busy. That tail of a healthy cluster is unexplained. A burst from 500 to
 
 - Load is recorded per node, so the disks of one node share one queue delay.
 - A node that falsely and always answers `Overloaded` makes the reads of its runs fail with `SlowDown`, because that answer starts no recovery.
+
+## Three runs with the emulator's workers started in advance
+
+`main --rate 500` on `39f8113` without LTO had a p99 of 344, 172 and 237 ms, with no refusal and repair at 21, 30 and 29 MB/s.
+Steal time was 19, 12 and 23%, so these runs should be repeated on a quiet machine.

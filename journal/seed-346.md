@@ -24,4 +24,4 @@ sufficient length had no valid record is not established.
 | Keep a tail only if every file passes an audit | One damaged file would cause the truncation of data that a lost history acknowledged |
 | Audit every file, and commit its damage with the tail | Would maintain I2. Not implemented |
 | Skip unreferenced ranges in the checker | Would not show that every key is readable after their release |
-| Check health again after the clients stop | Chosen for the harness. The checks of keys and slot files are unchanged |
+| Check health again after the clients stop | Not used: it would hide the gap from the harness without closing it |
