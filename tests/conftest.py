@@ -25,7 +25,18 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("miniseed_seed", range(metafunc.config.getoption("miniseed_seeds")))
 
 
+def get_worker_group(item) -> str:
+    """Name the tests that share a cluster with `item`, so that one xdist worker runs them all."""
+    if "waveform_cluster" in item.fixturenames:
+        return "waveform_cluster"
+    if "cluster" in item.fixturenames and not hasattr(item.module, "cluster"):
+        return "default_cluster"
+    return item.path.stem
+
+
 def pytest_collection_modifyitems(config, items):
+    for item in items:
+        item.add_marker(pytest.mark.xdist_group(get_worker_group(item)))
     disabled_markers = [name for name in OPTIONAL_MARKERS if not config.getoption(name)]
     deselected = [item for item in items if any(map(item.get_closest_marker, disabled_markers))]
     config.hook.pytest_deselected(items=deselected)
