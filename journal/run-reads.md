@@ -108,7 +108,12 @@ a third busy. That tail of a healthy cluster is unexplained. A burst from 500 to
 ## Limits
 
 - Load is recorded per node, so the disks of one node share one queue delay.
-- A node that falsely and always answers `Overloaded` makes the reads of its runs fail with `SlowDown`, because that answer starts no recovery.
+
+## A node that only refuses
+
+At first `Overloaded` never started a recovery, so one node that always gave that answer made its runs unreadable. Treating the answer as a failure
+would turn each refused run into seven. Waiting for a long series of refusals would still fail a client that reads rarely. So a refusal starts
+a recovery only within the budget of hedges and while the cluster is not congested, and a node that has served nothing for 5 s becomes suspect.
 
 ## Three runs with the emulator's workers started in advance
 

@@ -43,6 +43,8 @@ pub enum Behavior {
     AbortTransfers,
     /// Sends forged records to readers.
     ForgeReads,
+    /// Answers every read with `Overloaded`.
+    RefuseReads,
     /// Sends forged records to combiners, and true ones to gateways.
     ForgeCombinerInput,
     /// As a combiner, sends forged sums.
@@ -179,11 +181,14 @@ pub(crate) fn intercept_report(
     Ok(end.map_or(report, |end| ChainReport { end, ..report }))
 }
 
-pub(crate) fn intercept_read(profile: Profile, records: Bytes) -> Bytes {
+pub(crate) fn intercept_read(profile: Profile, records: Bytes) -> Result<Bytes, SlotError> {
+    if let Some(queue_delay) = inject_fault(Behavior::RefuseReads, |_| Some(Duration::ZERO)) {
+        return Err(SlotError::Overloaded { queue_delay });
+    }
     if is_fault_set("log_rows") {
         record_event("served_read", &records.len());
     }
-    apply_forgery(Behavior::ForgeReads, profile, records)
+    Ok(apply_forgery(Behavior::ForgeReads, profile, records))
 }
 
 pub(crate) fn intercept_combiner_input(profile: Profile, records: Bytes) -> Bytes {

@@ -305,7 +305,7 @@ impl StorageNode {
         }
         let (bytes, report) = self.get_slot(slot_file)?.read_range(class, range).await?;
         #[cfg(feature = "fault-injection")]
-        let bytes = crate::forgery::intercept_read(self.get_profile(), bytes);
+        let bytes = crate::forgery::intercept_read(self.get_profile(), bytes)?;
         Ok((bytes, report))
     }
 

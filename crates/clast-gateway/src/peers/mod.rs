@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterWatcher;
-use clast_node::protocol::{IoReport, Probe, Read};
+use clast_node::protocol::{IoReport, Probe, Read, SlotError};
 use clast_planner::{Node, NodeId};
-use clast_rpc::{Client, Payload, Peer};
+use clast_rpc::{CallError, Client, Payload, Peer};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -73,8 +73,10 @@ struct PeerState {
     outage_start_time: Option<Instant>,
     /// The only evidence of the outage is a timeout.
     is_silent: bool,
-    /// The node answers probes, but its reads hang or are very slow.
+    /// The node answers probes, but its reads hang, are very slow or are all refused.
     is_stuck: bool,
+    /// The time of the first `Overloaded` response since the last successful read.
+    refusal_start_time: Option<Instant>,
     is_probing: bool,
     probe_latency: Duration,
     min_read_latency: Option<Duration>,
@@ -114,6 +116,7 @@ impl OpenRequest {
     pub fn record_report(self, report: IoReport) {
         let (mut state, now) = (self.record.state.lock(), Instant::now());
         state.last_answer_time = Some(now);
+        state.refusal_start_time = None;
         state.last_report = Some((now, report.queue_delay.min(MAX_QUEUE_DELAY)));
         let mean = state.service_time.unwrap_or(INITIAL_SERVICE_TIME);
         state.service_time = Some((7 * mean + report.service_time.min(MAX_SERVICE_TIME)) / 8);
@@ -121,6 +124,13 @@ impl OpenRequest {
         let min_latency = state.min_read_latency.unwrap_or(latency).min(latency);
         state.min_read_latency = Some(min_latency);
         self.congestion.record_delay(latency - min_latency);
+    }
+
+    /// Records an `Overloaded` response, and returns for how long the node has sent no other.
+    pub fn record_refusal(self) -> Duration {
+        let mut state = self.record.state.lock();
+        let start_time = state.refusal_start_time.get_or_insert_with(Instant::now);
+        start_time.elapsed()
     }
 }
 
@@ -209,7 +219,8 @@ impl PeerHealth {
         }
     }
 
-    /// Makes `node` suspect because a read hung or was very slow, until it answers `trial`.
+    /// Makes `node` suspect because its reads hang, are very slow or are all refused, until it
+    /// serves `trial`.
     pub fn record_stuck_read(&self, node: &Node, trial: Read) {
         let (record, id) = (self.get_record(node.id), node.id);
         let limit = (self.count_nodes() / NODES_PER_STUCK_NODE).max(MIN_STUCK_LIMIT);
@@ -231,8 +242,12 @@ impl PeerHealth {
             while let Some(peer) = health.find_live_peer(id) {
                 let trial_timeout = TRIAL_INTERVAL + 3 * health.get_congestion_delay();
                 let call = (health.0.rpc).call(&peer, &trial, Payload::empty(), trial_timeout);
-                if !call.await.is_err_and(|error| error.is_timeout()) {
-                    break;
+                match call.await {
+                    Err(CallError::Remote(SlotError::Overloaded { .. })) => {
+                        sleep(TRIAL_INTERVAL).await;
+                    }
+                    Err(error) if error.is_timeout() => {}
+                    _ => break,
                 }
             }
             record.state.lock().is_stuck = false;
@@ -323,15 +338,16 @@ impl PeerHealth {
         let start_time = Instant::now();
         let mut call = pin!((self.0.rpc).call(peer, &Probe, Payload::empty(), PROBE_TIMEOUT));
         let result = tokio::select! {
-                    biased;
-                    result = &mut call => result,
-                    () = self.wait_for_silence(record, start_time) => {
-                        tracing::debug!(%peer, "a node is silent");
-                        let limit = (self.count_nodes() / NODES_PER_SILENT_NODE).max(self.0.tolerance + 1);
-        self.mark_within_limit(record, limit, |state| state.is_silent, || record.start_outage(true));
-                        call.await
-                    }
-                };
+            biased;
+            result = &mut call => result,
+            () = self.wait_for_silence(record, start_time) => {
+                tracing::debug!(%peer, "a node is silent");
+                let limit = (self.count_nodes() / NODES_PER_SILENT_NODE).max(self.0.tolerance + 1);
+                let mark_silent = || record.start_outage(true);
+                self.mark_within_limit(record, limit, |state| state.is_silent, mark_silent);
+                call.await
+            }
+        };
         match result {
             Ok((report, _)) if report.ready => {
                 let mut state = record.state.lock();

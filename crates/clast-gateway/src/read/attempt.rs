@@ -1,8 +1,9 @@
 //! One attempt to fetch the symbols of a window: requests runs, and replans until they suffice.
 //!
 //! A failed or corrupt slot is replaced at once, and so is one whose holder turns out to be
-//! unreachable. A busy holder is awaited. A hedge cancels nothing: the attempt ends as soon as the
-//! records that have arrived determine the symbols.
+//! unreachable. A busy holder is awaited, and an overloaded one is replaced only within the budget of
+//! hedges. A hedge cancels nothing: the attempt ends as soon as the records that have arrived
+//! determine the symbols.
 
 use std::{ops::Range, time::Duration};
 
@@ -84,8 +85,10 @@ pub(super) trait Holders: Combiners + Sync {
     fn estimate_costs(&self) -> Vec<Duration>;
     /// Returns whether hedges around `slot` are exempt from their budget.
     fn is_outage_confirmed(&self, slot: usize) -> bool;
-    /// Returns whether a new client request that needs `slot` should be refused.
+    /// Returns whether the disk of `slot` should get no read of a new client request.
     fn is_backlogged(&self, slot: usize) -> bool;
+    /// Returns whether requests queue throughout the cluster, so that a recovery would add to an overload.
+    fn is_congested(&self) -> bool;
     /// Returns as many unverified bytes as the records of `chunks` have.
     fn read_run(
         &self,
@@ -115,6 +118,7 @@ pub(super) enum Trigger {
     Start,
     Failure,
     Late,
+    Overload,
 }
 
 pub(super) struct Attempt<'a, H> {
@@ -127,6 +131,8 @@ pub(super) struct Attempt<'a, H> {
     /// For each slot, the chunks whose records have been requested.
     requested_chunks: Vec<IndexSet>,
     overdue_slots: IndexSet,
+    /// These have the status `Failed`, but are no evidence of a loss (I11).
+    overloaded_slots: IndexSet,
     /// The fewest records from which any plan so far decodes a symbol.
     min_input_count: usize,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
@@ -153,6 +159,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
             statuses: vec![SlotStatus::Available; slot_count],
             requested_chunks: vec![0; slot_count],
             overdue_slots: 0,
+            overloaded_slots: 0,
             min_input_count: usize::MAX,
             events: FuturesUnordered::new(),
             fragments: FragmentSet::new(window, holders.get_matrix()),
@@ -169,7 +176,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 self.start_plan(trigger).await?;
             }
             let event = self.events.next().await;
-            trigger = self.handle_event(event.ok_or_else(|| self.build_rank_error())?)?;
+            trigger = self.handle_event(event.ok_or_else(|| self.build_rank_error())?);
             if self.decode_symbols()? {
                 trigger = Some(Trigger::Failure);
             }
@@ -182,28 +189,28 @@ impl<'a, H: Holders> Attempt<'a, H> {
     }
 
     /// Returns the reason for a new plan, if there is one.
-    fn handle_event(&mut self, event: Event<'a>) -> Result<Option<Trigger>, AttemptError> {
+    fn handle_event(&mut self, event: Event<'a>) -> Option<Trigger> {
         match event {
             Event::Response(slot, chunks, result) => self.handle_response(slot, chunks, result),
             Event::Late(slot, lateness, response) => {
                 self.events.push(response);
                 if self.statuses[slot] == SlotStatus::Failed {
-                    return Ok(None);
+                    return None;
                 }
                 self.statuses[slot] = SlotStatus::Late;
                 if lateness == Lateness::Overdue {
                     self.overdue_slots |= 1 << slot;
                 }
-                Ok(Some(Trigger::Late))
+                Some(Trigger::Late)
             }
             Event::Sum(SumEvent::Response(index, response)) => {
                 let (statuses, fragments) = (&mut self.statuses, &mut self.fragments);
-                Ok((self.sums).handle_response(index, response, statuses, fragments))
+                (self.sums).handle_response(index, response, statuses, fragments)
             }
             Event::Sum(SumEvent::Overdue(index, response)) => {
                 self.events.push(response.map(Event::Sum).boxed());
                 self.sums.mark_overdue(index);
-                Ok(Some(Trigger::Late))
+                Some(Trigger::Late)
             }
             Event::HedgeRetry => {
                 // A late source of a sum has no open request whose response would clear its status.
@@ -214,7 +221,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
                         *status = SlotStatus::Available;
                     }
                 }
-                Ok(Some(Trigger::Late))
+                Some(Trigger::Late)
             }
         }
     }
@@ -224,13 +231,13 @@ impl<'a, H: Holders> Attempt<'a, H> {
         slot: usize,
         chunks: Range<usize>,
         result: RequestResult,
-    ) -> Result<Option<Trigger>, AttemptError> {
+    ) -> Option<Trigger> {
         self.overdue_slots &= !(1 << slot);
         if self.statuses[slot] == SlotStatus::Late {
             self.statuses[slot] = SlotStatus::Requested;
         }
         match result.map(|bytes| self.fragments.insert_run(slot, chunks.clone(), &bytes)) {
-            Ok(0) => return Ok(None),
+            Ok(0) => return None,
             Ok(invalid_chunks) => {
                 iter_indices(invalid_chunks)
                     .for_each(|chunk| self.holders.report_damage(slot, chunk, false));
@@ -239,14 +246,22 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 // The damage may be confined to one record, and only that one needs repair.
                 chunks
                     .for_each(|chunk| self.send_request(slot, chunk..chunk + 1, FetchCause::Retry));
-                return Ok(None);
+                return None;
             }
             Err(RequestError::Damaged) => self.holders.report_damage(slot, chunks.start, true),
             Err(RequestError::Unavailable) => {}
-            Err(RequestError::Overloaded) => return Err(AttemptError::Overloaded),
+            Err(RequestError::Overloaded) => {
+                self.mark_overloaded(slot);
+                return Some(Trigger::Overload);
+            }
         }
         self.statuses[slot] = SlotStatus::Failed;
-        Ok(Some(Trigger::Failure))
+        Some(Trigger::Failure)
+    }
+
+    fn mark_overloaded(&mut self, slot: usize) {
+        self.statuses[slot] = SlotStatus::Failed;
+        self.overloaded_slots |= 1 << slot;
     }
 
     /// Decodes what the records determine, and returns whether that exposed a corrupt one.
@@ -277,19 +292,27 @@ impl<'a, H: Holders> Attempt<'a, H> {
     }
 
     /// Plans for the current statuses, and requests the records that have not been requested yet.
-    async fn start_plan(&mut self, trigger: Trigger) -> Result<(), AttemptError> {
+    async fn start_plan(&mut self, mut trigger: Trigger) -> Result<(), AttemptError> {
         let mut plan = self.find_plan()?;
+        if (trigger, self.origin) == (Trigger::Start, ReadOrigin::NewRequest) {
+            let holders = self.holders;
+            while let Some(&slot) = plan.slots.iter().find(|&&slot| holders.is_backlogged(slot)) {
+                self.mark_overloaded(slot);
+                if holders.is_congested() {
+                    return Err(AttemptError::Overloaded);
+                }
+                (trigger, plan) = (Trigger::Overload, self.find_plan()?);
+            }
+        }
         let sum_requests = (self.sums).plan_requests(&mut plan, &self.statuses, &self.fragments);
         let mut runs = self.list_new_runs(&plan);
         let run_count = runs.len();
         runs.retain(|(slot, _)| {
             !(sum_requests.iter()).any(|request| request.sums.slots.contains(slot))
         });
-        if (trigger, self.origin) == (Trigger::Start, ReadOrigin::NewRequest)
-            && plan
-                .slots
-                .iter()
-                .any(|&slot| self.holders.is_backlogged(slot))
+        if trigger == Trigger::Overload
+            && run_count > 0
+            && (self.holders.is_congested() || !self.budget.try_spend_hedges(run_count))
         {
             return Err(AttemptError::Overloaded);
         }
@@ -344,6 +367,9 @@ impl<'a, H: Holders> Attempt<'a, H> {
     }
 
     fn build_rank_error(&self) -> AttemptError {
+        if self.overloaded_slots != 0 {
+            return AttemptError::Overloaded;
+        }
         let failed_slots = self
             .statuses
             .iter()
@@ -404,7 +430,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
         match trigger {
             _ if self.origin == ReadOrigin::Internal => FetchCause::Internal,
             Trigger::Failure => FetchCause::Retry,
-            Trigger::Late => FetchCause::Hedge,
+            Trigger::Late | Trigger::Overload => FetchCause::Hedge,
             Trigger::Start if plan.is_direct(slot) => FetchCause::Direct,
             Trigger::Start if plan.is_global => FetchCause::GlobalRecovery,
             Trigger::Start => FetchCause::LocalRecovery,

@@ -19,7 +19,7 @@ pub(super) enum FetchCause {
     Direct,
     LocalRecovery,
     GlobalRecovery,
-    /// It replaces a request that is still open.
+    /// It replaces a request that is still open, or the run of an overloaded holder.
     Hedge,
     /// It replaces a request that has failed.
     Retry,

@@ -15,6 +15,7 @@ use super::{
     attempt::{Holders, Lateness, RequestError, RequestResult},
     metrics::ReadMetrics,
     recoded_request::RecodingFailures,
+    shedding::CONGESTION_THRESHOLD,
     window::Window,
 };
 use crate::context::{Context, DamageReport, get_peer};
@@ -29,6 +30,8 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
 const OUTAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(150);
+/// A busy disk still serves some reads. A node that only refuses them for this long is faulty.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(5);
 /// New client requests are refused at a disk with a longer queue, so that a backlog drains quickly.
 pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// A gateway may always have this many reads at a node, which keeps a backlogged disk busy.
@@ -138,6 +141,10 @@ impl Holders for RecordSource<'_> {
         load.queue_delay > MAX_QUEUE_DELAY && load.open_request_count >= MIN_OPEN_REQUEST_COUNT
     }
 
+    fn is_congested(&self) -> bool {
+        self.context.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD
+    }
+
     async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
         let Context {
             rpc, peer_health, ..
@@ -164,7 +171,12 @@ impl Holders for RecordSource<'_> {
             | Err(CallError::OutcomeUnknown(TransportError::Protocol(_))) => {
                 Err(RequestError::Damaged)
             }
-            Err(CallError::Remote(SlotError::Overloaded { .. })) => Err(RequestError::Overloaded),
+            Err(CallError::Remote(SlotError::Overloaded { .. })) => {
+                if open_request.record_refusal() > MAX_REFUSAL_DURATION {
+                    self.report_stuck_slot(slot);
+                }
+                Err(RequestError::Overloaded)
+            }
             Err(error) => {
                 tracing::debug!(node = holder.name, file = ?request.slot_file, %error, "read failed");
                 if is_node_failure(&error) {

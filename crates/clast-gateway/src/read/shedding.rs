@@ -13,7 +13,7 @@ use crate::admission::INTERNAL_ACCESS_KEY;
 
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
 /// Nothing is refused while requests to nodes queue for less than this on average.
-const CONGESTION_THRESHOLD: Duration = Duration::from_millis(120);
+pub(super) const CONGESTION_THRESHOLD: Duration = Duration::from_millis(120);
 /// An access key may always open this many reads at once.
 const MIN_READS_PER_KEY: usize = 32;
 

@@ -136,14 +136,38 @@ async fn whole_stripe_needs_one_run_for_each_lost_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn overload_starts_no_recovery() {
+async fn overload_starts_no_recovery_in_a_congested_cluster() {
     for (fault, request_count) in [(Fault::Overloaded, 1), (Fault::Backlogged, 0)] {
-        let (volume, start) = store_stripe(&[(0, fault)]);
+        let (mut volume, start) = store_stripe(&[(0, fault)]);
+        volume.is_congested = true;
         assert_eq!(
             volume.read_range(start..start + 1).await,
             Err(AttemptError::Overloaded)
         );
         assert_eq!(volume.take_requests().len(), request_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_holder_is_bypassed_within_the_hedge_budget() {
+    for fault in [Fault::Overloaded, Fault::Backlogged] {
+        let (volume, start) = store_stripe(&[(0, fault)]);
+        let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert_eq!(150 - errors.len(), 500 / 7, "{fault:?}");
+        assert!((errors.iter()).all(|error| *error == AttemptError::Overloaded));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_overloaded_holders_are_bypassed_and_more_are_no_loss() {
+    for (has_sites, fault) in [(false, Fault::Backlogged), (true, Fault::Overloaded)] {
+        for (slot_count, expected) in [(10, None), (48, Some(AttemptError::Overloaded))] {
+            let faults = Vec::from_iter((0..slot_count).map(|slot| (slot, fault)));
+            let (mut volume, start) = store_stripe(&faults);
+            volume.has_sites = has_sites;
+            assert_eq!(volume.read_range(start..start + 1).await.err(), expected);
+        }
     }
 }
 

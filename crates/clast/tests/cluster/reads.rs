@@ -140,6 +140,39 @@ async fn reads_hedge_around_paused_holders() {
     assert!(fixture.get_read_counter("hedged_fragments").await > hedge_count);
 }
 
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn holder_that_refuses_every_read_is_bypassed_until_it_serves_again() {
+    use clast_node::forgery::{Behavior, Forgery};
+
+    let cluster = TestCluster::start_small(crate::PROGRAM, &[&NO_CACHE[..], &NO_REPAIR].concat());
+    let fixture = Fixture::store_object(cluster, 300_000).await;
+    let holder = &fixture.cluster.get_holders(BUCKET, KEY).await[0];
+    let measure_read = async |counter| {
+        let initial_count = fixture.get_read_counter(counter).await;
+        assert!(fixture.client.get_object(BUCKET, KEY).await.unwrap() == fixture.content);
+        fixture.get_read_counter(counter).await - initial_count
+    };
+    let fault = (Behavior::RefuseReads, Forgery::FlipPayloadBit);
+    fixture.cluster.set_fault(holder, "forgery", fault);
+    wait_until("a hedge replaces the refused run", async || {
+        measure_read("hedged_fragments").await > 0
+    })
+    .await;
+    wait_until("the holder is suspect", async || {
+        measure_read("hedged_fragments").await == 0
+    })
+    .await;
+    let volume = fixture.get_first_volume().await;
+    assert!(volume.slots.iter().all(|slot| slot.damaged_bytes == 0));
+
+    fixture.cluster.clear_fault(holder, "forgery");
+    wait_until("the holder is read directly", async || {
+        measure_read("decoded_symbols").await == 0
+    })
+    .await;
+}
+
 /// Overwrites a few bytes of every payload in the slot files of `node`.
 fn corrupt_slot_files(cluster: &TestCluster, node: &str) {
     let entries = WalkDir::new(cluster.get_data_directory(node).join("volumes"));

@@ -49,6 +49,7 @@ pub struct MockVolume {
     pub max_segment_length: usize,
     /// Enables recoded reads.
     pub has_sites: bool,
+    pub is_congested: bool,
     pub sum_requests: Mutex<Vec<SumRequest>>,
     /// The number of records in each request.
     pub requests: Mutex<Vec<usize>>,
@@ -68,6 +69,7 @@ impl MockVolume {
             budget: RecoveryBudget::new(1 << 30),
             max_segment_length: 1 << 30,
             has_sites: false,
+            is_congested: false,
             sum_requests: Mutex::default(),
             requests: Mutex::default(),
             damage_reports: Mutex::default(),
@@ -185,6 +187,10 @@ impl Holders for MockHolders<'_> {
 
     fn is_backlogged(&self, slot: usize) -> bool {
         self.get_fault(slot) == Some(Fault::Backlogged)
+    }
+
+    fn is_congested(&self) -> bool {
+        self.volume.is_congested
     }
 
     async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
