@@ -117,6 +117,6 @@ Seeds 250 to 449 on `40a1df3`: 192 passed. None of the eight failures has been r
 |---|---|---|
 | 365 | A status request panicked while a superseded gateway exited | Fixed |
 | 291, 376 | An orphaned staging volume; a race in the checker | [Changed](seeds-291-376.md) |
-| 346, and probably 378 | A kept tail lacks records in most slots, which do not list the damage (I2) | [Open](seed-346.md). Releasing the tail before the check would only hide it, so the harness is unchanged |
-| 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Open; the cause is unknown |
+| 346, 378 | A kept tail could not be decoded, and slots did not list the damage (I2) | [Fixed](seed-346.md) |
+| 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Two paths to it are [fixed](seed-346.md#seed-395). Its logs were not kept |
 | 366, 372 | A volume stays unreconciled after `LostAllGroups`, which blocks `release-unreferenced` | Open; not investigated |

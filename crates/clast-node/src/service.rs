@@ -270,8 +270,12 @@ impl StorageNode {
             0 => self.get_store()?.get_or_insert_slot(request.slot_file)?,
             _ => self.get_slot(request.slot_file)?,
         };
-        slot.open_write_epoch(request.write_epoch, request.length)
-            .await
+        slot.open_write_epoch(
+            request.write_epoch,
+            request.length,
+            request.released_tail_length,
+        )
+        .await
     }
 
     async fn append_records(&self, request: Append, records: Bytes) -> Result<IoReport, SlotError> {

@@ -41,12 +41,14 @@ impl FormatVersion {
     pub const INTERLEAVED_STRIPES: Self = Self(6);
     /// Staging volumes, and parts that refer to them.
     pub const STAGING_VOLUMES: Self = Self(7);
+    /// The command that keeps a tail also lists the ranges of it that each slot lacks.
+    pub const TAIL_DAMAGE: Self = Self(8);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::STAGING_VOLUMES;
+    pub const LATEST: Self = Self::TAIL_DAMAGE;
 }
 
 impl fmt::Display for FormatVersion {

@@ -100,6 +100,8 @@ impl Appender {
             })
         });
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
+        let released_tail = volume.released.iter().find(|range| range.end == length);
+        let released_tail_length = released_tail.map_or(0, |range| length - range.start);
         let appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
             encoder: Encoder::new(context.profile, &volume.matrix),
@@ -112,6 +114,7 @@ impl Appender {
             slot_file,
             write_epoch,
             length,
+            released_tail_length,
             history: appender.context.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];

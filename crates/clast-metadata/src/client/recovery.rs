@@ -1,7 +1,9 @@
 //! The calls of `clast cluster recover`.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use clast_planner::{Timestamp, Volume, VolumeEpoch, VolumeId};
+use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeEpoch, VolumeId};
 use clast_raft::{GroupId, SurveyedNode};
 
 use super::{MetadataClient, Result, Transport, encode_request};
@@ -103,9 +105,20 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Extends the sealed `volume` to `length` with an unreferenced range, unless its epoch has changed.
-    pub async fn keep_tail(&self, volume: &Volume, length: u64) -> Result<Volume> {
+    /// `damaged` has the parts of that range that each slot lacks.
+    pub async fn keep_tail(
+        &self,
+        volume: &Volume,
+        length: u64,
+        damaged: BTreeMap<SlotIndex, RangeSet>,
+    ) -> Result<Volume> {
         let fence = VolumeFence::new(volume.id, volume.epoch);
-        self.propose_to_cluster(KeepTail { fence, length }).await
+        self.propose_to_cluster(KeepTail {
+            fence,
+            length,
+            damaged,
+        })
+        .await
     }
 
     /// Seals `volume` and makes it [unreconciled](Volume::is_unreconciled), while `cluster` is open.

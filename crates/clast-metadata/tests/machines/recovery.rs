@@ -91,3 +91,27 @@ async fn unreconciled_volume_is_neither_reopened_nor_released() {
     let reopened = fixture.reopen_volume(&reconciled).await.unwrap();
     assert!(reopened.current_write_epoch() > volume.current_write_epoch());
 }
+
+#[tokio::test]
+async fn volume_whose_kept_tail_is_damaged_cannot_be_reopened() {
+    let fixture = Fixture::start().await;
+    let (client, open) = (&fixture.client, fixture.create_volume(2048).await);
+    let sealed = (client
+        .seal_volume(open.id, open.current_write_epoch())
+        .await)
+        .unwrap();
+    let keep_tail = |slot, range| {
+        let damaged = [(SlotIndex::from_usize(slot), RangeSet::from(vec![range]))];
+        client.keep_tail(&sealed, 4096, damaged.into())
+    };
+    expect_rejection(keep_tail(sealed.slots.len(), (3072, 4096)).await);
+    expect_rejection(keep_tail(1, (1024, 4096)).await);
+
+    let kept = keep_tail(1, (3072, 4096)).await.unwrap();
+    assert_eq!(kept.unreferenced, vec![(2048, 4096)].into());
+    assert_eq!(kept.slots[1].damaged, vec![(3072, 4096)].into());
+    assert_eq!(
+        expect_rejection(fixture.reopen_volume(&kept).await),
+        Rejection::Conflict
+    );
+}

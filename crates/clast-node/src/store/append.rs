@@ -68,15 +68,23 @@ impl SlotFile {
         self: &Arc<Self>,
         write_epoch: WriteEpoch,
         length: u64,
+        released_tail_length: u64,
     ) -> Result<(), SlotError> {
-        self.run_operation(None, move |slot| slot.enable_appends(write_epoch, length))
-            .await?;
+        self.run_operation(None, move |slot| {
+            slot.enable_appends(write_epoch, length, released_tail_length)
+        })
+        .await?;
         // Fails the queued appends of older write epochs.
         self.update_queue(None);
         Ok(())
     }
 
-    fn enable_appends(&self, write_epoch: WriteEpoch, length: u64) -> Result<(), SlotError> {
+    fn enable_appends(
+        &self,
+        write_epoch: WriteEpoch,
+        length: u64,
+        released_tail_length: u64,
+    ) -> Result<(), SlotError> {
         let mut writer = self.lock_writer()?;
         writer.check_not_stale(write_epoch)?;
         match writer.mode {
@@ -87,7 +95,7 @@ impl SlotFile {
             _ if write_epoch == writer.write_epoch && length != self.length() => {
                 return Err(SlotError::NotOpen);
             }
-            _ => self.start_write_epoch(&mut writer, write_epoch, length)?,
+            _ => self.start_write_epoch(&mut writer, write_epoch, length, released_tail_length)?,
         }
         writer.mode = WriteMode::Appending;
         self.was_opened.store(true, Ordering::Relaxed);
@@ -99,10 +107,11 @@ impl SlotFile {
         writer: &mut Writer,
         write_epoch: WriteEpoch,
         length: u64,
+        released_tail_length: u64,
     ) -> Result<(), SlotError> {
         let file = self.open_file()?;
         let file_length = measure_length(&file).map_err(|error| self.handle_error(error))?;
-        if file_length < length {
+        if file_length < length.saturating_sub(released_tail_length) {
             self.mark_lost(&format_args!(
                 "it has {file_length} of {length} committed bytes"
             ));

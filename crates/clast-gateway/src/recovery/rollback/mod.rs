@@ -114,9 +114,13 @@ pub(crate) async fn monitor_history(context: Arc<Context>) {
         if has_failed || !survey.nodes.is_empty() {
             volumes.extend(survey.list_volumes(&view));
             survey.add_nodes(&context, &old_nodes, Some(volumes)).await;
-            has_failed = (check_survey(&context, &survey, |_| true).await)
-                .inspect_err(|error| tracing::debug!(%error, "the check of the slot files failed"))
-                .is_err();
+            let result = (check_survey(&context, &survey, |_| true).await)
+                .inspect_err(|error| tracing::debug!(%error, "the check of the slot files failed"));
+            has_failed = result.is_err();
+            // These count as missing, so the next check includes their tails again.
+            for silent_holder in result.unwrap_or_default() {
+                survey.nodes.remove(&silent_holder);
+            }
             (volumes, listed_nodes) = (survey.list_volumes(&view), survey.nodes);
         }
         let is_complete = !has_failed
@@ -156,18 +160,18 @@ pub(crate) async fn check_holders(
     let mut silent_holders = holders.to_vec();
     silent_holders.retain(|holder| !survey.nodes.contains(holder));
     if silent_holders.is_empty() {
-        check_survey(context, &survey, |id| Some(id) == reopened).await?;
+        return check_survey(context, &survey, |id| Some(id) == reopened).await;
     }
     Ok(silent_holders)
 }
 
 /// Fails if `survey` proves a lost history. Otherwise keeps each tail of a volume that `is_selected`,
-/// if a lost history may have committed it.
+/// if a lost history may have committed it. Returns the holders that did not answer an audit.
 async fn check_survey(
     context: &Context,
     survey: &SlotFileSurvey,
     is_selected: impl Fn(VolumeId) -> bool,
-) -> Result<(), MetadataError> {
+) -> Result<Vec<NodeId>, MetadataError> {
     let view = context.cluster.refresh().await?;
     if context.cluster.has_rolled_back() {
         let message = "the cluster group has returned to an earlier state";
@@ -184,8 +188,12 @@ async fn check_survey(
             .send_replace(HistoryState::Lost(proof));
     }
     context.check_history()?;
+    let mut silent_holders = Vec::new();
     for tail in &tails {
-        tail.keep_records(context).await?;
+        // One holder causes at most one timeout.
+        if !(tail.files.iter()).any(|(node, _)| silent_holders.contains(&node.id)) {
+            silent_holders.extend(tail.keep_records(context).await?);
+        }
     }
-    Ok(())
+    Ok(silent_holders)
 }

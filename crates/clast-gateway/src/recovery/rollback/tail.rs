@@ -1,19 +1,22 @@
 //! Examines and keeps the records that slot files have beyond the committed length of their volume.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use clast_codec::Matrix;
 use clast_metadata::MetadataError;
 use clast_node::fragment::{Fragment, FragmentBasis};
 use clast_node::protocol::{AuditReport, IoClass, Read, SlotHeader};
 use clast_node::record::{ChunkIdentity, ChunkKind};
-use clast_planner::{Node, SlotFileId, Volume};
+use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
 use clast_raft::GroupId;
 use clast_rpc::{FormatVersion, Payload};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::audit::{AuditSubject, audit_batch, get_batch_length};
+use crate::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
 use crate::context::{Context, get_peer};
 use crate::object::ManifestAssembler;
 use crate::recovery::objects::get_record_range;
@@ -54,10 +57,16 @@ impl Tail<'_> {
         Ok(false)
     }
 
-    /// Commits the records that every holder has as unreferenced, if they precede a cold start, after
-    /// which the metadata may be an old copy. The sign of one is that more holders have restarted
-    /// than failures explain. In a file that may be newer than the records, they become damage.
-    pub(super) async fn keep_records(&self, context: &Context) -> Result<(), MetadataError> {
+    /// Commits the tail as unreferenced, if it precedes a cold start, after which the metadata may be
+    /// an old copy. The sign of one is that more holders have restarted than failures explain.
+    ///
+    /// The kept range ends with the last decodable record that every holder may have received. Each
+    /// slot lists the part that its file does not prove as damage (I2). Returns the holders that did
+    /// not answer, without which nothing is kept and the tail must not be truncated.
+    pub(super) async fn keep_records(
+        &self,
+        context: &Context,
+    ) -> Result<Vec<NodeId>, MetadataError> {
         let (profile, volume) = (context.profile, self.volume);
         let restart_count = self
             .files
@@ -68,33 +77,41 @@ impl Tail<'_> {
             || volume.owner.is_some()
             || context.rpc.get_active_format() < FormatVersion::KEPT_TAILS
         {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let later_files = self.list_later_files();
-        let file_count = profile.slot_count() - later_files.len();
-        let (mut range, mut length) = (self.get_common_range(file_count), None);
-        while !range.is_empty() {
-            let report = self.list_records(context, range.clone()).await?;
-            range.start = report.end;
-            if let Some(record) = report.records.last() {
-                length = Some(get_record_range(profile, record.address).end);
+        let range = self.get_common_range(profile.slot_count() - self.count_later_files());
+        let mut audits = Vec::new();
+        for (node, header) in &self.files {
+            let subject = AuditSubject::for_slot(volume, header.slot_file.slot, node);
+            audits.push(find_proven_ranges(context, subject, range.clone()));
+        }
+        let mut proven = vec![RangeSet::default(); profile.slot_count()];
+        let mut silent_holders = Vec::new();
+        for (result, (node, header)) in join_all(audits).await.into_iter().zip(&self.files) {
+            match result {
+                Some(ranges) => proven[header.slot_file.slot.as_usize()] = ranges,
+                None => silent_holders.push(node.id),
             }
         }
-        if let Some(length) = length {
-            context.metadata.keep_tail(volume, length).await?;
-            for file in later_files {
-                let range = volume.committed_length..length;
-                context.metadata.mark_range_damaged(file, range).await?;
-            }
-            let byte_count = length - volume.committed_length;
-            tracing::info!(volume = %volume.id, byte_count, "kept an uncommitted tail as unreferenced");
+        if silent_holders.is_empty()
+            && let Some(length) = find_decodable_end(&volume.matrix, &proven)
+        {
+            let kept = RangeSet::from(vec![(range.start, length)]);
+            let damaged = (volume.iter_slots())
+                .map(|(index, _)| (index, kept.difference(&proven[index.as_usize()])))
+                .filter(|(_, ranges)| !ranges.is_empty());
+            let damaged = BTreeMap::from_iter(damaged);
+            let (byte_count, damaged_slot_count) = (kept.total_length(), damaged.len());
+            context.metadata.keep_tail(volume, length, damaged).await?;
+            tracing::info!(volume = %volume.id, byte_count, damaged_slot_count,
+                "kept an uncommitted tail as unreferenced");
         }
-        Ok(())
+        Ok(silent_holders)
     }
 
-    /// Returns the current files that a repair or a move created after all that have the tail. A
+    /// Counts the current files that a repair or a move created after all that have the tail. A
     /// transfer ends at the committed length, so they do not show that the tail was unacknowledged.
-    fn list_later_files(&self) -> Vec<SlotFileId> {
+    fn count_later_files(&self) -> usize {
         let ids = self.files.iter().map(|(_, header)| header.slot_file);
         // The files of a new volume have consecutive generations in slot order.
         let get_base = |id: SlotFileId| id.generation.0.wrapping_sub(id.slot.0.into());
@@ -103,7 +120,7 @@ impl Tail<'_> {
         (self.volume.iter_slots())
             .map(|(index, _)| self.volume.get_slot_file(index))
             .filter(|&id| Some(id.generation) > max_generation && Some(get_base(id)) != oldest_base)
-            .collect()
+            .count()
     }
 
     /// Returns the part of the tail that at least `file_count` files cover.
@@ -179,4 +196,44 @@ impl Tail<'_> {
         }
         None
     }
+}
+
+/// Returns the parts of `range` in which `subject` proves records, or `None` if an audit gets no answer.
+async fn find_proven_ranges(
+    context: &Context,
+    subject: AuditSubject<'_>,
+    mut range: Range<u64>,
+) -> Option<RangeSet> {
+    let (profile, mut proven) = (context.profile, RangeSet::default());
+    let length_limit = get_batch_length(profile);
+    while !range.is_empty() {
+        let audit = audit_batch(
+            context,
+            &subject,
+            range.clone(),
+            length_limit,
+            REQUEST_TIMEOUT,
+        );
+        range.start = match audit.await {
+            Ok((report, _)) => {
+                let records = report.records.iter();
+                proven.extend(records.map(|record| get_record_range(profile, record.address)));
+                report.end
+            }
+            Err(AuditError::InvalidProof { range, .. }) => range.end,
+            Err(AuditError::InvalidLayout { .. }) => break,
+            Err(AuditError::Call(_)) => return None,
+        };
+    }
+    Some(proven)
+}
+
+/// Returns the end of the last record for which the rows that have `proven` it have full rank.
+fn find_decodable_end(matrix: &Matrix, proven: &[RangeSet]) -> Option<u64> {
+    let ranges = proven.iter().flat_map(RangeSet::iter);
+    let ends = BTreeSet::from_iter(ranges.map(|range| range.end));
+    ends.into_iter().rfind(|&end| {
+        let rows = (0..proven.len()).filter(|&row| proven[row].overlaps(&(end - 1..end)));
+        matrix.select_rows(rows).compute_rank() == matrix.column_count()
+    })
 }

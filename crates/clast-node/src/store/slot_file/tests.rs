@@ -29,7 +29,7 @@ async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
             generation: Generation(1),
         };
         let slot = Arc::new(SlotFile::new(id, directory.clone(), context.clone()));
-        slot.open_write_epoch(WriteEpoch(1), 0).await.unwrap();
+        slot.open_write_epoch(WriteEpoch(1), 0, 0).await.unwrap();
         append_bytes(&slot, 1).await.unwrap();
         slots.push(slot);
     }
@@ -80,7 +80,7 @@ async fn a_full_disk_ends_the_write_epoch_and_keeps_the_data() {
 
     slot.reopen_file().unwrap();
     assert_eq!(append_bytes(&slot, 1).await, Err(SlotError::NotOpen));
-    slot.open_write_epoch(WriteEpoch(2), 4).await.unwrap();
+    slot.open_write_epoch(WriteEpoch(2), 4, 0).await.unwrap();
     append_bytes(&slot, 2).await.unwrap();
 }
 

@@ -97,66 +97,140 @@ async fn unknown_keys_in_a_tail_stop_a_running_gateway_until_a_recovery() {
     recover_from_backup("--volume-size=64MiB", false).await;
 }
 
-/// Loses the metadata of one part. The holders of `absent_slots` do not return.
-async fn assert_tail_is_kept(node_count_option: &str, absent_slots: &[usize]) {
-    let cluster = start_cluster(&[
+const SLOT_HEADER_LENGTH: u64 = 4096;
+
+async fn fetch_volume(cluster: &TestCluster) -> VolumeReport {
+    cluster.get_report("volumes/1", &[]).await
+}
+
+/// Starts a cluster that writes to volume 1, and returns it with the ID of an upload of key `open`.
+async fn start_upload(node_count_option: &str) -> (TestCluster, String) {
+    let options = [
         node_count_option,
         "--catalog-shards=1",
         "--volume-size=64MiB",
-    ])
-    .await;
+    ];
+    let cluster = start_cluster(&options).await;
     let client = cluster.create_client(0);
     let upload = client.create_upload(BUCKET, "open").await.unwrap();
-    let fetch_volume = async || cluster.get_report::<VolumeReport>("volumes/1", &[]).await;
-    let start = fetch_volume().await.committed_length;
-    let mut backup = ClusterBackup::create(&cluster);
-    (client.upload_part(BUCKET, "open", &upload, 1, generate_long_part()))
+    (cluster, upload)
+}
+
+/// Uploads a part, and returns its range of volume 1.
+async fn append_part(cluster: &TestCluster, upload: &str) -> Range<u64> {
+    let (client, start) = (
+        cluster.create_client(0),
+        fetch_volume(cluster).await.committed_length,
+    );
+    (client.upload_part(BUCKET, "open", upload, 1, generate_long_part()))
         .await
         .unwrap();
-    let VolumeReport {
-        committed_length: end,
-        slots,
-        ..
-    } = fetch_volume().await;
+    let range = start..fetch_volume(cluster).await.committed_length;
+    assert!(!range.is_empty());
+    range
+}
+
+fn set_slot_length(cluster: &TestCluster, volume: &VolumeReport, index: usize, length: u64) {
+    let path = get_slot_path(cluster, volume, index);
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.set_len(SLOT_HEADER_LENGTH + length).unwrap();
+}
+
+/// Loses the metadata of one part, and returns its range. The holders of `absent_slots` do not return,
+/// and the range is a hole in the files of `deallocated_slots`.
+async fn create_tail(
+    node_count_option: &str,
+    absent_slots: &[usize],
+    deallocated_slots: &[usize],
+) -> (TestCluster, Range<u64>) {
+    let (cluster, upload) = start_upload(node_count_option).await;
+    let mut backup = ClusterBackup::create(&cluster);
+    let tail = append_part(&cluster, &upload).await;
+    let volume = fetch_volume(&cluster).await;
     cluster.run_dev("kill", &["gateway-0"]);
     for &index in absent_slots {
-        cluster.run_dev("kill", &[&slots[index].node]);
-        backup.nodes.retain(|node| *node != slots[index].node);
+        cluster.run_dev("kill", &[&volume.slots[index].node]);
+        backup
+            .nodes
+            .retain(|node| *node != volume.slots[index].node);
+    }
+    for &index in deallocated_slots {
+        set_slot_length(&cluster, &volume, index, tail.start);
+        set_slot_length(&cluster, &volume, index, tail.end);
     }
     backup.restore_stores(&cluster);
     cluster.run_dev("start", &["gateway-0"]);
-
     cluster.wait_until_repaired().await;
     put_objects(&cluster, BUCKET, 4..8).await;
-    let mut volume = Value::Null;
-    wait_until(
-        "the volume is reopened, or all its slots have the tail",
-        async || {
-            volume = cluster.get_report("volumes/1", &[]).await;
-            let report: VolumeReport = serde_json::from_value(volume.clone()).unwrap();
-            report.owner.is_some()
-                || (!absent_slots.is_empty()
-                    && report.committed_length >= end
-                    && (0..report.slots.len()).all(|index| {
-                        let path = get_slot_path(&cluster, &report, index);
-                        path.metadata().is_ok_and(|file| file.len() >= end)
-                    }))
-        },
-    )
+    (cluster, tail)
+}
+
+async fn assert_tail_is_kept(cluster: &TestCluster, tail: Range<u64>) {
+    wait_until("the tail is committed, and every slot has it", async || {
+        let volume = fetch_volume(cluster).await;
+        let has_tail = |index| {
+            let bytes = fs::read(get_slot_path(cluster, &volume, index)).unwrap_or_default();
+            let [start, end] = [tail.start, tail.end].map(|offset| SLOT_HEADER_LENGTH + offset);
+            (bytes.get(start as usize..end as usize))
+                .is_some_and(|bytes| bytes.starts_with(b"CLRC"))
+        };
+        volume.committed_length >= tail.end && (0..volume.slots.len()).all(has_tail)
+    })
     .await;
-    assert_eq!(
-        volume["unreferenced"],
-        json!([{"start": start, "end": end}])
-    );
-    verify_objects(&cluster, BUCKET, 0..8).await;
+    assert_eq!(fetch_volume(cluster).await.unreferenced, [tail]);
+    verify_objects(cluster, BUCKET, 0..8).await;
+}
+
+async fn wait_for_reopening(cluster: &TestCluster) {
+    let is_open = async || fetch_volume(cluster).await.owner.is_some();
+    wait_until("the volume is reopened", is_open).await;
 }
 
 #[tokio::test]
 async fn tail_that_proves_no_lost_history_is_kept_as_unreferenced() {
-    assert_tail_is_kept("--nodes=9", &[]).await;
+    let (cluster, tail) = create_tail("--nodes=9", &[], &[]).await;
+    wait_for_reopening(&cluster).await;
+    assert_tail_is_kept(&cluster, tail).await;
 }
 
 #[tokio::test]
-async fn tail_is_kept_although_a_slot_was_repaired_without_it() {
-    assert_tail_is_kept("--nodes=12", &[8]).await;
+async fn kept_tail_is_repaired_in_a_later_file_and_in_one_with_a_hole() {
+    let (cluster, tail) = create_tail("--nodes=12", &[8], &[4]).await;
+    assert_tail_is_kept(&cluster, tail).await;
+}
+
+#[tokio::test]
+async fn undecodable_tail_is_not_kept() {
+    // The other four slots include a whole group, so they have rank 3 of 4.
+    let (cluster, _) = create_tail("--nodes=9", &[], &[0, 1, 2, 7, 8]).await;
+    wait_for_reopening(&cluster).await;
+    assert_eq!(fetch_volume(&cluster).await.unreferenced, []);
+    verify_objects(&cluster, BUCKET, 0..8).await;
+}
+
+/// A release of a kept tail leaves such a file, if it precedes the repair of that slot.
+#[tokio::test]
+async fn reopening_extends_a_file_that_lacks_only_a_released_tail() {
+    let (cluster, upload) = start_upload("--nodes=9").await;
+    let tail = append_part(&cluster, &upload).await;
+    let client = cluster.create_client(0);
+    client.abort_upload(BUCKET, "open", &upload).await.unwrap();
+    wait_until("the part is released", async || {
+        fetch_volume(&cluster).await.released.contains(&tail)
+    })
+    .await;
+    let volume = fetch_volume(&cluster).await;
+    cluster.run_dev("kill", &["gateway-0"]);
+    set_slot_length(&cluster, &volume, 0, tail.start);
+    cluster.run_dev("start", &["gateway-0"]);
+    put_objects(&cluster, BUCKET, 4..8).await;
+
+    wait_until("slot 0 has the committed length", async || {
+        let path = get_slot_path(&cluster, &fetch_volume(&cluster).await, 0);
+        (path.metadata()).is_ok_and(|file| file.len() >= SLOT_HEADER_LENGTH + tail.end)
+    })
+    .await;
+    let generation = fetch_volume(&cluster).await.slots[0].generation;
+    assert_eq!(generation, volume.slots[0].generation);
+    verify_objects(&cluster, BUCKET, 0..8).await;
 }
