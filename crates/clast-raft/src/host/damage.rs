@@ -8,6 +8,7 @@ use clast_rpc::FormatVersion;
 use itertools::Itertools;
 
 use super::Host;
+use super::reopen::{MIN_OPENING_SIZE, probe_disk};
 use crate::plan::space::SpaceLevel;
 use crate::protocol::Refusal;
 use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
@@ -22,6 +23,15 @@ const DAMAGED_DIRECTORY: &str = "damaged";
 /// Holds the description of the damage, in the directory of a damaged replica.
 const CAUSE_FILE: &str = "cause";
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The progress of [`Host::replace_directory`], which a full disk can interrupt at any step.
+struct Replacement {
+    directory: PathBuf,
+    /// The description of the damage, until `directory` has been moved.
+    cause: Option<String>,
+    /// The identity of the empty replica, which is read before that move.
+    identity: Option<ReplicaIdentity>,
+}
 
 impl Host {
     /// Returns why this node's replica of `group` is damaged, is being rebuilt, or cannot grow.
@@ -38,7 +48,7 @@ impl Host {
     pub(super) async fn replace_damaged_replica(
         self: &Arc<Self>,
         group: GroupId,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), Refusal> {
         if let Some(replica) = self.get_stored_replica(group)
             && let Some(damage) = replica.store.get_damage()
         {
@@ -47,39 +57,92 @@ impl Host {
                 .replace_directory(&replica.directory, damage.cause)
                 .await)
                 .inspect_err(|error| self.report_failure(format!("group {group}: {error}")))?;
+            self.check_storage(group)?;
         }
         Ok(())
     }
 
     /// Moves the damaged replica in `directory` to the damaged directory, and creates its empty
     /// replacement if that can take part in a cold start. Otherwise a leader creates one.
+    ///
+    /// If the disk is full, this continues in the background, and [`Self::check_storage`] fails meanwhile.
     pub(super) async fn replace_directory(
         self: &Arc<Self>,
         directory: &Path,
         cause: String,
     ) -> Result<(), StoreError> {
-        // This write fails if the cause is the whole device. The replica may then be intact.
-        write_file(&directory.join(CAUSE_FILE), &cause).await?;
-        // A coordinator of format 1 would take the replacement for a voter that has its log.
-        let identity = ReplicaIdentity::for_replacement(directory)
-            .filter(|_| self.client.get_active_format() >= FormatVersion::V2);
-        let parent = self.config.directory.join(DAMAGED_DIRECTORY);
-        create_directory(&parent).await?;
+        let mut replacement = Replacement {
+            directory: directory.to_owned(),
+            cause: Some(cause),
+            identity: None,
+        };
+        let result = self.advance_replacement(&mut replacement).await;
+        match (result, self.parse_group(directory)) {
+            (Err(error), Some(group)) if error.may_lack_space() => {
+                tracing::error!(%group, %error, "cannot replace a damaged replica yet");
+                self.peers.mark_cluster_seen();
+                (self.disk.pending_replacements.write()).insert(group, error.to_string());
+                (self.replicas.write()).retain(|_, replica| replica.directory != directory);
+                self.spawn_replacement(group, replacement);
+                Ok(())
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Finishes `replacement` as soon as the disk has space.
+    fn spawn_replacement(self: &Arc<Self>, group: GroupId, mut replacement: Replacement) {
+        let host = self.clone();
+        self.spawn_task(async move {
+            loop {
+                let attempt = async {
+                    probe_disk(&host, &host.replicas_directory, MIN_OPENING_SIZE).await?;
+                    let _guard = host.replica_set_lock.lock().await;
+                    host.advance_replacement(&mut replacement).await
+                };
+                match attempt.await {
+                    Ok(()) => return drop(host.disk.pending_replacements.write().remove(&group)),
+                    Err(error) if error.may_lack_space() => tokio::time::sleep(POLL_INTERVAL).await,
+                    Err(error) => return host.report_failure(format!("group {group}: {error}")),
+                }
+            }
+        });
+    }
+
+    /// Runs the steps that `replacement` has not finished. The caller holds `replica_set_lock`.
+    async fn advance_replacement(
+        self: &Arc<Self>,
+        replacement: &mut Replacement,
+    ) -> Result<(), StoreError> {
+        let directory = &*replacement.directory;
         let group = self.parse_group(directory);
-        // A failing disk must not fill up, so only the first and the latest copy of a group are kept.
-        let earlier_copies = (self.list_damaged_copies(group)?.into_iter())
-            .sorted_by_cached_key(|path| path.metadata().and_then(|data| data.modified()).ok());
-        for path in earlier_copies.skip(1) {
-            remove_directory(&path).await;
-        }
+        let parent = self.config.directory.join(DAMAGED_DIRECTORY);
         let target = parent.join(directory.file_name().unwrap_or_default());
-        move_directory(directory, &target).await?;
-        tracing::error!(directory = %target.display(), cause, "moved a damaged replica; it will be rebuilt");
-        if let Some(group) = group {
-            (self.replicas.write()).retain(|_, replica| replica.directory != directory);
-            self.track_rebuild(group, target, cause);
+        if let Some(cause) = &replacement.cause
+            && (directory.try_exists()).map_err(StoreError::for_path(directory))?
+        {
+            // This write fails if the cause is the whole device. The replica may then be intact.
+            write_file(&directory.join(CAUSE_FILE), cause).await?;
+            // A coordinator of format 1 would take the replacement for a voter that has its log.
+            replacement.identity = ReplicaIdentity::for_replacement(directory)
+                .filter(|_| self.client.get_active_format() >= FormatVersion::V2);
+            create_directory(&parent).await?;
+            // A failing disk must not fill up, so only the first and the latest copy of a group are kept.
+            let earlier_copies = (self.list_damaged_copies(group)?.into_iter())
+                .sorted_by_cached_key(|path| path.metadata().and_then(|data| data.modified()).ok());
+            for path in earlier_copies.skip(1) {
+                remove_directory(&path).await;
+            }
+            move_directory(directory, &target).await?;
         }
-        if let Some(identity) = identity
+        if let Some(cause) = replacement.cause.take() {
+            tracing::error!(directory = %target.display(), cause, "moved a damaged replica; it will be rebuilt");
+            if let Some(group) = group {
+                (self.replicas.write()).retain(|_, replica| replica.directory != directory);
+                self.track_rebuild(group, target, cause);
+            }
+        }
+        if let Some(identity) = replacement.identity.clone()
             && self.get_stored_replica(identity.group).is_none()
         {
             self.create_replica(identity).await?;

@@ -25,6 +25,8 @@ pub(super) struct DiskState {
     pub is_open: AtomicBool,
     /// Why each stored replica that is not open is closed. It must not look like an empty disk.
     pub closed_replicas: RwLock<BTreeMap<GroupId, String>>,
+    /// The error that delays the replacement of each damaged replica.
+    pub pending_replacements: RwLock<BTreeMap<GroupId, String>>,
     /// Times enlistments, which may have no store yet.
     pub activity: Activity,
     /// Wakes the measurements of a node that had no replica.
@@ -48,6 +50,8 @@ impl Host {
             "the metadata store is still being opened".to_owned()
         } else if let Some(cause) = self.disk.closed_replicas.read().get(&group) {
             cause.clone()
+        } else if let Some(error) = self.disk.pending_replacements.read().get(&group) {
+            format!("cannot replace a damaged replica yet: {error}")
         } else if (self.get_stored_replica(group))
             .is_some_and(|replica| replica.store.activity.is_stalled())
         {

@@ -281,8 +281,18 @@ impl Host {
             identity.group,
             rand::random::<u32>()
         ));
-        let replica = Replica::create(directory, identity, &self.machines, self.peers.clone());
-        Ok(self.add_replica(replica.await?))
+        let replica = Replica::create(
+            directory.clone(),
+            identity,
+            &self.machines,
+            self.peers.clone(),
+        )
+        .await;
+        if replica.is_err() {
+            // Retries on a full disk would otherwise leave one incomplete directory each.
+            let _ = tokio::fs::remove_dir_all(&directory).await;
+        }
+        Ok(self.add_replica(replica?))
     }
 
     /// Deletes `replica`, which the committed membership `tombstone.log_id` omits, unless its log is

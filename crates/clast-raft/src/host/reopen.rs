@@ -17,7 +17,7 @@ use crate::{GroupId, StoreError};
 /// The size of a flushed memtable. A smaller write could succeed on a disk that fails every flush.
 const PROBE_SIZE: usize = 8 << 20;
 /// The space in which a replica can vote and replicate a change of membership.
-const MIN_OPENING_SIZE: usize = 256 << 10;
+pub(super) const MIN_OPENING_SIZE: usize = 256 << 10;
 /// Longer than the requests in progress, which keep the database open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,7 +33,11 @@ pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
 }
 
 /// Writes and syncs `size` bytes in `directory`, and releases the ballast if they do not fit.
-async fn probe_disk(host: &Host, directory: &Path, size: usize) -> Result<(), StoreError> {
+pub(super) async fn probe_disk(
+    host: &Host,
+    directory: &Path,
+    size: usize,
+) -> Result<(), StoreError> {
     let (root, directory) = (host.config.directory.clone(), directory.to_owned());
     run_blocking(move || {
         let result = probe_write(&directory, size).map_err(StoreError::for_path(&directory));

@@ -3,6 +3,7 @@
 mod bootstrap;
 mod cluster;
 mod damage;
+mod full_disk;
 mod hung_disk;
 mod machine;
 mod replacement;
