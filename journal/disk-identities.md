@@ -20,7 +20,13 @@ below the recorded mount point. For a directory on the root file system that is 
 
 The node table alone is not enough for the record. It can be read only with a quorum, which may need this node's Raft store, whose directory is in question.
 So every stamp also lists the node's other disks. A node without any stamp asks the cluster before it writes. If there is no leader, as in a bootstrap or a
-cold start, it opens the directory and checks again before it registers. A wrong guess then leaves a stamp and a small Raft store below the mount point, and no slot file.
+cold start, it reads a list of its disks that it keeps outside them. At first it had no such list, and left a stamp and a Raft store below the mount point.
+It still does if the list is lost too, but it checks again before it registers, so no slot file follows.
+
+| Alternative to that list | Why not |
+|---|---|
+| Wait for the cluster before opening an empty directory | A first start, a cold start and a recovery all need the answers of nodes that really are empty |
+| Compare the directory with `/etc/fstab` | Misses mount units and ZFS |
 
 ## Slots that are not found
 

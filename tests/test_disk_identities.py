@@ -201,7 +201,7 @@ def test_replace_disk_uses_a_directory_that_is_no_mount_point(cluster, disk):
     disk.wait_for_new_data()
 
 
-def test_the_cluster_identifies_the_only_disk_of_a_node(clast_binary, tmp_path):
+def test_the_cluster_or_the_disk_list_identifies_the_only_disk_of_a_node(clast_binary, tmp_path):
     """A symbolic link to another file system stands for a mount."""
     parents = [Path("/dev/shm"), REPOSITORY_ROOT / "target"]
     parent = next(path for path in parents if path.stat().st_dev != tmp_path.stat().st_dev)
@@ -217,6 +217,12 @@ def test_the_cluster_identifies_the_only_disk_of_a_node(clast_binary, tmp_path):
         directory.symlink_to(image)
         cluster.run_dev_command("start", disk.node)
         disk.wait_for_new_data()
+
+        def find_disk_lists() -> list[Path]:
+            paths = tmp_path.glob(f"*/{disk.node}.disks")
+            return [path for path in paths if f'mount_point = "{directory}"' in path.read_text()]
+
+        wait_until(find_disk_lists, "the disk list has the mount point")
 
         # The list has the recorded disks of a node that does not answer.
         def stop_and_check_record() -> bool:
@@ -235,8 +241,15 @@ def test_the_cluster_identifies_the_only_disk_of_a_node(clast_binary, tmp_path):
         disk.wait_until_recorded()
         assert not list(directory.iterdir())
 
-        # In a cold start, the node learns of its disk only after it has opened the directory.
+        # In a cold start, the cluster cannot be asked.
         cluster.run_dev_command("kill", "--all")
+        cluster.run_dev_command("start", *NODE_NAMES, "gateway-0")
+        disk.wait_for_state("missing")
+        assert not list(directory.iterdir())
+
+        # Without its disk list, the node learns of its disk only after it has opened the directory.
+        cluster.run_dev_command("kill", "--all")
+        find_disk_lists()[0].unlink()
         cluster.run_dev_command("start", *NODE_NAMES, "gateway-0")
         disk.wait_for_state("missing")
         message = "the disk of the metadata store is missing"

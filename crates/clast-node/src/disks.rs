@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::metadata::MetadataService;
 use crate::protocol::ReplaceDisk;
+use crate::store::disk_list::{read_disk_list, write_disk_list};
 use crate::store::{DirectoryEntry, Store};
-use crate::{DirectoryError, NodeConfig, StorageNode};
+use crate::{DirectoryError, NodeConfig, StorageNode, run_blocking};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the query that precedes the start of the Raft host, which the cluster may be waiting for.
@@ -22,8 +23,8 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Opens the directories that have no stamp, except the mount points of missing disks.
 ///
-/// If neither a stamp nor the cluster can tell, a directory is opened. It gets no slot file before
-/// the registration, which reads the cluster's records again.
+/// If neither a stamp, the cluster nor the disk list can tell, a directory is opened. It gets no slot file
+/// before the registration, which reads the cluster's records again.
 pub(crate) async fn open_remaining_directories(
     config: &NodeConfig,
     store: &Store,
@@ -43,7 +44,40 @@ pub(crate) async fn open_remaining_directories(
         };
         let _ = timeout(RECORD_TIMEOUT, query).await;
     }
+    if store.has_unknown_directory() {
+        let (path, known_disks) = (config.disk_list_path.clone(), store.list_disks());
+        match run_blocking(move || read_disk_list(&path)).await {
+            Ok(mut records) => {
+                records.retain(|record| !known_disks.contains_key(&record.directory));
+                store.apply_disk_records(&records);
+            }
+            Err(error) => tracing::warn!(path = %config.disk_list_path.display(), %error,
+                "ignoring the unreadable disk list"),
+        }
+    }
     store.open_empty_directories().await
+}
+
+/// Keeps the disk list at `path` current, once the cluster's records have been applied.
+pub(crate) async fn maintain_disk_list(node: &StorageNode, path: &Path) -> Infallible {
+    let (mut stored_list, mut has_warned) = (None, false);
+    loop {
+        if let Ok(list) = node.get_store().map(Store::list_disks)
+            && stored_list.as_ref() != Some(&list)
+        {
+            let target = path.to_owned();
+            match run_blocking(move || write_disk_list(&target, &list).map(|()| list)).await {
+                Ok(list) => (stored_list, has_warned) = (Some(list), false),
+                Err(_) if has_warned => {}
+                Err(error) => {
+                    has_warned = true;
+                    tracing::warn!(path = %path.display(), %error,
+                        "cannot write the disk list; set STATE_DIRECTORY to a writable directory");
+                }
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Opens and closes directories, from the restart check on.

@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::disks::{follow_disks, open_remaining_directories};
+use crate::disks::{follow_disks, maintain_disk_list, open_remaining_directories};
 use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
 use crate::protocol::{AddRevocations, ProbeFormats, ReplaceDisk};
@@ -45,6 +45,8 @@ pub struct NodeConfig {
     pub data_directories: Vec<PathBuf>,
     /// Holds the Raft store. Defaults to one of the data directories.
     pub metadata_directory: Option<PathBuf>,
+    /// The file in which the node lists its disks. It must be on none of them.
+    pub disk_list_path: PathBuf,
     /// Whether this node may take part in creating a new cluster.
     pub may_bootstrap: bool,
     pub transport: TransportConfig,
@@ -143,6 +145,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         () = service.stop_after_failure() => Ok(()),
         () = service.reserve_space(&node) => Ok(()),
         never = follow_disks(&node, &service) => match never {},
+        never = maintain_disk_list(&node, &config.disk_list_path) => match never {},
         Err(error) = join_and_deallocate => Err(error.into()),
     };
     drop(server);

@@ -7,6 +7,7 @@ mod append;
 mod deallocation;
 mod directory;
 pub(crate) mod disk;
+pub(crate) mod disk_list;
 mod entry;
 mod error;
 pub mod header;
@@ -36,6 +37,7 @@ use rand::seq::IndexedRandom;
 use rustix::process::{Resource, getrlimit};
 
 use self::directory::{DataDirectory, compute_enforced_reserve};
+use self::disk_list::DiskList;
 pub use self::entry::DirectoryEntry;
 pub use self::error::DirectoryError;
 pub use self::scanner::{RecordScanner, ScanEntry};
@@ -192,14 +194,19 @@ impl Store {
         }
     }
 
+    /// Returns the last disk of each directory that has had one.
+    pub fn list_disks(&self) -> DiskList {
+        let disks = (self.entries.iter())
+            .filter_map(|entry| Some((entry.path.display().to_string(), entry.get_identity()?)));
+        disks.collect()
+    }
+
     fn build_stamp_update(&self) -> StampUpdate {
         let format = self.bundle.active_format();
         let version = format.get_version();
-        let disks = (self.entries.iter())
-            .filter_map(|entry| Some((entry.path.display().to_string(), entry.get_identity()?)));
         StampUpdate {
             activation: (format.get_activation()).map(|activation| (version, activation)),
-            disks: Some(disks.collect()),
+            disks: Some(self.list_disks()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! `clast node`.
 
+use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -44,8 +45,17 @@ pub struct NodeArguments {
 
 impl NodeArguments {
     pub fn run(self) -> anyhow::Result<()> {
+        let bundle = Bundle::load(&self.server.bundle)?;
+        let file_name = format!("{}.disks", bundle.identity().name);
+        // systemd sets this variable to the unit's `StateDirectory=` paths.
+        let state_directory =
+            env::var_os("STATE_DIRECTORY").and_then(|paths| env::split_paths(&paths).next());
         let config = NodeConfig {
-            bundle: Bundle::load(&self.server.bundle)?,
+            bundle,
+            disk_list_path: match state_directory {
+                Some(directory) => directory.join(file_name),
+                None => self.server.bundle.with_file_name(file_name),
+            },
             listen: self.listen,
             advertise: self.advertise,
             seeds: self.server.seeds.clone(),
