@@ -187,7 +187,8 @@ def test_time_queries_return_the_records_of_uploads_and_copies(cluster, client):
     for url in urls:
         archive.get_report("waveform", "include", url)
         assert archive.fetch_records() == data
-        window = archive.fetch_records(sta="S1", start=MIDNIGHT + 3000, end=MIDNIGHT + 3600)
+        times = {"start": MIDNIGHT + 3000, "end": MIDNIGHT + 3600}
+        window = archive.fetch_records(sta="S1", trim="false", **times)
         assert 0 < len(window) < len(channels[1]) // 10
         assert window in channels[1]
         archive.get_report("waveform", "exclude", url)

@@ -1,5 +1,6 @@
 """Selection rules, request parsing, limits, access control and the `clast waveform` commands."""
 
+import obspy
 import pytest
 import requests
 
@@ -113,7 +114,10 @@ def test_waveform_get_writes_a_window_and_keeps_the_file_on_failure(archive, tmp
     records = [archive.pack_records(second, generate_samples(100))[0] for second in range(4)]
     archive.store_file("key", records)
     path, command = tmp_path / "window.mseed", ["waveform", "get", f"{archive.network}.sta..HH?"]
-    assert archive.get_report(*command, str(MIDNIGHT + 1), str(MIDNIGHT + 2), path)["size"] == 1024
+    window = [str(MIDNIGHT + 1), str(MIDNIGHT + 2)]
+    archive.get_report(*command, *window, path)
+    assert [trace.stats.npts for trace in obspy.read(path)] == [101]
+    assert archive.get_report(*command, *window, path, "--no-trim")["size"] == 1024
     for start, message in [("2000-01-01", "no data"), ("1/2/2000", "invalid time")]:
         result = archive.run_command(*command, start, "2001-01-01", path)
         assert result.returncode != 0
@@ -210,6 +214,10 @@ def test_unreadable_file_fails_the_whole_query(clast_binary, tmp_path):
 
         start = MIDNIGHT + 19_990
         assert archive.query_records(start=start, end=start + 5).status_code == 200
-        assert archive.query_records(start=start).status_code == 503
+        response = archive.query_records(start=start)
+        assert response.status_code == 503
+        assert 'cannot read 00.STA..HHZ from "lost" in bucket network-00' in response.text
+        [log_path] = tmp_path.glob("**/gateway-1.log")
+        assert 'key="lost" channel=00.STA..HHZ' in log_path.read_text()
         with pytest.raises(requests.exceptions.ChunkedEncodingError):
             archive.query_records()

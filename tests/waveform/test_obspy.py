@@ -98,7 +98,7 @@ def test_bulk_request_on_a_multiplexed_file(archive):
     for trace in stream:
         start, end = windows[trace.stats.station]
         expected = samples[f"{trace.stats.station}..HHZ"][100 * start : 100 * end + 1]
-        assert_traces([trace.slice(MIDNIGHT + start, MIDNIGHT + end)], (start, expected))
+        assert_traces([trace], (start, expected))
 
 
 @pytest.mark.parametrize(

@@ -4,23 +4,11 @@
 
 use crate::blockette::MAX_BLOCKETTE_COUNT;
 use crate::channel::truncate_to_utf8;
+use crate::encoding::{INT32, STEIM1, STEIM2, get_sample_width};
 use crate::extra_headers::{ExtraHeaders, create_blockette, pad_text};
 use crate::header::{Fields, SIGNATURE_LENGTH, VERSION3_HEADER_LENGTH, compute_nominal_rate};
-use crate::{Channel, Header, HeaderError, Record, parse_header, steim};
-
-const TEXT: u8 = 0;
-const INT16: u8 = 1;
-const INT32: u8 = 3;
-const FLOAT32: u8 = 4;
-const FLOAT64: u8 = 5;
-const STEIM1: u8 = 10;
-const STEIM2: u8 = 11;
-const GEOSCOPE24: u8 = 12;
-const GEOSCOPE16_3: u8 = 13;
-const GEOSCOPE16_4: u8 = 14;
-const CDSN: u8 = 16;
-const SRO: u8 = 30;
-const DWWSSN: u8 = 32;
+use crate::steim::{FRAME_LENGTH, Steim};
+use crate::{Channel, Header, HeaderError, Record, parse_header};
 
 const MAX_SAMPLE_COUNT: usize = u16::MAX as usize;
 /// The samples in each piece of a split record. With its header, a piece nearly fills a power of two.
@@ -74,7 +62,8 @@ pub fn convert_record(Record { header, bytes }: Record<'_>) -> Result<Vec<u8>, C
             return Ok(writer.build_record(0, sample_count, payload));
         }
         STEIM1 | STEIM2 => {
-            let samples = steim::decode_samples(payload, writer.encoding == STEIM2, sample_count);
+            let samples = Steim::from_big_endian(writer.encoding == STEIM2)
+                .decode_samples(payload, sample_count);
             writer.encoding = INT32;
             (
                 4,
@@ -86,7 +75,8 @@ pub fn convert_record(Record { header, bytes }: Record<'_>) -> Result<Vec<u8>, C
             )
         }
         encoding => {
-            let width = get_sample_width(encoding)?;
+            let width =
+                get_sample_width(encoding).ok_or(ConversionError::UnsupportedEncoding(encoding))?;
             let mut samples = payload
                 .get(..sample_count * width)
                 .ok_or(invalid_payload)?
@@ -100,17 +90,6 @@ pub fn convert_record(Record { header, bytes }: Record<'_>) -> Result<Vec<u8>, C
         writer.build_record(index * SPLIT_SAMPLE_COUNT, piece.len() / width, piece)
     });
     Ok(Vec::from_iter(records).concat())
-}
-
-fn get_sample_width(encoding: u8) -> Result<usize, ConversionError> {
-    match encoding {
-        TEXT => Ok(1),
-        INT16 | GEOSCOPE16_3 | GEOSCOPE16_4 | CDSN | SRO | DWWSSN => Ok(2),
-        GEOSCOPE24 => Ok(3),
-        INT32 | FLOAT32 => Ok(4),
-        FLOAT64 => Ok(8),
-        _ => Err(ConversionError::UnsupportedEncoding(encoding)),
-    }
 }
 
 /// Writes big-endian version 2 records for one version 3 header.
@@ -180,7 +159,7 @@ impl<'a> RecordWriter<'a> {
         let remaining_count = MAX_BLOCKETTE_COUNT - blockettes.len();
         blockettes.extend(self.extra_headers.list_blockettes().take(remaining_count));
         let chain_end = SIGNATURE_LENGTH + blockettes.iter().map(Vec::len).sum::<usize>();
-        let data_offset = chain_end.next_multiple_of(steim::FRAME_LENGTH);
+        let data_offset = chain_end.next_multiple_of(FRAME_LENGTH);
         let length = (data_offset + payload.len())
             .next_power_of_two()
             .max(MIN_RECORD_LENGTH);

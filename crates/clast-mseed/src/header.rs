@@ -110,7 +110,12 @@ pub(crate) struct Fields<'a> {
     pub is_big_endian: bool,
 }
 
-impl Fields<'_> {
+impl<'a> Fields<'a> {
+    /// Detects the byte order of the header at the start of `bytes`.
+    pub fn from_record(bytes: &'a [u8]) -> Option<Self> {
+        Some(Signature::parse(bytes, IndexVersion::LATEST)?.fields)
+    }
+
     /// Returns the field at `offset` in big-endian order.
     pub fn read_array<const N: usize>(self, offset: usize) -> Result<[u8; N], HeaderError> {
         let field = self.bytes.get(offset..).and_then(<[u8]>::first_chunk);
@@ -251,12 +256,9 @@ pub(crate) fn complete_header(signature: Signature<'_>) -> Result<Header<'_>, He
 
 fn parse_version2(signature: Signature<'_>) -> Result<Header<'_>, HeaderError> {
     let fields = signature.fields;
-    let mut start =
-        signature.compute_start(20, i64::from(fields.read_u16(28)?) * NANOSECONDS_PER_TICK)?;
-    if fields.bytes[36] & TIME_CORRECTION_APPLIED == 0 {
-        start =
-            start.add_nanoseconds(i64::from(fields.read_u32(40)? as i32) * NANOSECONDS_PER_TICK);
-    }
+    let start = signature
+        .compute_start(20, i64::from(fields.read_u16(28)?) * NANOSECONDS_PER_TICK)?
+        .add_nanoseconds(read_pending_correction(fields)?);
     let mut header = Header {
         version: 2,
         source: &fields.bytes[8..20],
@@ -272,6 +274,14 @@ fn parse_version2(signature: Signature<'_>) -> Result<Header<'_>, HeaderError> {
         IndexVersion::V2 => blockette::apply_blockettes(fields, &mut header)?,
     }
     Ok(header)
+}
+
+/// Returns the nanoseconds that a reader must add to the start time in a version 2 header.
+pub(crate) fn read_pending_correction(fields: Fields<'_>) -> Result<i64, HeaderError> {
+    if fields.bytes[36] & TIME_CORRECTION_APPLIED != 0 {
+        return Ok(0);
+    }
+    Ok(i64::from(fields.read_u32(40)? as i32) * NANOSECONDS_PER_TICK)
 }
 
 /// Combines the rate fields of version 2, where a negative value is a divisor.

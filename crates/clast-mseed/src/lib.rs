@@ -1,4 +1,4 @@
-//! miniSEED 2 and 3: header parsing, the time index of a file, and conversion to version 2.
+//! miniSEED 2 and 3: header parsing, the time index of a file, trimming, and conversion to version 2.
 //!
 //! The crate does no I/O. Any input is accepted without a panic, in time linear in its length.
 
@@ -6,6 +6,7 @@ mod assembler;
 mod blockette;
 mod channel;
 mod convert;
+mod encoding;
 mod extra_headers;
 mod format;
 mod header;
@@ -16,6 +17,7 @@ mod scanner;
 mod span;
 mod steim;
 mod time;
+mod trim;
 
 pub use assembler::Assembler;
 pub use channel::Channel;
@@ -27,3 +29,4 @@ pub use indexer::{Indexer, index_bytes};
 pub use scanner::{Record, SkipReason, iter_records, split_block};
 pub use span::{Span, join_spans, merge_spans};
 pub use time::{Interval, InvalidTime, Time};
+pub use trim::trim_record;

@@ -10,9 +10,8 @@ use crate::blockette::{
     MAX_INFERRED_LENGTH, MIN_RECORD_LENGTH, find_next_record, is_control_record,
 };
 use crate::header::{Fields, SIGNATURE_LENGTH, Signature, complete_header};
-use crate::{
-    Block, Channel, Header, HeaderError, IndexVersion, Quality, legacy, parse_header, steim,
-};
+use crate::steim::Steim;
+use crate::{Block, Channel, Header, HeaderError, IndexVersion, Quality, legacy, parse_header};
 
 /// Why bytes were not indexed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -172,7 +171,7 @@ pub(crate) fn scan_item(bytes: &[u8], rules: IndexVersion, boundary: Boundary) -
         return reject_header(SkipReason::Truncated);
     };
     let bytes = &bytes[..length];
-    if header.version == 3 && !has_valid_checksum(bytes) {
+    if header.version == 3 && bytes[28..32] != compute_checksum(bytes) {
         return Some(Item::Rejected {
             length,
             reason: SkipReason::ChecksumMismatch,
@@ -226,7 +225,7 @@ fn infer_length(
 fn has_all_samples(fields: Fields<'_>) -> bool {
     let decode_samples = || {
         let payload = fields.bytes.get(fields.read_u16(44).ok()?.into()..)?;
-        steim::decode_samples(payload, false, fields.read_u16(30).ok()?.into())
+        Steim::from_big_endian(false).decode_samples(payload, fields.read_u16(30).ok()?.into())
     };
     decode_samples().is_some()
 }
@@ -250,12 +249,13 @@ fn is_complete(bytes: &[u8], header: &Header<'_>, length: usize, boundary: Bound
         .is_none()
 }
 
-fn has_valid_checksum(record: &[u8]) -> bool {
+/// Returns the CRC field of a version 3 `record`.
+pub(crate) fn compute_checksum(record: &[u8]) -> [u8; 4] {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     for bytes in [&record[..28], &[0; 4], &record[32..]] {
         digest.update(bytes);
     }
-    record[28..32] == (digest.finalize() as u32).to_le_bytes()
+    (digest.finalize() as u32).to_le_bytes()
 }
 
 /// Returns the offset of the first signature for which `predicate` holds.

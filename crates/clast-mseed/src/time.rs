@@ -54,6 +54,25 @@ impl Time {
             })
     }
 
+    /// Returns whether UTC has a step after `start` and up to this time.
+    pub(crate) fn has_leap_second_since(self, start: Self) -> bool {
+        let seconds = start.to_seconds() + 1..=self.to_seconds();
+        LEAP_SECOND_DAYS
+            .iter()
+            .any(|day| seconds.contains(&(day * 86_400)))
+    }
+
+    /// Returns the 11 bytes of a miniSEED 3 time.
+    pub(crate) fn encode_version3(self) -> [u8; 11] {
+        let time = DateTime::from_timestamp_nanos(self.0);
+        let mut bytes = [0; 11];
+        bytes[..4].copy_from_slice(&time.nanosecond().to_le_bytes());
+        bytes[4..6].copy_from_slice(&(time.year() as u16).to_le_bytes());
+        bytes[6..8].copy_from_slice(&(time.ordinal() as u16).to_le_bytes());
+        bytes[8..].copy_from_slice(&[time.hour() as u8, time.minute() as u8, time.second() as u8]);
+        bytes
+    }
+
     /// Returns the 10 bytes of a big-endian miniSEED 2 time, which has units of 0.1 ms, and then
     /// the remaining microseconds, from -50 to 49.
     pub(crate) fn encode_version2(self) -> [u8; 11] {

@@ -1,8 +1,8 @@
 //! miniSEED records and the stored time index.
 
 use clast_mseed::{
-    FileIndex, Indexer, Interval, Time, convert_to_version2, index_bytes, iter_records, join_spans,
-    merge_spans, parse_header,
+    FileIndex, Indexer, Interval, Record, Time, convert_to_version2, index_bytes, iter_records,
+    join_spans, merge_spans, parse_header, trim_record,
 };
 
 use crate::{Target, correct_crc};
@@ -11,7 +11,7 @@ const INT32: u8 = 3;
 const STEIM2: u8 = 11;
 
 /// The index does not depend on how the input is split, and its blocks lie within the input.
-/// Conversion to version 2 keeps every sample.
+/// Conversion to version 2 keeps every sample, and trimming yields valid records.
 pub const MSEED: Target = Target {
     name: "mseed",
     build_examples: build_files,
@@ -78,6 +78,7 @@ fn build_record(encoding: u8, sample_count: u32, payload: &[u8]) -> Vec<u8> {
 
 fn check_file(input: &[u8]) -> bool {
     for record in iter_records(input) {
+        check_trimming(record);
         if record.header.version == 3
             && let Ok(converted) = convert_to_version2(record.bytes)
         {
@@ -99,6 +100,21 @@ fn check_file(input: &[u8]) -> bool {
         check_index(&index);
         !index.series.is_empty()
     })
+}
+
+fn check_trimming(record: Record<'_>) {
+    let interval = record.header.get_span().interval;
+    let [start, end] = [0.3, 0.8].map(|fraction| {
+        interval
+            .start
+            .add_seconds(fraction * interval.get_duration())
+    });
+    for bytes in trim_record(record, &[Interval { start, end }]).unwrap_or_default() {
+        let header = parse_header(&bytes).unwrap();
+        assert_eq!(header.length.unwrap_or(record.bytes.len()), bytes.len());
+        assert_eq!(header.sample_rate, record.header.sample_rate);
+        assert!((1..record.header.sample_count).contains(&header.sample_count));
+    }
 }
 
 fn check_index(index: &FileIndex) {

@@ -32,6 +32,7 @@ pub(super) async fn select_records(
     let options = RecordOptions {
         minimum_length: query.take_number("minimumlength")?.unwrap_or(0.0),
         is_longest_only: query.take_boolean("longestonly")?.unwrap_or(false),
+        trims_records: query.take_boolean("trim")?.unwrap_or(true),
         converts_to_version2: query.take_choice("format", &formats)?,
     };
     query.finish()?;

@@ -14,7 +14,11 @@ const COMMON_PARAMETERS: [Parameter; 9] = [
     ("format", "string"),
     ("nodata", "int"),
 ];
-const RECORD_PARAMETERS: [Parameter; 2] = [("minimumlength", "double"), ("longestonly", "boolean")];
+const RECORD_PARAMETERS: [Parameter; 3] = [
+    ("minimumlength", "double"),
+    ("longestonly", "boolean"),
+    ("trim", "boolean"),
+];
 const EXTENT_PARAMETERS: [Parameter; 4] = [
     ("merge", "string"),
     ("orderby", "string"),

@@ -36,7 +36,7 @@ impl Gateway {
         let loads = channels.iter().flat_map(|(channel, found)| {
             found.sources.iter().map(move |source| async move {
                 let spans = self
-                    .load_spans(found, source, &search.permit.access_key)
+                    .load_spans(channel, found, source, &search.permit.access_key)
                     .await?;
                 Ok::<_, WaveformError>((channel, source, spans))
             })
@@ -61,6 +61,7 @@ impl Gateway {
 
     async fn load_spans(
         &self,
+        channel: &Channel,
         found: &ChannelMatch,
         source: &Source,
         access_key: &str,
@@ -73,7 +74,7 @@ impl Gateway {
                 })
                 .collect());
         }
-        let (_, series) = self.load_series(source, access_key).await?;
+        let (_, series) = self.load_series(channel, source, access_key).await?;
         let spans = series
             .spans
             .iter()

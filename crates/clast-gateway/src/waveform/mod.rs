@@ -84,12 +84,38 @@ pub enum WaveformError {
         /// What version 2 cannot represent.
         cause: Box<ConversionError>,
     },
-    /// The catalog, an index or a file cannot be read now.
+    /// The records or the index of one file cannot be read now.
+    #[error("cannot read {channel} from {key:?} in bucket {bucket}: {cause}")]
+    Unreadable {
+        /// The file's bucket.
+        bucket: String,
+        /// The file's key.
+        key: String,
+        /// A channel of the query that needs the unreadable bytes.
+        channel: Box<Channel>,
+        /// Why the read failed.
+        cause: Box<ObjectError>,
+    },
+    /// The catalog cannot be read now, or the gateway is overloaded.
     #[error(transparent)]
     Unavailable(#[from] ObjectError),
 }
 
 impl WaveformError {
+    /// Names the file and the channel of a failed read, and logs it unless it was only refused.
+    fn from_failed_read(bucket: &str, key: &str, channel: &Channel, cause: ObjectError) -> Self {
+        if matches!(cause, ObjectError::Overloaded) {
+            return cause.into();
+        }
+        tracing::warn!(bucket, key, %channel, %cause, "a time query cannot read a file");
+        Self::Unreadable {
+            bucket: bucket.to_owned(),
+            key: key.to_owned(),
+            channel: channel.clone().into(),
+            cause: cause.into(),
+        }
+    }
+
     fn check_limit(value: u64, limit: u64, unit: &'static str) -> Result<(), Self> {
         (value <= limit)
             .then_some(())

@@ -22,6 +22,8 @@ pub struct RecordOptions {
     pub minimum_length: f64,
     /// Whether only the longest continuous segment of each channel is returned.
     pub is_longest_only: bool,
+    /// Whether the samples outside the windows are removed from records.
+    pub trims_records: bool,
     /// Whether miniSEED 3 records are converted to version 2.
     pub converts_to_version2: bool,
 }
@@ -37,7 +39,10 @@ pub(super) struct PlannedBlock {
 /// Decides which records of one channel are returned.
 pub(super) struct RecordFilter {
     pub channel: Channel,
-    windows: Vec<Interval>,
+    /// The requested times, ascending and disjoint.
+    pub windows: Vec<Interval>,
+    /// The selected continuous segments, cut to `windows`.
+    segments: Vec<Interval>,
     /// For each quality, the times that better qualities cover without a gap.
     superseded: BTreeMap<Quality, Vec<Interval>>,
 }
@@ -46,7 +51,7 @@ impl RecordFilter {
     /// Returns whether `interval` has a requested time for which `quality` is the best.
     pub fn is_selected(&self, quality: Quality, interval: Interval) -> bool {
         let superseded = self.superseded.get(&quality).map_or(&[][..], Vec::as_slice);
-        let mut requested = interval.intersect_all(&self.windows);
+        let mut requested = interval.intersect_all(&self.segments);
         requested.any(|part| part.intersect_all(superseded).next() != Some(part))
     }
 }
@@ -65,7 +70,7 @@ impl ChannelPlan {
             .filter
             .superseded
             .values()
-            .chain([&self.filter.windows]);
+            .chain([&self.filter.windows, &self.filter.segments]);
         self.blocks.capacity() * size_of::<PlannedBlock>()
             + lists.map(Vec::capacity).sum::<usize>() * size_of::<Interval>()
     }
@@ -98,11 +103,11 @@ impl Candidates {
         found: &ChannelMatch,
         options: RecordOptions,
     ) -> ChannelPlan {
-        let mut windows = self.find_segments(found, None);
-        windows.retain(|segment| segment.get_duration() >= options.minimum_length);
+        let mut segments = self.find_segments(found, None);
+        segments.retain(|segment| segment.get_duration() >= options.minimum_length);
         if options.is_longest_only {
-            windows.sort_by(|left, right| right.get_duration().total_cmp(&left.get_duration()));
-            windows.truncate(1);
+            segments.sort_by(|left, right| right.get_duration().total_cmp(&left.get_duration()));
+            segments.truncate(1);
         }
         let qualities = BTreeSet::from_iter(self.spans.iter().map(|&(quality, _)| quality));
         let superseded = qualities
@@ -110,7 +115,8 @@ impl Candidates {
             .map(|quality| (quality, self.find_segments(found, Some(quality))));
         let filter = RecordFilter {
             channel,
-            windows,
+            windows: found.windows.clone(),
+            segments,
             superseded: superseded.collect(),
         };
         self.blocks
@@ -150,20 +156,20 @@ impl Gateway {
         permit: &QueryPermit,
     ) -> Result<(Vec<Candidates>, Vec<PlannedFile>), WaveformError> {
         let mut sources = Vec::new();
-        for (index, found) in channels.values().enumerate() {
+        for (index, (channel, found)) in channels.iter().enumerate() {
             sources.extend(
                 found
                     .sources
                     .iter()
-                    .map(|source| (index, &found.windows, source)),
+                    .map(|source| (index, channel, &found.windows, source)),
             );
         }
         // In file order, a manifest stays in the cache for as long as it is needed.
-        sources.sort_by_key(|(_, _, source)| source.get_series_key());
+        sources.sort_by_key(|(.., source)| source.get_series_key());
         let loads = sources
             .into_iter()
-            .map(|(index, windows, source)| async move {
-                let loaded = self.load_series(source, &permit.access_key).await;
+            .map(|(index, channel, windows, source)| async move {
+                let loaded = self.load_series(channel, source, &permit.access_key).await;
                 loaded.map(|(manifest, series)| (index, windows, source, manifest, series))
             });
         let (mut files, mut previous_mac) = (Vec::new(), None);

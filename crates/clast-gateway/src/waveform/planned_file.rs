@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use clast_metadata::{Stripe, StripeList};
+use clast_mseed::Channel;
+
+use super::WaveformError;
+use crate::object::ObjectError;
 
 pub(super) struct PlannedFile {
     pub bucket: String,
@@ -20,6 +24,10 @@ impl PlannedFile {
             key,
             stripes: BTreeMap::new(),
         }
+    }
+
+    pub fn describe_failure(&self, channel: &Channel, cause: ObjectError) -> WaveformError {
+        WaveformError::from_failed_read(&self.bucket, &self.key, channel, cause)
     }
 
     /// Keeps those of the file's `stripes` that overlap any of `ranges`.

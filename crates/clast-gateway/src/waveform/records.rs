@@ -8,7 +8,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_mseed::{Record, Time, convert_record, split_block};
+use clast_mseed::{Record, Time, convert_record, parse_header, split_block, trim_record};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
@@ -104,10 +104,12 @@ impl BlockReader {
         let (stripes, range) = file.locate_range(read.range);
         let (reader, access_key) = (self.gateway.reader(), &self.permit.access_key);
         let bytes = if is_first_batch {
-            reader.read_bytes(stripes, range, access_key).await?
+            reader.read_bytes(stripes, range, access_key).await
         } else {
-            reader.read_continuation(stripes, range, access_key).await?
+            reader.read_continuation(stripes, range, access_key).await
         };
+        let channel = &read.blocks[0].1.filter.channel;
+        let bytes = bytes.map_err(|cause| file.describe_failure(channel, cause.into()))?;
         let blocks = read.blocks.into_iter().map(|(index, read)| {
             let block = read.planned.block;
             let bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
@@ -137,21 +139,33 @@ impl BlockRead {
         let Some(records) =
             split_block(bytes, &block, index_version, &self.filter.channel, quality)
         else {
-            let (bucket, key, range) = (&file.bucket, &file.key, block.get_range());
-            tracing::error!(bucket, key, ?range, "a file disagrees with its time index");
-            let message = format!(
-                "bytes {range:?} of {key:?} in bucket {bucket} disagree with the time index; \
-                 `clast waveform reindex` corrects an index of version 1"
-            );
-            return Err(ObjectError::Unavailable(message).into());
+            let cause = ObjectError::Unavailable(format!(
+                "bytes {:?} disagree with the time index; \
+                 `clast waveform reindex` corrects an index of version 1",
+                block.get_range()
+            ));
+            return Err(file.describe_failure(&self.filter.channel, cause));
         };
-        (records.into_iter())
-            .filter(|record| {
-                self.filter
-                    .is_selected(quality, record.header.get_span().interval)
-            })
-            .map(|record| SelectedRecord::new(record, options))
-            .collect()
+        let mut selected = Vec::new();
+        for record in records {
+            if !self
+                .filter
+                .is_selected(quality, record.header.get_span().interval)
+            {
+                continue;
+            }
+            if options.trims_records
+                && let Some(pieces) = trim_record(record, &self.filter.windows)
+            {
+                for bytes in &pieces {
+                    let header = parse_header(bytes).expect("trim_record checks its headers");
+                    selected.push(SelectedRecord::new(Record { header, bytes }, options)?);
+                }
+            } else {
+                selected.push(SelectedRecord::new(record, options)?);
+            }
+        }
+        Ok(selected)
     }
 }
 

@@ -173,6 +173,18 @@ impl Gateway {
 
     pub(super) async fn load_series(
         &self,
+        channel: &Channel,
+        source: &Source,
+        access_key: &str,
+    ) -> Result<(Arc<Manifest>, Arc<SeriesIndex>), WaveformError> {
+        let result = self.read_series(source, access_key).await;
+        result.map_err(|cause| {
+            WaveformError::from_failed_read(&source.bucket, &source.key, channel, cause)
+        })
+    }
+
+    async fn read_series(
+        &self,
         source: &Source,
         access_key: &str,
     ) -> Result<(Arc<Manifest>, Arc<SeriesIndex>), ObjectError> {

@@ -63,6 +63,9 @@ pub struct GetArguments {
     /// Do not convert miniSEED 3 records to version 2
     #[arg(long)]
     original: bool,
+    /// Keep the first and last record whole, with their samples outside the window
+    #[arg(long)]
+    no_trim: bool,
     #[command(flatten)]
     report: ReportArguments,
 }
@@ -107,6 +110,7 @@ impl GetArguments {
                 .into_iter()
                 .zip(self.codes.iter().map(String::as_str)),
         );
+        query.extend(self.no_trim.then_some(("trim", "false")));
         let (resource, scope) = match &self.bucket {
             Some(bucket) => (
                 format!("waveforms/buckets/{bucket}"),
