@@ -26,9 +26,12 @@ that, but would make P1 depend on a clock and on the age of a part.
 Writing the records back at their addresses would need no new manifest, and would restore server-side copies too. It cannot
 give P1 while holders are down, so degraded chunks get new addresses in a *revision* of the manifest.
 
-- The write's own chunks are only a source of bytes. They are read and cut at the stored boundaries, so the ETag, part sizes
-  and content hash never change, and no revision refers to a part that an abort could release. Adopting them where the
-  boundaries agree would save one write of a rare operation.
+- At first the write's own chunks were only a source of bytes, which were cut at the stored boundaries and written again. The guess that this is rare
+  was wrong: with one of 60 nodes down, 48 of 60 volumes are degraded, so `clast put` of an unchanged tree wrote most files twice. A revision now takes
+  each stripe that the request itself wrote and that has the same geometry and hashes, so the ETag, part sizes and content hash still never change.
+- A revision never takes the stripes of a long part, which an abort could release between the check and the reservation. Closing that race needs a new
+  logged command. `clast put` avoids the case instead: it asks the gateway to restore a readable file from its stored data, which also saves the upload
+  and writes only the degraded stripes. A repeated multipart upload of another client still writes degraded stripes twice.
 - The time index cannot be cut again, because it depends on the part boundaries and on the indexer. A revision takes the
   new write's index. The old rows cannot be deleted without the lost index, so they are hidden by `attachment_revision`.
   At first a server-side copy could then not be restored, because no chunk had the hash of its index. It is now indexed again.

@@ -8,6 +8,7 @@ import itertools
 import pytest
 
 from support.cluster import wait_until
+from support.raw_http import read_counter
 from support.records import (
     ATTACHMENT,
     MANIFEST_COPY,
@@ -114,9 +115,30 @@ def test_put_restores_only_the_degraded_files_of_a_batch(cluster, client, bucket
     (tmp_path / "new").write_bytes(b"new")
     corrupt_records(cluster, select_content(records[3]), LAST_GROUP)
     corrupt_records(cluster, records[7] - select_content(records[7]), LAST_GROUP)
-    for expected in [(3, 10), (0, 13)]:
+    for expected in [[1, 2, 10], [0, 0, 13]]:
         report = cluster.get_report("put", tmp_path, f"s3://{bucket}/")
-        assert (report["transferred_file_count"], report["skipped_file_count"]) == expected
+        outcomes = ["transferred", "restored", "skipped"]
+        assert [report[f"{outcome}_file_count"] for outcome in outcomes] == expected
+
+
+@pytest.mark.parametrize("method", ["command", "PutObject"])
+def test_restoration_writes_a_file_once(cluster, client, bucket, data, tmp_path, method):
+    path, url = tmp_path / "file", f"s3://{bucket}/key"
+    path.write_bytes(data)
+    with collect_new_records(cluster) as records:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+    corrupt_records(cluster, select_content(records), LAST_GROUP)
+    initial_bytes = read_counter(cluster, "written_bytes")
+    if method == "command":
+        assert cluster.get_report("put", path, url)["restored_file_count"] == 1
+    else:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+    assert len(data) < read_counter(cluster, "written_bytes") - initial_bytes < 1.1 * len(data)
+    wait_until(
+        lambda: not select_content(records) & list_records(cluster), "the old chunks are released"
+    )
+    assert cluster.get_report("verify", path, url)["durable"]
+    assert read_object(client, bucket, "key") == data
 
 
 def test_repeated_write_of_a_healthy_key_leaves_no_record(cluster, client, bucket, data):

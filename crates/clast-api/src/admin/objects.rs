@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use clast_gateway::object::BatchInspectionRequest;
+use clast_gateway::object::{BatchInspectionRequest, RestorationRequest};
 use clast_metadata::{Manifest, Permission};
 use s3s::{HttpResponse, S3Result};
 
@@ -36,6 +36,17 @@ pub(super) async fn find_durable_keys(request: &AdminRequest<'_>) -> S3Result<Ht
         .await?;
     let keys = request.gateway.objects().find_durable_keys(batch).await;
     encode_report(&keys.map_s3_error()?)
+}
+
+/// Writes the degraded stripes in one page of an object again.
+pub(super) async fn restore_page(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let page: RestorationRequest = request.parse_command()?;
+    request
+        .authorize_bucket(&page.bucket, Permission::ReadWrite)
+        .await?;
+    require_manifest(request.gateway, &page.bucket, &page.key).await?;
+    let report = request.gateway.objects().restore_page(page).await;
+    encode_report(&report.map_s3_error()?)
 }
 
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.

@@ -14,6 +14,7 @@ use clast_metadata::{
 use clast_planner::Timestamp;
 
 use super::redundancy::Evidence;
+use super::restoration::RepeatedWrite;
 use super::{ObjectError, Objects, mac, validate_key};
 use crate::compute::start_detached_task;
 use crate::release::PendingChunk;
@@ -196,6 +197,10 @@ impl Objects {
             // A repeated copy or a concurrent completion has just verified the chunks that it shares.
             let confirmed_chunks = HashSet::from_iter(source.iter_chunks());
             let evidence = Evidence::Partial(&confirmed_chunks, check_time);
+            let source = RepeatedWrite {
+                proposal: &mut proposal,
+                check_time,
+            };
             let restoration = self.ensure_durability(state, evidence, Some(source));
             Ok(restoration.await?)
         } else {

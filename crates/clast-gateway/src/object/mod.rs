@@ -44,6 +44,7 @@ pub use self::multipart::{
     Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
 };
 pub use self::reindex::ReindexOutcome;
+pub use self::restoration::{RestorationReport, RestorationRequest};
 use crate::context::Context;
 use crate::read::{Reader, is_released};
 use crate::write::{

@@ -23,6 +23,13 @@ pub(super) const MAX_CONCURRENT_READS: usize = 4;
 /// Rewrites have their own queue for memory, so that manifest copies do not wait behind whole stripes.
 const REWRITE_ACCESS_KEY: &str = "(rewrite)";
 
+/// Returns whether the stripes differ at most in the addresses of their chunks.
+pub(super) fn has_same_chunks(left: &Stripe, right: &Stripe) -> bool {
+    let [left_hashes, right_hashes] =
+        [left, right].map(|stripe| stripe.chunks().iter().map(|chunk| chunk.hash));
+    left.geometry() == right.geometry() && left_hashes.eq(right_hashes)
+}
+
 impl Objects {
     /// Replaces the stripes of `manifest` that have a `degraded` chunk, and returns the new chunks.
     ///
@@ -101,8 +108,7 @@ impl Objects {
         let copy = self
             .copy_stripe(content, offset..offset + length, kind, geometry)
             .await?;
-        let hashes = copy.stripe.chunks().iter().map(|chunk| chunk.hash);
-        if !hashes.eq(stripe.chunks().iter().map(|chunk| chunk.hash)) {
+        if !has_same_chunks(stripe, &copy.stripe) {
             // `content` is known to have these bytes, so this says nothing about the key.
             return Err(ObjectError::Unavailable(format!(
                 "the {length} bytes that were read at offset {offset} do not match their chunk hashes"

@@ -2,19 +2,93 @@
 //!
 //! Degraded chunks are written again, and a *revision* of the manifest names their new addresses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest};
+use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
 use clast_planner::{ChunkAddress, VolumeId};
+use serde::{Deserialize, Serialize};
 
 use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
+use super::relocation::has_same_chunks;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
+use crate::release::PendingChunk;
 use crate::waveform::ingest::{get_index_version, index_range, store_index};
 use crate::waveform::{derive_rows, read_directory};
+
+/// Bounds the duration of one request: 4 GiB in the default profile. Each page may cost a revision.
+const PAGE_CHUNK_COUNT: usize = 1024;
+
+/// Asks a gateway to establish P1 for one page of the chunks of a key, from the stored data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestorationRequest {
+    /// The bucket of `key`.
+    pub bucket: String,
+    /// The key.
+    pub key: String,
+    /// The index of the first chunk of the page.
+    pub chunk: usize,
+}
+
+/// The result of a [`RestorationRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestorationReport {
+    /// Whether the key has new chunks or a new manifest copy.
+    pub restored: bool,
+    /// Why the page may still be degraded, if so.
+    pub error: Option<String>,
+    /// The index of the first chunk after the page, if there is one.
+    pub next_chunk: Option<usize>,
+}
+
+/// A write of the bytes that its key already has.
+pub(super) struct RepeatedWrite<'a> {
+    pub(super) proposal: &'a mut Proposal,
+    /// The start of the last check of the chunks of `proposal`.
+    pub(super) check_time: Instant,
+}
+
+impl RepeatedWrite<'_> {
+    /// Replaces each of `stripes` that has a `degraded` chunk by an equal stripe that this request
+    /// wrote, and returns the chunks of those. The stripes of parts belong to their upload instead.
+    fn transfer_stripes(
+        &mut self,
+        stripes: &mut StripeList,
+        degraded: &BTreeSet<ChunkAddress>,
+    ) -> Vec<PendingChunk> {
+        let owned_chunks = self.proposal.owned_chunks.drain(..);
+        let mut owned: HashMap<_, _> = owned_chunks
+            .map(|chunk| (chunk.get_reference(), chunk))
+            .collect();
+        let (written, mut transferred) = (&self.proposal.manifest.stripes, Vec::new());
+        let select_stripe = |(offset, stripe): (u64, &Stripe)| {
+            if (stripe.chunks().iter()).any(|chunk| degraded.contains(&chunk.address))
+                && let Some((_, other)) = written.iter_range(offset..offset + 1).next()
+                && has_same_chunks(stripe, other)
+                && other.chunks().iter().all(|chunk| owned.contains_key(chunk))
+            {
+                transferred.extend(
+                    other
+                        .chunks()
+                        .iter()
+                        .filter_map(|chunk| owned.remove(chunk)),
+                );
+                return other.clone();
+            }
+            stripe.clone()
+        };
+        *stripes = stripes
+            .iter_range(0..stripes.size())
+            .map(select_stripe)
+            .collect();
+        self.proposal.owned_chunks.extend(owned.into_values());
+        transferred
+    }
+}
 
 impl Objects {
     /// Stores the manifest copy of the key `name` again, if it has a segment at `offset` of `volume`.
@@ -43,26 +117,64 @@ impl Objects {
         Ok(())
     }
 
+    /// Like [`Self::restore_key`], for one page. A failure is part of the report, because a client
+    /// that has the original bytes should upload them instead of retrying.
+    pub async fn restore_page(
+        &self,
+        request: RestorationRequest,
+    ) -> Result<RestorationReport, ObjectError> {
+        self.check_format()?;
+        let name = FileName::new(&request.bucket, &request.key);
+        let state = self.load_state(&name).await?;
+        let page = request.chunk..request.chunk.saturating_add(PAGE_CHUNK_COUNT);
+        let next_chunk = (state.manifest.iter_chunks().nth(page.end)).map(|_| page.end);
+        let copy_chunks = state.copy_chunks.clone();
+        let result = self.restore_chunks(state, page, Evidence::None, None).await;
+        let restored = (result.as_ref()).is_ok_and(|state| state.copy_chunks != copy_chunks);
+        let result = result.map(|state| self.manifests.insert(state.manifest));
+        Ok(RestorationReport {
+            restored,
+            error: result.err().map(|error| error.to_string()),
+            next_chunk,
+        })
+    }
+
     /// Returns the key's manifest once it is published, and neither its content, nor an attachment,
     /// nor its copy is degraded.
     ///
     /// `evidence` is about the chunks of `state`. `source` has the same bytes in other chunks.
     pub(super) async fn ensure_durability(
         &self,
-        mut state: KeyState,
-        mut evidence: Evidence<'_>,
-        source: Option<&Manifest>,
+        state: KeyState,
+        evidence: Evidence<'_>,
+        source: Option<RepeatedWrite<'_>>,
     ) -> Result<Arc<Manifest>, ObjectError> {
+        let restoration = self.restore_chunks(state, 0..usize::MAX, evidence, source);
+        Ok(self.manifests.insert(restoration.await?.manifest))
+    }
+
+    /// Establishes P1 for the key's copy, and for the chunks of its manifest with an index in `page`.
+    async fn restore_chunks(
+        &self,
+        mut state: KeyState,
+        page: Range<usize>,
+        mut evidence: Evidence<'_>,
+        mut source: Option<RepeatedWrite<'_>>,
+    ) -> Result<KeyState, ObjectError> {
         let mut evidence_version = state.get_version();
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
             if state.get_version() != evidence_version {
                 evidence = Evidence::None;
             }
-            let (chunks, check_time) = (state.iter_chunks().collect(), Instant::now());
+            let chunks = state.manifest.iter_chunks().take(page.end).skip(page.start);
+            let chunks = chunks.chain(state.copy_chunks.iter().copied()).collect();
+            // A revision can take stripes from `source`, which this check does not cover.
+            let check_time =
+                (source.as_ref()).map_or_else(Instant::now, |source| source.check_time);
             let degraded = self.find_degraded_chunks(chunks, evidence).await?;
             if degraded.is_empty() {
-                return Ok(self.manifests.insert(state.manifest));
+                return Ok(state);
             }
             evidence = Evidence::ConfirmedSince(check_time);
             evidence_version = state.get_version();
@@ -71,7 +183,7 @@ impl Objects {
                 continue;
             }
             let (name, expected) = (state.manifest.get_name(), state.get_version());
-            let revision = self.revise_manifest(state.clone(), degraded, source);
+            let revision = self.revise_manifest(state.clone(), degraded, source.as_mut());
             let insert = self.build_insert(&mut revision.await?);
             evidence_version = KeyVersion::new(&insert.manifest, state.exclusion);
             let metadata = &self.context.metadata;
@@ -85,7 +197,7 @@ impl Objects {
         &self,
         state: KeyState,
         mut degraded: BTreeSet<ChunkAddress>,
-        source: Option<&Manifest>,
+        mut source: Option<&mut RepeatedWrite<'_>>,
     ) -> Result<Proposal, ObjectError> {
         let mut manifest = Manifest {
             revision: state.compute_next_revision(state.manifest.revision),
@@ -96,7 +208,10 @@ impl Objects {
                 .iter_attachment_chunks()
                 .filter(|chunk| degraded.contains(&chunk.address)),
         );
-        let mut owned_chunks = Vec::new();
+        let mut owned_chunks = (source.as_mut()).map_or_else(Vec::new, |source| {
+            source.transfer_stripes(&mut manifest.stripes, &degraded)
+        });
+        let source = source.map(|source| &source.proposal.manifest);
         // An index depends on the part boundaries, so a lost one cannot be reproduced exactly.
         if let Some(source) = source.filter(|_| !degraded_index_chunks.is_empty()) {
             manifest.attachments.clone_from(&source.attachments);
@@ -117,7 +232,8 @@ impl Objects {
             let version = get_index_version();
             let index = index_range(&self.reader, stripes, 0..size, version, INTERNAL_ACCESS_KEY);
             let index = store_index(&self.writer, index.await?, size).await?;
-            (manifest.attachments, owned_chunks) = (index.attachments, index.pending_chunks);
+            manifest.attachments = index.attachments;
+            owned_chunks.extend(index.pending_chunks);
             manifest.attachment_revision = manifest.revision;
         }
         let relocation = self.relocate_chunks(&mut manifest, &degraded, source);

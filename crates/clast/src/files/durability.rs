@@ -1,13 +1,13 @@
-//! Checks whether stored files satisfy P1, with one request for many small ones.
+//! Establishes P1 for stored files without an upload. One request checks many small ones.
 
 use std::collections::{HashMap, HashSet};
 
 use clast_client::Client;
-use clast_gateway::object::BatchInspectionRequest;
+use clast_gateway::object::{BatchInspectionRequest, RestorationReport, RestorationRequest};
 use tokio::sync::OnceCell;
 
 use super::ObjectUrl;
-use super::transfer::FileTransfer;
+use super::transfer::{FileTransfer, Outcome};
 
 const MAX_BATCHED_FILE_SIZE: u64 = 1 << 20;
 
@@ -37,8 +37,12 @@ impl DurabilityChecker {
         }
     }
 
-    /// A file that its batch does not confirm is inspected alone, which also reports any error.
-    pub async fn is_durable(&self, client: &Client, url: &ObjectUrl) -> anyhow::Result<bool> {
+    /// Returns `None` if only an upload can restore the file at `url`.
+    pub async fn ensure_durability(
+        &self,
+        client: &Client,
+        url: &ObjectUrl,
+    ) -> anyhow::Result<Option<Outcome>> {
         if let Some(&index) = self.batch_indices.get(&url.key) {
             let (request, durable_keys) = &self.batches[index];
             let inspect_batch = async || {
@@ -52,9 +56,32 @@ impl DurabilityChecker {
                 .await
                 .contains(&url.key)
             {
-                return Ok(true);
+                return Ok(Some(Outcome::Skipped));
             }
         }
-        Ok(url.inspect_chunks(client).await?.durable)
+        if let Some(outcome) = restore_file(client, url).await {
+            return Ok(Some(outcome));
+        }
+        // An inspection needs no write permission, and fails if the holders are merely busy.
+        let inspection = url.inspect_chunks(client).await?;
+        Ok(inspection.durable.then_some(Outcome::Skipped))
     }
+}
+
+/// Has a gateway write the degraded stripes of the file at `url` again. Returns `None` if that fails.
+async fn restore_file(client: &Client, url: &ObjectUrl) -> Option<Outcome> {
+    let (mut next_chunk, mut outcome) = (Some(0), Outcome::Skipped);
+    while let Some(chunk) = next_chunk {
+        let ObjectUrl { bucket, key } = url.clone();
+        let request = RestorationRequest { bucket, key, chunk };
+        let report: RestorationReport = client.post_command("restoration", &request).await.ok()?;
+        if report.error.is_some() {
+            return None;
+        }
+        if report.restored {
+            outcome = Outcome::Restored;
+        }
+        next_chunk = report.next_chunk;
+    }
+    Some(outcome)
 }

@@ -128,8 +128,8 @@ async fn upload_file(
             "the key holds other content, and keys are write-once"
         );
         // A skip tells the user that the file is saved, so it needs P1 as an upload does.
-        if checker.is_durable(client, &transfer.url).await? {
-            return Ok(Outcome::Skipped);
+        if let Some(outcome) = checker.ensure_durability(client, &transfer.url).await? {
+            return Ok(outcome);
         }
     }
     let file =

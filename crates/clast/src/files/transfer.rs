@@ -47,6 +47,8 @@ pub enum Outcome {
     Transferred,
     /// The destination already has the same content.
     Skipped,
+    /// The destination has the same content, and the cluster has restored its redundancy.
+    Restored,
 }
 
 /// The state that the files of one command share.
@@ -63,6 +65,7 @@ struct TransferReport {
     transferred_file_count: u64,
     transferred_bytes: u64,
     skipped_file_count: u64,
+    restored_file_count: u64,
     failed_file_count: u64,
     elapsed_seconds: f64,
 }
@@ -111,6 +114,10 @@ impl TransferArguments {
                     report.skipped_file_count += 1;
                     context.progress.dec_length(file.size());
                 }
+                Ok(Outcome::Restored) => {
+                    report.restored_file_count += 1;
+                    context.progress.dec_length(file.size());
+                }
                 Err(error) => {
                     report.failed_file_count += 1;
                     context
@@ -134,9 +141,13 @@ impl TransferArguments {
 
 impl Report for TransferReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let restored = match self.restored_file_count {
+            0 => String::new(),
+            count => format!(", {count} restored to full redundancy"),
+        };
         writeln!(
             output,
-            "{} transferred ({} in {:.1} s), {} already present, {} failed",
+            "{} transferred ({} in {:.1} s), {} already present{restored}, {} failed",
             self.transferred_file_count,
             ByteSize(self.transferred_bytes),
             self.elapsed_seconds,
