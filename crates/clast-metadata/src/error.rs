@@ -82,6 +82,9 @@ pub enum Rejection {
     /// A part reached the catalog after its staging volume had been selected for deletion.
     #[error("the staging volume of the part was closed before the part was recorded")]
     StagingVolumeFenced,
+    /// A part reached the catalog after an operator had begun to release one of its chunks.
+    #[error("a chunk of the part was released as unreferenced before the part was recorded")]
+    RangeFenced,
     /// A part was uploaded again after the completion read it.
     #[error("part {part_number} is missing or was replaced")]
     PartChanged {

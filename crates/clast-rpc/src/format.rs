@@ -43,12 +43,14 @@ impl FormatVersion {
     pub const STAGING_VOLUMES: Self = Self(7);
     /// The command that keeps a tail also lists the ranges of it that each slot lacks.
     pub const TAIL_DAMAGE: Self = Self(8);
+    /// A catalog shard can refuse new references to ranges of a volume.
+    pub const RANGE_FENCES: Self = Self(9);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::TAIL_DAMAGE;
+    pub const LATEST: Self = Self::RANGE_FENCES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -130,6 +130,8 @@ impl Objects {
         completed: Option<CompletedParts>,
     ) -> Result<Committed, ObjectError> {
         self.context.confirm_history().await?;
+        #[cfg(feature = "fault-injection")]
+        super::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();
         let state = self.reserve_key(&mut proposal, &completed).await?;
         let created = state.manifest.write_id == proposal.manifest.write_id;

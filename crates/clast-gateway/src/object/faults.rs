@@ -26,8 +26,11 @@ pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
     Ok(())
 }
 
-/// Returns once the fault `name` is not set.
+/// Returns once the fault `name` is not set. Records the event `name` if it has to wait.
 pub(super) async fn wait_while_set(name: &str) {
+    if clast_faults::is_fault_set(name) {
+        clast_faults::record_event(name, &());
+    }
     while clast_faults::is_fault_set(name) {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

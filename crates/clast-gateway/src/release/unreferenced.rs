@@ -1,7 +1,5 @@
 //! Frees the ranges that are marked `unreferenced`, which only an operator may request (I10).
 
-use std::time::Duration;
-
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::VolumeId;
 
@@ -11,11 +9,6 @@ use super::references::replace_manifest_copies;
 use crate::Gateway;
 use crate::object::ObjectError;
 use crate::status::format_names;
-
-/// A write checks its chunks before it reserves its key and again before its acknowledgement, and
-/// stores those of marked ranges again. It may use a stale view only within a second of its start or of
-/// its previous check. After this delay, a write in flight has reserved its key or will see the mark.
-const WRITE_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 /// Why the marked ranges of a volume were not released.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +41,11 @@ impl Gateway {
             if volume.unreferenced.is_empty() {
                 return Ok(());
             }
-            tokio::time::sleep(WRITE_CHECK_DELAY).await;
+            // A fence is permanent, so wrong marks are cleared first.
+            if verify_marks(context, &volume).await? != volume.unreferenced {
+                continue;
+            }
+            metadata.fence_unreferenced_ranges(&volume).await?;
             if verify_marks(context, &volume).await? == volume.unreferenced {
                 break volume;
             }

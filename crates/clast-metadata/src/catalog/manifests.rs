@@ -11,7 +11,7 @@ use super::release::{ChunkSet, queue_unreferenced};
 use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
 use super::staging::check_not_staged;
-use super::superseded::find_superseded;
+use super::superseded::find_refused;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
@@ -86,7 +86,7 @@ pub(super) fn insert_if_absent(
         return Ok(existing);
     }
     check_not_pending(transaction, &name)?;
-    if !find_superseded(transaction, manifest)?.is_empty() {
+    if !find_refused(transaction, manifest)?.is_empty() {
         return Err(Rejection::Conflict.into());
     }
     store_manifest(transaction, manifest, &insert.secondary_rows, profile)?;

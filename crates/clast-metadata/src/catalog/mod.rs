@@ -5,6 +5,7 @@
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
 pub(crate) mod copy_index;
+pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
 pub(crate) mod manifests;
 mod pending;
@@ -22,6 +23,7 @@ pub(crate) mod volume_files;
 
 use backfill::{AdvanceBackfill, GetBackfillPage};
 use copy_index::ListVolumeCopies;
+use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
 use publication::{GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey};
@@ -64,6 +66,7 @@ crate::request::define_machine! {
         FenceChunks,
         ResolveSupersededChunks,
         FenceStagingVolumes,
+        FenceRanges,
     },
     CatalogQuery {
         GetRecoveryEpoch,

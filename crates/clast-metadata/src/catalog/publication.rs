@@ -5,6 +5,7 @@
 //! *publish* it. A reservation is never withdrawn, so only a winner is ever copied, and a key whose
 //! writer has died needs no timeout.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use clast_codec::Profile;
@@ -16,12 +17,13 @@ use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
 use super::copy_index::index_copy;
+use super::fenced_ranges::find_fenced;
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names, put_pending};
 use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
-use super::superseded::{find_superseded, supersede_chunks};
+use super::superseded::{find_refused, supersede_chunks};
 use super::uploads::complete_open_upload;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -228,9 +230,9 @@ impl Command for ReserveKey {
         if manifest.recovery_epoch < recovery_epoch {
             return Ok(Reservation::StaleRecoveryEpoch(recovery_epoch));
         }
-        let superseded = find_superseded(transaction, manifest)?;
-        if !superseded.is_empty() {
-            return Ok(Reservation::SupersededChunks(superseded));
+        let refused = find_refused(transaction, manifest)?;
+        if !refused.is_empty() {
+            return Ok(Reservation::SupersededChunks(refused));
         }
         let change = PendingChange {
             manifest: manifest.clone(),
@@ -247,7 +249,8 @@ impl Command for ReserveKey {
     }
 }
 
-/// Reserves a revised manifest or a changed exclusion, if the key's latest version is `expected`.
+/// Reserves a revised manifest or a changed exclusion, if the key's latest version is `expected`
+/// and the manifest adds no reference to a fenced range.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReserveChange {
     pub expected: KeyVersion,
@@ -264,7 +267,12 @@ impl Command for ReserveChange {
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
         let name = self.insert.manifest.get_name();
-        if require_state(transaction, &name)?.get_version() == self.expected {
+        let state = require_state(transaction, &name)?;
+        let current_addresses = BTreeSet::from_iter(state.manifest.iter_addresses());
+        let added_addresses = (self.insert.manifest.iter_addresses())
+            .filter(|address| !current_addresses.contains(address));
+        let is_fenced = !find_fenced(transaction, added_addresses)?.is_empty();
+        if state.get_version() == self.expected && !is_fenced {
             check_not_pending(transaction, &name)?;
             let change = PendingChange {
                 manifest: self.insert.manifest,
@@ -279,7 +287,7 @@ impl Command for ReserveChange {
     }
 }
 
-/// Records `copy`, and makes its version visible if that is pending.
+/// Records `copy`, and makes its version visible if that is pending. Ignores a copy in a fenced range.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PublishKey {
     pub name: FileName,
@@ -295,6 +303,9 @@ impl Command for PublishKey {
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
         let name = &self.name;
+        if !find_fenced(transaction, self.copy.chunks.iter_addresses())?.is_empty() {
+            return require_state(transaction, name);
+        }
         if let Some(change) = PENDING_CHANGES.get(transaction, name)?
             && KeyVersion::new(&change.manifest, change.exclusion) == self.copy.version
         {

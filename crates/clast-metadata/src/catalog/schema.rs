@@ -57,6 +57,8 @@ pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
 pub(super) const STAGED_CHUNKS: Table<ChunkAddress> = Table::new(50);
 /// One row: the IDs of the staging volumes in which no new part may have a chunk.
 pub(super) const FENCED_STAGING_VOLUMES: Table<RangeSet> = Table::new(51);
+/// The ranges to which nothing new may refer, by volume and write epoch. Never deleted.
+pub(super) const FENCED_RANGES: Table<RangeSet> = Table::new(52);
 /// One row once the shard has been recovered in format 2.
 pub(super) const LAST_RECOVERY_EPOCH: Table<u32> = Table::new(60);
 

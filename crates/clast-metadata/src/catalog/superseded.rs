@@ -14,6 +14,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
+use super::fenced_ranges::find_fenced;
 use super::pending::list_pending_names;
 use super::release::ChunkSet;
 use super::schema::{
@@ -76,7 +77,13 @@ fn queue_searches(
 }
 
 /// Returns the chunks of `manifest` that no new manifest may refer to.
-pub(super) fn find_superseded(view: &ReadView, manifest: &Manifest) -> Outcome<Vec<ChunkAddress>> {
+pub(super) fn find_refused(view: &ReadView, manifest: &Manifest) -> Outcome<Vec<ChunkAddress>> {
+    let mut refused = find_superseded(view, manifest)?;
+    refused.extend(find_fenced(view, manifest.iter_addresses())?);
+    Ok(refused)
+}
+
+fn find_superseded(view: &ReadView, manifest: &Manifest) -> Outcome<Vec<ChunkAddress>> {
     let mut superseded = Vec::new();
     for address in manifest.iter_addresses() {
         if SUPERSEDED_CHUNKS.contains(view, address)? {

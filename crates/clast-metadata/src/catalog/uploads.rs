@@ -17,6 +17,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::fenced_ranges::find_fenced;
 use super::manifests::{check_content, insert_if_absent};
 use super::publication::load_state;
 use super::release::{ChunkSet, queue_unreferenced, queue_unused_by_key};
@@ -124,6 +125,10 @@ impl Command for PutPart {
             None if is_fenced(transaction, part)? => {
                 release_chunks(transaction, upload, part.iter_owned_addresses())?;
                 return Ok(Err(Rejection::StagingVolumeFenced));
+            }
+            None if !find_fenced(transaction, part.iter_owned_addresses())?.is_empty() => {
+                release_chunks(transaction, upload, part.iter_owned_addresses())?;
+                return Ok(Err(Rejection::RangeFenced));
             }
             None => {
                 let is_accepted = store_part(transaction, upload, part)?;

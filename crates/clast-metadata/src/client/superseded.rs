@@ -1,12 +1,13 @@
-//! Finds the replacements of superseded chunks, and releases those chunks.
+//! Finds the replacements of superseded chunks, and fences chunks before their release.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Hash;
-use clast_planner::{ChunkAddress, VolumeId};
+use clast_planner::{ChunkAddress, RangeSet, Volume, VolumeId};
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
+use crate::catalog::fenced_ranges::FenceRanges;
 use crate::catalog::superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
     ListSupersededChunks, ResolveSupersededChunks,
@@ -14,6 +15,22 @@ use crate::catalog::superseded::{
 use crate::{FileName, Manifest};
 
 impl<T: Transport> MetadataClient<T> {
+    /// Makes every shard refuse new references to the ranges of `volume` that are marked `unreferenced`.
+    pub async fn fence_unreferenced_ranges(&self, volume: &Volume) -> Result<()> {
+        let ranges = volume.write_epochs.iter().filter_map(|&(write_epoch, _)| {
+            let committed = RangeSet::from_iter(volume.get_committed_range(write_epoch));
+            let marked = volume.unreferenced.intersection(&committed);
+            (!marked.is_empty()).then_some((write_epoch, marked))
+        });
+        let command = FenceRanges {
+            volume: volume.id,
+            ranges: ranges.collect(),
+        };
+        let fence_shard = |shard| self.propose_to_shard(shard, command.clone());
+        try_join_all((0..self.transport.get_catalog_shard_count()).map(fence_shard)).await?;
+        Ok(())
+    }
+
     /// Lets reads find each chunk of the revised `manifest` by its hash.
     pub async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<()> {
         let mut shards = BTreeMap::<u32, BTreeMap<_, _>>::new();

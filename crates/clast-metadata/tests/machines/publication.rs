@@ -1,5 +1,6 @@
 //! Reservation, publication and revision of keys.
 
+mod fenced_ranges;
 mod restored_keys;
 
 use std::sync::Mutex;

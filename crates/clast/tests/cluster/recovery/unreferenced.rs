@@ -112,3 +112,47 @@ async fn wrong_mark_is_cleared_and_never_released() {
     assert!(volume.unreferenced.is_empty());
     verify_objects(&cluster, BUCKET, 0..4).await;
 }
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn stalled_write_does_not_publish_released_chunks() {
+    const FAULT: &str = "pause_reservation";
+    let cluster = start_cluster(&OPTIONS).await;
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    cluster.set_fault("gateway-0", FAULT, true);
+    // A new process reads its faults before its first write.
+    cluster.run_dev("kill", &["gateway-0"]);
+    cluster.run_dev("start", &["gateway-0"]);
+    verify_objects(&cluster, BUCKET, 0..1).await;
+    let earlier_volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+
+    let release_new_chunks = async {
+        wait_until("the write has checked its chunks", async || {
+            !cluster.read_events::<()>("gateway-0", FAULT).is_empty()
+        })
+        .await;
+        for report in cluster
+            .get_report::<Vec<VolumeReport>>("volumes", &[])
+            .await
+        {
+            let earlier = earlier_volumes.iter().find(|volume| volume.id == report.id);
+            let start = earlier.map_or(0, |volume| volume.committed_length);
+            let volume = metadata.get_volume(VolumeId(report.id)).await.unwrap();
+            if start < volume.committed_length {
+                let ranges = RangeSet::from(vec![(start, volume.committed_length)]);
+                let marking = metadata.set_unreferenced_marks(&volume, ranges, true);
+                marking.await.unwrap();
+            }
+        }
+        cluster.run_command(&["volume", "release-unreferenced", "--all"]);
+        let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+        assert!(volumes.iter().any(|volume| !volume.released.is_empty()));
+        cluster.clear_fault("gateway-0", FAULT);
+    };
+    tokio::join!(put_objects(&cluster, BUCKET, 4..5), release_new_chunks);
+
+    // A revision would show that the released chunks were published first.
+    let manifest = metadata.get_manifest(BUCKET, "4").await.unwrap().unwrap();
+    assert_eq!(manifest.revision, 0);
+    verify_objects(&cluster, BUCKET, 0..5).await;
+}
