@@ -8,7 +8,7 @@ use bytes::Bytes;
 use clast_rpc::CallError;
 use parking_lot::Mutex;
 
-use super::{DESCRIBE_TIMEOUT, MAX_ROUTE_AGE, RaftClient};
+use super::{MAX_ROUTE_AGE, REQUEST_TIMEOUT, RaftClient};
 use crate::GroupId;
 use crate::protocol::{Execute, Operation, Refusal};
 
@@ -51,32 +51,34 @@ impl FailedQueries {
 
 impl RaftClient {
     /// Sends each query that `group` has failed to its leader again, and returns the first error.
+    ///
+    /// Only an answer clears a failure. The queries continue if the returned future is dropped, so
+    /// one that is slower than the caller's timeout does not count as failed indefinitely.
     pub async fn repeat_failed_queries(&self, group: GroupId) -> Result<(), String> {
         for query in self.failed_queries.list_queries(group) {
-            let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await;
-            let leader = leader.ok_or("no leader with a quorum was found")?;
-            let request = Execute {
-                recovery_epoch: None,
-                group,
-                operation: Operation::Query,
-            };
-            let rpc = &self.discovery.peers.rpc;
-            match rpc
-                .call(
-                    &leader,
-                    &request,
-                    query.clone().into(),
-                    DESCRIBE_TIMEOUT / 2,
-                )
-                .await
-            {
-                Ok(_) | Err(CallError::Remote(Refusal::Rejected(_))) => {}
-                // A large query that is only slow must not count as failed indefinitely.
-                Err(error) if error.is_timeout() => {}
-                Err(error) => return Err(format!("leader {leader}: {error}")),
-            }
-            self.failed_queries.remove_query(group, &query);
+            let task = tokio::spawn(self.clone().repeat_query(group, query));
+            task.await.map_err(|error| error.to_string())??;
         }
         Ok(())
+    }
+
+    async fn repeat_query(self, group: GroupId, query: Bytes) -> Result<(), String> {
+        let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await;
+        let leader = leader.ok_or("no leader with a quorum was found")?;
+        let request = Execute {
+            recovery_epoch: None,
+            group,
+            operation: Operation::Query,
+        };
+        let rpc = &self.discovery.peers.rpc;
+        let call = rpc.call(&leader, &request, query.clone().into(), REQUEST_TIMEOUT);
+        match call.await {
+            // A rejection is the answer to an invalid query, which a healthy leader gives too.
+            Ok(_) | Err(CallError::Remote(Refusal::Rejected(_))) => {
+                self.failed_queries.remove_query(group, &query);
+                Ok(())
+            }
+            Err(error) => Err(format!("leader {leader}: {error}")),
+        }
     }
 }

@@ -115,6 +115,9 @@ pub(super) async fn execute_operation(
     if clast_faults::get_fault::<String>("fail_queries_containing")
         .is_some_and(|text| String::from_utf8_lossy(&body).contains(&text))
     {
+        if let Some(delay) = clast_faults::get_fault("query_failure_delay_milliseconds") {
+            tokio::time::sleep(std::time::Duration::from_millis(delay)).await;
+        }
         return Err(Refusal::from_transient("injected query failure"));
     }
     read_state(&instance, replica, min_index, move |machine, view| {

@@ -144,10 +144,24 @@ async fn the_verdict_is_not_safe_while_a_shard_fails_one_query() {
         "{:?}",
         status.verdict
     );
+    // The leader that fails the query may be stopped, so another node is chosen.
+    let mut groups = status.raft_groups.iter();
+    let shard = groups.find(|group| group.query_error.is_some()).unwrap();
+    let mut voters = shard.voters.iter();
+    let follower = voters.find(|&name| Some(name) != shard.leader.as_ref());
     assert_eq!(
-        list_stop_reasons(&cluster, &["node-0"]),
+        list_stop_reasons(&cluster, &[follower.unwrap()]),
         [StopFindingKind::MetadataUnavailable]
     );
+
+    // A query that now times out has still not succeeded.
+    for node in &nodes {
+        cluster.set_fault(&node.name, "query_failure_delay_milliseconds", 60_000);
+    }
+    for _ in 0..2 {
+        let status: StatusReport = cluster.get_report("status", &[]).await;
+        assert_eq!(status.verdict.safety, Safety::Unknown);
+    }
 
     for node in &nodes {
         cluster.clear_fault(&node.name, "fail_queries_containing");
