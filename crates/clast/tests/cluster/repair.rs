@@ -282,6 +282,7 @@ async fn a_returning_node_costs_no_repair_unless_it_lost_its_files() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "fault-injection"), ignore = "needs network faults")]
 async fn repair_survives_its_newcomer_and_its_coordinator() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
     let volume = fixture.get_longest_volume().await;
@@ -343,6 +344,7 @@ async fn scrub_moves_and_urgent_repair_use_their_own_classes() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "fault-injection"), ignore = "needs network faults")]
 async fn a_helper_that_answers_only_gateways_is_avoided() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s", "--volume-size", "64MiB"]).await;
     let holders = fixture.get_holders([0, 1]).await;
@@ -363,6 +365,7 @@ async fn a_helper_that_answers_only_gateways_is_avoided() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "fault-injection"), ignore = "needs network faults")]
 async fn a_silent_helper_is_dropped_although_it_is_listed_as_up() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
     let holders = fixture.find_neighbours_of_both_coordinators().await;
