@@ -50,3 +50,16 @@ async fn join_task<T>(handle: impl Future<Output = Result<T, JoinError>>) -> T {
         Err(Err(_cancelled)) => std::future::pending().await,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    #[test]
+    fn job_that_a_shutdown_cancels_stays_pending() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build();
+        let handle = runtime.unwrap().handle().clone();
+        let _guard = handle.enter();
+        assert_eq!(super::run_blocking(|| ()).now_or_never(), None);
+    }
+}

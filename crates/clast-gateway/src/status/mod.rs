@@ -201,6 +201,10 @@ fn describe_cluster(
             .collect(),
     };
     report.verdict = Verdict::new(&report, context.config.repair_delay);
+    #[cfg(feature = "fault-injection")]
+    if clast_faults::is_fault_set("bug_always_safe") {
+        report.verdict.safety = Safety::Safe;
+    }
     report
 }
 

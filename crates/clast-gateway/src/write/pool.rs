@@ -246,9 +246,7 @@ impl VolumePool {
         loop {
             while !self.update_demand() {
                 // An orphaned volume may appear in the view after the last `open_volume` call.
-                if self.class == VolumeClass::Staging {
-                    self.opener.seal_orphaned_volumes(self.class);
-                }
+                self.opener.seal_orphaned_volumes(self.class);
                 let demand = self.volume_needed.notified();
                 let _ = tokio::time::timeout(DEMAND_CHECK_INTERVAL, demand).await;
             }

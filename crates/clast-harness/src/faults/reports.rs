@@ -53,6 +53,7 @@ impl Verdict {
 #[derive(Deserialize)]
 pub(super) struct Repair {
     pub active_transfer_count: usize,
+    pub restored_bytes: u64,
     pub fresh_slot_count: usize,
     pub exact_slot_count: usize,
 }

@@ -211,10 +211,11 @@ impl Testbed {
                 clients[0].post_command::<IgnoredAny>("scrub", &()).await?;
                 has_started_scrub = true;
             }
-            if is_record_decodable().await? {
-                return Ok(false);
-            }
             for (gateway, client) in clients.iter().enumerate() {
+                let earlier_status: Status = client.get_report("status", &[]).await?;
+                if is_record_decodable().await? {
+                    return Ok(false);
+                }
                 let report: UnreadableFiles = client.get_report("unreadable-files", &[]).await?;
                 let named = BTreeSet::from_iter(report.files.into_iter().map(|file| file.key));
                 let describe_keys =
@@ -223,8 +224,12 @@ impl Testbed {
                     .require_that(named.is_subset(&expected), describe_keys)?;
                 ensure!(named == expected, describe_keys());
                 let status: Status = client.get_report("status", &[]).await?;
-                // A repair may have committed since the slot files were read.
-                if status.verdict.is_safe() && is_record_decodable().await? {
+                // A repair may have committed since the slot files were read. It excuses only a
+                // verdict whose own report counts it.
+                if status.verdict.is_safe()
+                    && status.repair.restored_bytes > earlier_status.repair.restored_bytes
+                    && is_record_decodable().await?
+                {
                     return Ok(false);
                 }
                 ViolationKind::WrongReport.require_that(!status.verdict.is_safe(), || {

@@ -137,3 +137,12 @@ fn checker_catches_the_release_of_a_referenced_chunk() {
         ViolationKind::DestroyedRecord,
     );
 }
+
+#[test]
+fn checker_catches_a_safe_verdict_for_an_undecodable_record() {
+    verify_bug_is_caught(
+        "bug_always_safe",
+        FaultKind::UndecodableRecord,
+        ViolationKind::WrongReport,
+    );
+}
