@@ -23,7 +23,7 @@ use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
 use crate::protocol::{AddRevocations, ProbeFormats, ReplaceDisk};
 use crate::released::deallocate_periodically;
-use crate::shutdown::announce_shutdown;
+use crate::shutdown::prepare_shutdown;
 use crate::store::Store;
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
@@ -139,7 +139,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     };
     let result = tokio::select! {
         () = shutdown.cancelled() => {
-            announce_shutdown(&node, &metadata, address).await;
+            prepare_shutdown(&node, host, &metadata, address).await;
             Ok(())
         }
         () = service.stop_after_failure() => Ok(()),

@@ -152,6 +152,16 @@ pub(crate) struct ReplicaReport {
     pub lost_log_id: Option<LogId>,
     #[serde(default)]
     pub disk: DiskReport,
+    /// Nodes of the previous release omit it.
+    #[serde(default)]
+    pub leadership: Option<LeadershipReport>,
+}
+
+/// What a leader needs to know about a node before it transfers a group there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeadershipReport {
+    pub led_group_count: usize,
+    pub is_stopping: bool,
 }
 
 /// The condition of the disk of a replica that works.
@@ -181,6 +191,10 @@ impl ReplicaReport {
         !self.is_damaged
             && !self.lacks_lost_entries()
             && self.instance.as_ref().is_some_and(is_voter)
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.leadership.is_some_and(|report| report.is_stopping)
     }
 
     pub(crate) fn is_leader(&self) -> bool {

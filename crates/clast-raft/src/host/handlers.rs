@@ -198,6 +198,7 @@ async fn handle_inspect(
         Ok(replica) => {
             let mut report = replica.get_report().await?;
             report.disk.space = host.get_space_level();
+            report.leadership = Some(host.describe_leadership());
             Some(report)
         }
         // A host that is shutting down has closed its replicas, and must not look like an empty disk.

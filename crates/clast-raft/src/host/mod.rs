@@ -11,6 +11,7 @@ mod execute;
 mod handlers;
 mod history;
 mod leader;
+mod leadership;
 mod monitor;
 mod recovery;
 mod reopen;
@@ -23,6 +24,7 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use clast_rpc::{Bundle, ClusterId, Router};
 use futures::future::join_all;
@@ -119,6 +121,7 @@ impl RaftHost {
             disk: disk::DiskState::default(),
             runtime: tokio::runtime::Handle::current(),
             failure: SetOnce::new_with(failure),
+            is_stopping: AtomicBool::new(false),
             shutdown: CancellationToken::new(),
         }));
         host.0.load_history().await?;
@@ -175,6 +178,8 @@ struct Host {
     disk: disk::DiskState,
     runtime: tokio::runtime::Handle,
     failure: SetOnce<String>,
+    /// Set before `shutdown`, while the node still votes but should not lead.
+    is_stopping: AtomicBool,
     shutdown: CancellationToken,
 }
 

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
+use super::leadership::list_successors;
 use crate::GroupId;
 use crate::plan::space::SpaceLevel;
 use crate::protocol::ReplicaReport;
@@ -96,22 +97,15 @@ impl<'a> VoterMonitor<'a> {
     }
 
     async fn transfer_leadership(&self, cause: &str) {
-        let metrics = self.instance.get_metrics();
         let store = &self.instance.store;
         // A slow or full successor is better only than a leader that serves nothing.
         let accepts_any_disk = store.is_damaged() || store.activity.is_stalled();
-        let is_intact = |id| {
-            (self.reports.lock().get(id)).is_some_and(|report| {
-                report.is_intact_voter() && (accepts_any_disk || report.disk.can_lead())
-            })
-        };
-        // A voter that needs a snapshot would never catch up, and the transfer would stop the group.
-        let successor = (metrics.replication.iter().flatten())
-            .filter(|&(id, matched)| {
-                *id != self.instance.id && *matched >= metrics.purged && is_intact(id)
-            })
-            .max_by_key(|(_, matched)| **matched);
-        if let Some((&id, _)) = successor {
+        let successor = list_successors(self.instance, &self.reports.lock())
+            .into_iter()
+            .filter(|successor| accepts_any_disk || successor.report.disk.can_lead())
+            .min_by_key(|successor| successor.lag)
+            .map(|successor| successor.id);
+        if let Some(id) = successor {
             tracing::warn!(group = %self.group, successor = %id, "stepping down: {cause}");
             // The supervisor handles an instance that has failed.
             let _ = self.instance.raft.trigger().transfer_leader(id).await;

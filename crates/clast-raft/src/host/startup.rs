@@ -59,6 +59,7 @@ pub(super) async fn start_replicas(host: Arc<Host>) {
     }
     host.disk.is_open.store(true, Ordering::Release);
     host.spawn_task(disk::monitor_space(host.clone()));
+    host.spawn_task(super::leadership::balance_leaderships(host.clone()));
     host.spawn_task(bootstrap::join_cluster(host.clone()));
 }
 

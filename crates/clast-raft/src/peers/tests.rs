@@ -22,6 +22,7 @@ pub(crate) fn create_leader_report() -> ReplicaReport {
         is_damaged: false,
         needs_comparison: false,
         lost_log_id: None,
+        leadership: None,
         disk: Default::default(),
     }
 }

@@ -55,6 +55,7 @@ fn build_reports(nodes: Range<u64>, configurations: &[Vec<u64>], last_index: u64
         is_damaged: false,
         needs_comparison: false,
         lost_log_id: None,
+        leadership: None,
         disk: Default::default(),
     };
     nodes

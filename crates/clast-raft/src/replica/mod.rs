@@ -275,6 +275,7 @@ impl Replica {
             is_damaged: self.store.is_damaged(),
             needs_comparison: self.needs_comparison(&lifecycle.identity),
             lost_log_id: lifecycle.identity.lost_log_id,
+            leadership: None,
             disk: DiskReport {
                 is_slow: self.store.activity.is_slow(),
                 ..DiskReport::default()
