@@ -54,3 +54,17 @@ have returned bytes in the wrong order. Now each capability has its own number, 
 
 `ReplaceSettings` carries all settings. Giving `max_stripe_depth` a later version would therefore have blocked every other change in a
 cluster that had once set it. The client drops the stored value, which never had an effect, and the format 2 fixture contains one.
+
+## Holding an activation
+
+A hold must be set while nodes of `8d55c92` still run, and must outlast a restart of every process, since losing it cannot be undone.
+These options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| A new command, or a field in the settings | Old replicas reject the command and drop the field, so the replicas would diverge |
+| A gateway option | Setting and clearing it takes a restart, and replacing a gateway can lose it |
+| A signed flag in the advertisements, stored beside `peer_cache` | Nodes keep advertisements only in memory, and `peer_cache` is optional |
+| **A revoked access key with a reserved ID** | Chosen. It is a command of format 1, inserts only if absent, grants nothing, and is in every gateway's view |
+
+The ID contains the held version, so an activation voids the hold without a second command that could be lost.

@@ -30,3 +30,12 @@ that each sample resets; the Prometheus buckets are a factor of two apart, too c
 
 The page builds all content from text nodes. Its content security policy requires trusted types, so a later use of
 `innerHTML` fails in the browser test instead of becoming an injection.
+
+## Read health, and status without a quorum
+
+A health check that requires every catalog shard fails on all gateways when one shard is down, and a load balancer then stops the reads that
+still work. One that checks only local state keeps a gateway that is cut off in the pool for `access_cache_ttl`. `/health/read` tells the two apart: it passes if any
+shard answers, or else if enough holders of one volume do. That takes at most 48 probes, whatever the size of the cluster.
+
+A starting gateway could have stored its last report. That would be stale exactly when it matters, and the operator's question is which voters
+to restart, so the gateway asks them instead.

@@ -43,3 +43,17 @@ and one gateway commits the change without waiting for a majority of the probers
 Two cases were found by reasoning about a shutdown of the whole cluster. Every node would be marked down, and at the next
 start the slowest ones would have used up their repair delay; so the command does nothing while no gateway is live. And the last
 nodes would wait for a quorum that has exited; so the wait ends when most voters do not answer.
+
+## Handing over leaderships
+
+A stopping leader transfers its groups before it announces the shutdown, because the announcement is itself a command of `cluster`. The leader's
+reports of its voters are up to 2 s old, and a batch of nodes gets SIGTERM at once, so it asks them again and leaves out those that are stopping.
+A node that is signalled just after it answered can still receive a group, and therefore checks once more before it exits.
+
+No coordinator spreads the leaders. Each node compares its own count with those of the voters, and transfers only across a difference of two,
+which cannot oscillate. A preferred leader by hash was rejected: it would move a group a second time whenever that node returned.
+
+## Batches
+
+Running the full check for each candidate node would visit every slot a hundred times for one site. The planner instead computes each volume's
+margin once, and charges one unit for each holder in the batch. That can only overestimate, and the full check then runs once for each batch.

@@ -34,6 +34,14 @@ def test_default_profile_keeps_a_margin_of_two(cluster, client, bucket):
     assert "loss_margin" in list_findings(cluster, *holders[:9])[0]
 
 
+def test_batches_cover_a_site_and_each_passes_the_check(cluster):
+    batches = cluster.get_report("cluster", "ok-to-stop", "--wait", "--site=site-0")["batches"]
+    names = [node["name"] for node in cluster.description["nodes"] if node["site"] == "site-0"]
+    assert sorted(itertools.chain(*batches)) == sorted(names)
+    assert len(batches) <= 2
+    assert all(run_stop_check(cluster, "--wait", *batch).returncode == 0 for batch in batches)
+
+
 def test_each_refusal_names_its_reason(start_small_cluster):
     with start_small_cluster("--nodes=9", "--repair-delay=1h") as cluster:
         assert "Warning: Writes would stop" in run_stop_check(cluster, "--wait", "node-0").stdout

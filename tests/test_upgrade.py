@@ -192,6 +192,39 @@ def test_new_files_stay_plain_while_an_old_gateway_runs(old_cluster, new_cluster
     assert (list_depths("plain"), list_depths("interleaved")) == ([1] * 4, [4])
 
 
+def test_hold_outlasts_restarts_and_a_rollback(old_cluster, new_cluster):
+    def run_failing_format(option: str) -> str:
+        connection = ["--cluster", new_cluster.directory / "cluster.json"]
+        return run_failing_command(new_cluster.binary, "cluster", "format", option, *connection)
+
+    assert "upgrade one gateway" in run_failing_format("--hold")
+    restart_processes(new_cluster, ["gateway-0"])
+    latest_format = get_latest_format(new_cluster)
+    assert new_cluster.get_report("cluster", "format", "--hold")["is_held"]
+    assert "gateway-1" in run_failing_format("--activate")
+
+    # The previous release would refuse the directories after an activation.
+    for key, cluster in [("new", new_cluster), ("old", old_cluster), ("final", new_cluster)]:
+        cluster.run_dev_command("down")
+        cluster.run_dev_command("up")
+        cluster.create_client(0, RETRYING).put_object(Bucket=BUCKET, Key=key, Body=key.encode())
+        if cluster is new_cluster:
+            wait_for_format_report(cluster, is_held=True, outdated_processes=[], down_processes=[])
+    notices = new_cluster.get_report("status")["notices"]
+    assert any("is held until" in notice["message"] for notice in notices)
+    assert set(read_directory_formats(new_cluster).values()) == {PREVIOUS_FORMAT}
+
+    new_cluster.run_dev_command("kill", "node-11")
+    wait_for_format_report(new_cluster, down_processes=["node-11"], outdated_processes=[])
+    assert "--force-activation: node-11" in run_failing_format("--activate")
+    new_cluster.run_dev_command("up")
+    wait_for_format_report(new_cluster, down_processes=[], outdated_processes=[])
+    report = new_cluster.get_report("cluster", "format", "--activate")
+    assert (report["active_version"], report["is_held"]) == (latest_format, False)
+    for key in ["new", "old", "final"]:
+        assert read_object(new_cluster.create_client(1, RETRYING), BUCKET, key) == key.encode()
+
+
 def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
     description = old_cluster.description
     paused_node, paused_gateway = description["nodes"][-1], description["gateways"][1]

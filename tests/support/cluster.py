@@ -87,12 +87,15 @@ class Cluster:
 
         wait_until(is_latest_format_active, "the latest format is active")
 
+    def set_faults(self, server_name: str, faults: dict) -> None:
+        """Replace the faults of a server, which needs a build with `fault-injection`."""
+        path = self.directory / "config" / f"{server_name}.tmp"
+        path.write_text(json.dumps(faults))
+        path.rename(path.with_suffix(".faults"))
+
     def set_gateway_faults(self, names: list[str], indices: Iterable[int] = (0, 1)) -> None:
-        """Replace the faults of gateways, which need a build with `fault-injection`."""
         for index in indices:
-            path = self.directory / "config" / f"gateway-{index}.tmp"
-            path.write_text(json.dumps(dict.fromkeys(names, True)))
-            path.rename(path.with_suffix(".faults"))
+            self.set_faults(f"gateway-{index}", dict.fromkeys(names, True))
 
     def create_key(self, *options: str) -> dict[str, str]:
         """Create an access key and return it as overrides for `create_client`."""

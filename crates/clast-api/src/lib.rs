@@ -9,6 +9,7 @@ mod request_body;
 mod router;
 mod s3;
 mod server;
+mod startup;
 mod tls;
 
 use std::io;
@@ -17,13 +18,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_gateway::Gateway;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio_rustls::TlsAcceptor;
+use clast_gateway::status::StartupMonitor;
+use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
 use crate::server::HttpServer;
+use crate::startup::StartupRouter;
 pub use crate::tls::{TlsError, TlsFiles};
 
 /// The settings of the HTTP front ends.
@@ -47,7 +50,7 @@ pub struct ApiConfig {
     pub max_connection_count: usize,
 }
 
-/// The reason why the endpoints did not open, or why [`serve`] ended before its shutdown.
+/// The reason why the endpoints did not open, or why they closed before their shutdown.
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
     /// An address could not be bound.
@@ -86,64 +89,67 @@ impl ApiConfig {
         Ok(())
     }
 
-    /// Listens on both addresses and loads the certificate. Connections wait until [`serve`] runs.
-    pub fn open_endpoints(self) -> Result<Endpoints, ServeError> {
+    /// Loads the certificate, and serves both addresses until `shutdown` is cancelled. Before
+    /// [`Endpoints::serve_gateway`], they offer only the status report of `monitor`.
+    pub fn open_endpoints(
+        self,
+        monitor: Arc<StartupMonitor>,
+        shutdown: CancellationToken,
+    ) -> Result<Endpoints, ServeError> {
         let bind_address = |address| {
             clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
         };
+        let server = Arc::new(HttpServer {
+            router: Default::default(),
+            startup_router: StartupRouter::new(monitor),
+            tls: (self.tls.clone().map(TlsFiles::create_acceptor)).transpose()?,
+            client_timeout: self.client_timeout,
+            max_connection_count: self.max_connection_count,
+            refusal_count: Default::default(),
+        });
+        let s3_listener = bind_address(self.listen)?;
+        let admin_listener = bind_address(self.admin_listen)?;
         Ok(Endpoints {
-            tls: self
-                .tls
-                .clone()
-                .map(TlsFiles::create_acceptor)
-                .transpose()?,
-            s3_listener: bind_address(self.listen)?,
-            admin_listener: bind_address(self.admin_listen)?,
             config: self,
+            server: server.clone(),
+            task: AbortOnDropHandle::new(tokio::spawn(async move {
+                tokio::join!(
+                    server.serve_endpoint(s3_listener, Endpoint::S3, &shutdown),
+                    server.serve_endpoint(admin_listener, Endpoint::Admin, &shutdown),
+                );
+            })),
         })
     }
 }
 
-/// Everything that [`serve`] needs and that can fail to open.
+/// The open S3 and admin endpoints.
 pub struct Endpoints {
     config: ApiConfig,
-    tls: Option<TlsAcceptor>,
-    s3_listener: TcpListener,
-    admin_listener: TcpListener,
+    server: Arc<HttpServer>,
+    task: AbortOnDropHandle<()>,
 }
 
-/// Serves both endpoints until `shutdown` is cancelled, then finishes the requests in flight.
-pub async fn serve(
-    gateway: Arc<Gateway>,
-    endpoints: Endpoints,
-    shutdown: CancellationToken,
-) -> Result<(), ServeError> {
-    let Endpoints {
-        config,
-        tls,
-        s3_listener,
-        admin_listener,
-    } = endpoints;
-    tracing::info!(%config.listen, %config.admin_listen, is_https = tls.is_some(), "serving HTTP");
-
-    let server = Arc::new(HttpServer {
-        router: Router::new(gateway.clone(), &config),
-        tls,
-        client_timeout: config.client_timeout,
-        max_connection_count: config.max_connection_count,
-        refusal_count: Default::default(),
-    });
-    gateway.metrics().lock().register(
-        "refused_connections",
-        "Connections beyond the limit that got SlowDown",
-        server.refusal_count.clone(),
-    );
-    let servers = futures::future::join(
-        server.serve_endpoint(s3_listener, Endpoint::S3, &shutdown),
-        server.serve_endpoint(admin_listener, Endpoint::Admin, &shutdown),
-    );
-    tokio::select! {
-        _ = servers => Ok(()),
-        () = gateway.wait_until_stopped() => Err(ServeError::Superseded),
+impl Endpoints {
+    /// Passes requests to `gateway` until the shutdown, then finishes the requests in flight.
+    pub async fn serve_gateway(self, gateway: Arc<Gateway>) -> Result<(), ServeError> {
+        let Self {
+            config,
+            server,
+            task,
+        } = self;
+        gateway.metrics().lock().register(
+            "refused_connections",
+            "Connections beyond the limit that got SlowDown",
+            server.refusal_count.clone(),
+        );
+        let _ = server.router.set(Router::new(gateway.clone(), &config));
+        tracing::info!(%config.listen, %config.admin_listen, is_https = config.tls.is_some(), "serving HTTP");
+        tokio::select! {
+            result = task => {
+                result.expect("the accept loops do not panic");
+                Ok(())
+            }
+            () = gateway.wait_until_stopped() => Err(ServeError::Superseded),
+        }
     }
 }

@@ -115,6 +115,7 @@ impl Router {
     async fn handle_admin_request(&self, peer: IpAddr, request: HttpRequest) -> HttpResponse {
         match request.uri().path() {
             "/health" => admin::status::check_health(&self.gateway).await,
+            "/health/read" => admin::status::check_read_health(&self.gateway).await,
             path if path.starts_with(admin::PATH_PREFIX) => {
                 self.signed_service.handle_request(request).await
             }

@@ -7,24 +7,26 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::HeaderValue;
 use http::header::CONNECTION;
+use http::{HeaderValue, Request};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use s3s::{HttpResponse, s3_error};
+use s3s::{Body, HttpResponse, s3_error};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::router::{Endpoint, Router};
+use crate::startup::StartupRouter;
 
 /// Connections beyond the limit that are being refused. Yet more wait in the listen backlog.
 const MAX_REFUSAL_COUNT: usize = 256;
@@ -38,11 +40,15 @@ const MAX_UNSENT_LENGTH: u32 = 1 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request waits for a gateway that is starting. It covers an ordinary registration.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What the connections of both endpoints share.
 pub(crate) struct HttpServer {
-    pub(crate) router: Router,
+    /// Set once the gateway has joined its cluster.
+    pub(crate) router: SetOnce<Router>,
+    pub(crate) startup_router: StartupRouter,
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) client_timeout: Duration,
     pub(crate) max_connection_count: usize,
@@ -87,6 +93,21 @@ impl HttpServer {
                 connection_count = connections.len(),
                 "stopping with requests in flight"
             );
+        }
+    }
+
+    async fn route_request(
+        &self,
+        endpoint: Endpoint,
+        peer: IpAddr,
+        request: Request<Incoming>,
+    ) -> HttpResponse {
+        match timeout(STARTUP_TIMEOUT, self.router.wait()).await {
+            Ok(router) => router.handle_request(endpoint, peer, request).await,
+            Err(_) => {
+                let request = request.map(Body::from);
+                self.startup_router.handle_request(endpoint, request).await
+            }
         }
     }
 
@@ -172,12 +193,7 @@ impl Connection {
         } = self;
         let service = service_fn(move |request| async move {
             Ok::<_, Infallible>(match self.service_permit {
-                Some(_) => {
-                    server
-                        .router
-                        .handle_request(self.endpoint, peer, request)
-                        .await
-                }
+                Some(_) => server.route_request(self.endpoint, peer, request).await,
                 None => server.create_refusal(),
             })
         });

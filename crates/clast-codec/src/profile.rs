@@ -58,6 +58,12 @@ pub enum ProfileError {
     },
 }
 
+impl Default for Profile {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
+
 impl Profile {
     /// The smallest `chunk_size`. It leaves room for the header of a manifest copy.
     pub const MIN_CHUNK_SIZE: usize = 256;

@@ -22,6 +22,7 @@ use crate::peers::PeerHealth;
 use crate::recovery::HistoryWatch;
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
+use crate::status::NodeLatencies;
 
 /// The state that all subsystems of a gateway share.
 pub struct Context {
@@ -51,6 +52,7 @@ pub struct Context {
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) finding_counters: FindingCounters,
     pub(crate) access_clock: AccessClock,
+    pub(crate) node_latencies: NodeLatencies,
     pub(crate) history_state: HistoryWatch,
     /// Set before `shutdown` is cancelled if a recovery or a removal has ended the session.
     pub(crate) needs_restart: AtomicBool,

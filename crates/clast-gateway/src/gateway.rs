@@ -27,7 +27,7 @@ use crate::peers::PeerHealth;
 use crate::read::Reader;
 use crate::security::{self, AccessClock};
 use crate::session_lock::SessionLock;
-use crate::status::ActivityLog;
+use crate::status::{ActivityLog, StartupMonitor, measure_node_latencies};
 use crate::waveform::{QueryAdmission, SectionCache};
 use crate::write::Writer;
 
@@ -101,13 +101,16 @@ pub struct UnregisteredGateway {
 }
 
 impl UnregisteredGateway {
-    /// Waits until the `cluster` group answers, and changes nothing in it.
-    pub async fn connect(config: GatewayConfig) -> Result<Self, StartError> {
+    /// Waits until the `cluster` group answers, and changes nothing in it. `monitor` reports on the wait.
+    pub async fn connect(
+        config: GatewayConfig,
+        monitor: &StartupMonitor,
+    ) -> Result<Self, StartError> {
         let session_lock = config.peer_cache.as_deref().map(SessionLock::acquire);
         let session_lock = session_lock.transpose()?;
         let name = config.bundle.identity().name.clone();
         let (damage_sender, damage_receiver) = mpsc::channel(DAMAGE_QUEUE_CAPACITY);
-        let context = join_cluster(config, JoinMode::Serve, damage_sender).await?;
+        let context = join_cluster(config, JoinMode::Serve(monitor), damage_sender).await?;
         security::check_secret_generation(&context)?;
 
         let view = context.cluster.get_view();
@@ -152,6 +155,7 @@ impl UnregisteredGateway {
         security::spawn(&context);
         context.spawn(crate::connections::maintain_connections(context.clone()));
         context.spawn(activate_when_supported(context.clone()));
+        context.spawn(measure_node_latencies(context.clone()));
 
         context.spawn(crate::recovery::monitor_history(context.clone()));
         crate::repair::spawn(&context);
@@ -240,8 +244,8 @@ impl Drop for Gateway {
 }
 
 /// Why a process joins the cluster with a gateway's bundle.
-pub(crate) enum JoinMode {
-    Serve,
+pub(crate) enum JoinMode<'a> {
+    Serve(&'a StartupMonitor),
     /// Also reads a `cluster` group that is closed for a recovery.
     Recover,
 }
@@ -255,7 +259,7 @@ pub(crate) fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, StartErr
 /// Registers no session, so the bundle's gateway may be running too.
 pub(crate) async fn join_cluster(
     config: GatewayConfig,
-    mode: JoinMode,
+    mode: JoinMode<'_>,
     damage_sender: mpsc::Sender<DamageReport>,
 ) -> Result<Context, StartError> {
     let bundle = &config.bundle;
@@ -275,7 +279,10 @@ pub(crate) async fn join_cluster(
         config.peer_cache.clone(),
     );
     let metadata = match mode {
-        JoinMode::Serve => MetadataClient::new(raft),
+        JoinMode::Serve(monitor) => {
+            monitor.raft.get_or_init(|| raft.clone());
+            MetadataClient::new(raft)
+        }
         JoinMode::Recover => MetadataClient::for_recovery(raft),
     };
     let cluster = retry_while_unavailable(|| ClusterWatcher::start(metadata.clone())).await?;
@@ -301,6 +308,7 @@ pub(crate) async fn join_cluster(
         abandoned_chunks: Default::default(),
         finding_counters: Default::default(),
         access_clock: AccessClock::default(),
+        node_latencies: Default::default(),
         history_state: Default::default(),
         needs_restart: AtomicBool::new(false),
         damage_sender,

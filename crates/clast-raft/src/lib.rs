@@ -25,6 +25,7 @@ mod replica;
 mod storage;
 mod types;
 
+pub use client::reachability::{VoterProbe, VoterState};
 pub use client::restore::{ClusterSurvey, GroupAssessment, QuorumState, SurveyedNode};
 pub use client::voters::VoterSurvey;
 pub use client::{GroupDescription, MAX_COMMAND_LENGTH, RaftClient, RaftError, Reply};

@@ -27,7 +27,7 @@ use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, s3_error};
 
 use self::membership::change_membership;
 use self::request::AdminRequest;
-use self::response::{create_error_response, encode_report};
+use self::response::{convert_response, create_error_response, encode_report};
 use crate::fdsn::FdsnServices;
 use crate::s3::auth::Requirement;
 
@@ -82,7 +82,9 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["ok-to-stop"]) => status::check_stop(request).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,
         ("GET", ["format"]) => format::describe_format(request).await,
-        ("POST", ["format", "activate"]) => format::force_activation(request).await,
+        ("POST", ["format", "activate"]) => format::activate_format(request, true).await,
+        ("POST", ["format", "hold"]) => format::hold_format(request).await,
+        ("POST", ["format", "release"]) => format::activate_format(request, false).await,
         ("POST", ["loss-acknowledgement"]) => integrity::set_acknowledgement(request).await,
         ("GET", ["findings"]) => integrity::list_findings(request).await,
         ("POST", ["quarantine"]) => integrity::set_quarantine(request).await,
@@ -131,10 +133,6 @@ impl S3Route for AdminApi {
             .await
         };
         let response = result.await.unwrap_or_else(create_error_response);
-        let (parts, body) = response.into_parts();
-        Ok(S3Response {
-            status: Some(parts.status),
-            ..S3Response::with_headers(body, parts.headers)
-        })
+        Ok(convert_response(response))
     }
 }

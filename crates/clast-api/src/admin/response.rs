@@ -5,7 +5,7 @@ use std::fmt::Display;
 use clast_gateway::status::ErrorReport;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
-use s3s::{Body, HttpResponse, S3Error, S3Result};
+use s3s::{Body, HttpResponse, S3Error, S3Response, S3Result};
 use serde::Serialize;
 
 const JSON_CONTENT_TYPE: &str = "application/json";
@@ -26,6 +26,15 @@ pub(crate) fn create_error_response(error: S3Error) -> HttpResponse {
         .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     let json = serde_json::to_string(&report).expect("an error report has only strings");
     create_response(status, JSON_CONTENT_TYPE, json)
+}
+
+/// Converts `response` to the type that a custom route of s3s returns.
+pub(crate) fn convert_response(response: HttpResponse) -> S3Response<Body> {
+    let (parts, body) = response.into_parts();
+    S3Response {
+        status: Some(parts.status),
+        ..S3Response::with_headers(body, parts.headers)
+    }
 }
 
 pub(crate) fn create_text_response(status: StatusCode, text: impl Display) -> HttpResponse {

@@ -10,7 +10,16 @@ use super::response::{create_response, create_text_response, encode_report};
 
 /// Answers 200 when a write would succeed, and otherwise 503 with the reason.
 pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
-    match gateway.objects().check_ready().await {
+    create_health_response(gateway.objects().check_ready().await)
+}
+
+/// Answers 200 while the gateway can serve reads, and otherwise 503 with the reason.
+pub(crate) async fn check_read_health(gateway: &Gateway) -> HttpResponse {
+    create_health_response(gateway.check_read_readiness().await)
+}
+
+fn create_health_response(result: Result<(), impl std::fmt::Display>) -> HttpResponse {
+    match result {
         Ok(()) => create_text_response(StatusCode::OK, "ok"),
         Err(error) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error),
     }
@@ -18,8 +27,8 @@ pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
 
 pub(super) async fn check_stop(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let command: StopRequest = request.parse_command()?;
-    if command.names.is_empty() {
-        return Err(s3_error!(InvalidArgument, "names must not be empty"));
+    if command.names.is_empty() == command.site.is_none() {
+        return Err(s3_error!(InvalidArgument, "give either names or site"));
     }
     let result = request.gateway.check_stop(command).await;
     encode_report(&result.map_err(|error| s3_error!(InvalidArgument, "{error}"))?)

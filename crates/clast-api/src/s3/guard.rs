@@ -21,7 +21,7 @@ pub(super) const SIGNATURE_V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expire
 const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
 
 /// Adds the headers that the query string carries to `request`, and checks the result.
-pub(super) fn prepare_request(request: &mut HttpRequest, domains: &Domains) -> S3Result<()> {
+pub(crate) fn prepare_request(request: &mut HttpRequest, domains: &Domains) -> S3Result<()> {
     let query_headers = parse_header_parameters(request.uri())?;
     for (name, value) in &query_headers {
         merge_header(request.headers_mut(), name, value)?;

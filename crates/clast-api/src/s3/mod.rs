@@ -14,7 +14,7 @@ mod conditions;
 mod copy;
 pub(crate) mod error;
 pub(crate) mod get;
-mod guard;
+pub(crate) mod guard;
 mod header_parameters;
 mod keep_alive;
 mod list;

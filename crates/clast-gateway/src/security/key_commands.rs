@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SecurityError;
 use crate::access_keys::store_access_key;
+use crate::activation::is_hold_record;
 use crate::{AccessKeyPair, Gateway};
 
 const MAX_DESCRIPTION_LENGTH: usize = 256;
@@ -106,7 +107,8 @@ impl Gateway {
     /// Lists all keys, oldest first. The result is linearizable.
     pub async fn list_access_keys(&self) -> Result<Vec<KeyReport>, MetadataError> {
         let view = self.context.cluster.refresh().await?;
-        let mut keys: Vec<_> = view.access_keys().map(KeyReport::from).collect();
+        let keys = view.access_keys().filter(|key| !is_hold_record(key));
+        let mut keys: Vec<_> = keys.map(KeyReport::from).collect();
         keys.sort_by_key(|key| key.created_at);
         Ok(keys)
     }

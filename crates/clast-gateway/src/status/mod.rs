@@ -7,7 +7,10 @@ mod durability;
 mod groups;
 mod metrics;
 mod notices;
+mod readiness;
 mod report;
+mod slow_nodes;
+mod startup;
 mod stop_check;
 mod verdict;
 mod volume;
@@ -28,10 +31,13 @@ pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
 pub use self::notices::{LOST_HISTORY_KIND, Notice};
+pub use self::readiness::ReadinessError;
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
     StatusReport, VolumeReport,
 };
+pub(crate) use self::slow_nodes::{NodeLatencies, measure_node_latencies};
+pub use self::startup::{STARTING_MESSAGE, StartupMonitor};
 pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
 };
@@ -133,8 +139,9 @@ fn describe_cluster(
     for file in view.volumes().flat_map(|volume| &volume.retained_files) {
         *retained_file_counts.entry(file.node).or_default() += 1;
     }
-    let nodes =
-        Vec::from_iter(members.map(|node| describe_node(&view, node, &retained_file_counts)));
+    let nodes = Vec::from_iter(
+        members.map(|node| describe_node(context, &view, node, &retained_file_counts)),
+    );
     let unhealthy_volumes =
         Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
     let unavailable_counts: Vec<_> = unhealthy_volumes
@@ -178,6 +185,7 @@ fn describe_cluster(
         cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
         profile: context.profile,
         is_current,
+        is_starting: false,
         nodes_up: nodes.iter().filter(|node| node.is_up).count(),
         nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
         nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
@@ -213,6 +221,7 @@ fn get_site_name(topology: &Topology, site: SiteId) -> String {
 }
 
 fn describe_node(
+    context: &Context,
     view: &ClusterView,
     node: &Node,
     retained_file_counts: &HashMap<NodeId, usize>,
@@ -222,6 +231,7 @@ fn describe_node(
         site: get_site_name(view.topology(), node.site),
         address: node.address.to_string(),
         is_up: node.is_up(),
+        is_slow: context.node_latencies.is_slow(node),
         is_quarantined: node.quarantined,
         membership: node.membership.to_string(),
         slot_count: view.count_node_volumes(node.id),

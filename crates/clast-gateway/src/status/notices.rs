@@ -3,6 +3,7 @@
 use clast_metadata::ClusterView;
 use serde::{Deserialize, Serialize};
 
+use super::slow_nodes::describe_slow_nodes;
 use crate::activation::describe_pending_activation;
 use crate::context::Context;
 use crate::recovery::{describe_lost_history, describe_unreconciled_volumes};
@@ -19,6 +20,7 @@ pub const LOST_HISTORY_KIND: &str = "lost_history";
 const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
     (LOST_HISTORY_KIND, describe_lost_history),
     ("pending_activation", describe_pending_activation),
+    ("slow_nodes", describe_slow_nodes),
     ("waveform_review", describe_unreviewed_marks),
     ("waveform_recovery", describe_undecided_marks),
     ("unreconciled_volumes", describe_unreconciled_volumes),

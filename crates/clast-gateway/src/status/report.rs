@@ -13,7 +13,7 @@ use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 
 /// The state of the whole cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StatusReport {
     /// Whether the data is safe, and what to do.
     pub verdict: Verdict,
@@ -30,6 +30,10 @@ pub struct StatusReport {
     pub profile: Profile,
     /// False if the `cluster` group did not answer, so that this is the last known state.
     pub is_current: bool,
+    /// Whether the gateway has not joined its cluster yet. The report then covers only the voters of
+    /// the `cluster` group, and its other numbers are zero.
+    #[serde(default)]
+    pub is_starting: bool,
     /// The number of member nodes that are up.
     pub nodes_up: usize,
     /// The number of member nodes that are down.
@@ -103,7 +107,7 @@ impl StatusReport {
 }
 
 /// Repair work since the cluster was created.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RepairReport {
     /// The time that the missing bytes will take at the recent rate, if repair is in progress.
     pub remaining_seconds: Option<u64>,
@@ -128,7 +132,7 @@ pub struct RepairReport {
 }
 
 /// The state of one storage node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     /// The name in the node's certificate.
     pub name: String,
@@ -138,6 +142,9 @@ pub struct NodeReport {
     pub address: String,
     /// Whether the failure detector considers the node up.
     pub is_up: bool,
+    /// Whether the node answers this gateway much more slowly than the others of its site.
+    #[serde(default)]
+    pub is_slow: bool,
     /// Whether the node is excluded for returning forged data.
     pub is_quarantined: bool,
     /// `active`, `draining` or `removing`.

@@ -90,6 +90,15 @@ impl fmt::Display for Safety {
 type Assessment = (Safety, String);
 
 impl Verdict {
+    pub(super) fn for_unknown_state(explanation: String, actions: Vec<String>) -> Self {
+        Self {
+            headline: format_headline(Safety::Unknown, Loss::None),
+            explanation,
+            actions,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn new(report: &StatusReport, repair_delay: Duration) -> Self {
         let assessments = [
             assess_availability(report),

@@ -6,6 +6,7 @@ mod failed_queries;
 mod history;
 mod lineage;
 mod peer_cache;
+pub(crate) mod reachability;
 pub(crate) mod restore;
 mod running_node;
 pub(crate) mod voters;

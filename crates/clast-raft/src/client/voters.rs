@@ -20,7 +20,7 @@ const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_VOTER_LAG: u64 = 5000;
 
 /// A node's report, or the fault of its metadata disk that prevents one.
-type Answer = Result<NodeReport, String>;
+pub(super) type Answer = Result<NodeReport, String>;
 
 /// What the members of a group answered.
 #[derive(Clone, Debug)]
@@ -159,7 +159,7 @@ impl RaftClient {
     }
 
     /// Returns the answers that arrive within `VOTER_TIMEOUT`, by node name.
-    async fn inspect_members(
+    pub(super) async fn inspect_members(
         &self,
         group: GroupId,
         members: &[Member],

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clast_gateway::context::get_peer;
+use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
 use clast_planner::repair::{RepairMode, apply_targets, choose_newcomers, draw_targets};
@@ -145,7 +146,7 @@ pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
         ..GatewayConfig::new(Bundle::load(&options.gateway_bundle)?, vec![options.seed])
     };
     let start = async {
-        UnregisteredGateway::connect(config.clone())
+        UnregisteredGateway::connect(config.clone(), &StartupMonitor::new(&config))
             .await?
             .register()
             .await

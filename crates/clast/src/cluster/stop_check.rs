@@ -15,8 +15,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Args)]
 pub struct StopCheckArguments {
     /// Nodes and gateways that would be stopped at the same time
-    #[arg(value_name = "NAME", required = true)]
+    #[arg(value_name = "NAME", required_unless_present = "site")]
     names: Vec<String>,
+    /// Divide the nodes of this site into batches that can be stopped one after another
+    #[arg(long, conflicts_with = "names")]
+    site: Option<String>,
     /// Repeat the check until stopping them is safe
     #[arg(long)]
     wait: bool,
@@ -37,7 +40,7 @@ impl StopCheckArguments {
         ensure!(
             report.is_safe,
             "do not stop {}:{}",
-            self.names.join(", "),
+            self.site.unwrap_or_else(|| self.names.join(", ")),
             format_reasons(&report)
         );
         Ok(())
@@ -47,6 +50,7 @@ impl StopCheckArguments {
         let client = self.report.connection.create_client()?;
         let request = StopRequest {
             names: self.names.iter().cloned().collect(),
+            site: self.site.clone(),
             require_writes: self.require_writes,
             ignore_undecodable: self.ignore_undecodable,
         };
@@ -88,6 +92,10 @@ fn format_reasons(report: &StopReport) -> String {
 impl Report for StopReport {
     /// The reasons follow on standard error.
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let scope = match self.batches.len() {
+            0 | 1 => "",
+            _ => " one batch at a time",
+        };
         match self
             .loss_margin
             .zip(self.quorum_margin)
@@ -95,9 +103,12 @@ impl Report for StopReport {
         {
             Some((loss_margin, quorum_margin)) => writeln!(
                 output,
-                "It is safe to stop. That leaves a loss margin of {loss_margin} and a quorum margin of {quorum_margin}."
+                "It is safe to stop{scope}. That leaves a loss margin of {loss_margin} and a quorum margin of {quorum_margin}."
             )?,
             None => writeln!(output, "It is not safe to stop.")?,
+        }
+        for (number, names) in (1..).zip(&self.batches) {
+            writeln!(output, "Batch {number}: {}", names.join(" "))?;
         }
         self.warnings.iter().try_for_each(|warning| {
             writeln!(output, "Warning: {}", escape_controls(&warning.message))

@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use clast_client::{Client, ClientConfig, ClusterFile, Request};
-use clast_gateway::status::{LOST_HISTORY_KIND, StatusReport};
+use clast_client::{Client, ClientConfig, ClientError, ClusterFile, GatewayEntry, Request};
+use clast_gateway::status::{LOST_HISTORY_KIND, STARTING_MESSAGE, StatusReport};
 use http::Method;
 
 use super::process::ChildProcess;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Repeats `check` until it succeeds. Fails as soon as one of `children` exits.
@@ -28,6 +29,32 @@ pub async fn wait_until_ready(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Fails while `gateway` answers that it is starting, unless most voters are stopped, so that it
+/// cannot finish.
+pub async fn check_gateway_start(file: &ClusterFile, gateway: &GatewayEntry) -> anyhow::Result<()> {
+    let client = Client::new(ClientConfig {
+        max_attempts: 1,
+        timeout: HEALTH_TIMEOUT,
+        ..file.get_client_config(&gateway.admin_endpoint)
+    })?;
+    let request = Request::new(Method::GET, "/health/read");
+    match client.send_request(&request).await {
+        Err(ClientError::Status { message, .. }) if message == STARTING_MESSAGE => {}
+        _ => return Ok(()),
+    }
+    let status: StatusReport = client.get_report("status", &[]).await?;
+    let voters = &status.raft_groups[0].voters;
+    let running_voters =
+        (file.nodes.iter()).filter(|node| node.pid.is_some() && voters.contains(&node.name));
+    ensure!(
+        !status.is_starting || running_voters.count() <= voters.len() / 2,
+        "{}: {}",
+        gateway.name,
+        status.verdict.explanation
+    );
+    Ok(())
 }
 
 /// Succeeds if every gateway accepts writes and counts every node as up, or if one needs a recovery.

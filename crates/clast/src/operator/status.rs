@@ -18,6 +18,9 @@ pub async fn show_status(arguments: ReportArguments) -> anyhow::Result<()> {
 impl Report for StatusReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         write_verdict(self, output)?;
+        if self.is_starting {
+            return write_voters(self, output);
+        }
         if !self.faulty_disks.is_empty() {
             let listed_disks = self.faulty_disks.iter().take(MAX_LISTED_DISK_COUNT);
             Vec::from_iter(listed_disks.cloned()).write_text(output)?;
@@ -121,6 +124,20 @@ impl Report for RaftGroupReport {
             )
         })
     }
+}
+
+/// Lists the only nodes that a starting gateway knows.
+fn write_voters(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
+    report.nodes.iter().try_for_each(|node| {
+        let mut groups = report.raft_groups.iter();
+        let state = match groups.find_map(|group| group.damaged_replicas.get(&node.name)) {
+            Some(cause) => cause,
+            None if node.is_up => "answers",
+            None => "does not answer",
+        };
+        let fields = [&node.name, &node.site, &node.address, state].map(escape_controls);
+        writeln!(output, "{}", fields.join("\t"))
+    })
 }
 
 fn write_verdict(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {

@@ -3,20 +3,27 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use clast_api::{ApiConfig, TlsFiles};
-use clast_gateway::{AccessKeyPair, GatewayConfig, UnregisteredGateway};
+use clast_api::{ApiConfig, Endpoints, TlsFiles};
+use clast_gateway::status::StartupMonitor;
+use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
 use clast_rpc::{Bundle, read_secret_file};
 use humantime::Duration;
+use tokio_util::sync::CancellationToken;
 
 use super::{ServerArguments, resolve_address};
 use crate::units::{parse_capacity, parse_duration, parse_timeout};
 
 const MIN_SECRET_LENGTH: usize = 16;
+/// A gateway that has not found its cluster after this time opens its ports, to report why. In an
+/// ordinary start they stay closed, so that clients move on to another gateway.
+const MAX_LISTEN_DELAY: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct GatewayArguments {
@@ -148,19 +155,13 @@ impl GatewayArguments {
         };
         self.server
             .run_server(config.bundle.clone(), async |shutdown| {
-                api_config.check_addresses()?;
-                // Registration ends any other session of this name, so it is the last step.
-                let start = async {
-                    let gateway = UnregisteredGateway::connect(config).await?;
-                    let endpoints = api_config.open_endpoints()?;
-                    anyhow::Ok((gateway.register().await?, endpoints))
-                };
+                let start = start_gateway(config, api_config, shutdown.clone());
                 let Some((gateway, endpoints)) =
                     shutdown.run_until_cancelled(start).await.transpose()?
                 else {
                     return Ok(());
                 };
-                let result = clast_api::serve(gateway.clone(), endpoints, shutdown).await;
+                let result = endpoints.serve_gateway(gateway.clone()).await;
                 if gateway.needs_restart() {
                     return restart_process().context("cannot restart after a recovery");
                 }
@@ -168,6 +169,25 @@ impl GatewayArguments {
                 Ok(result?)
             })
     }
+}
+
+async fn start_gateway(
+    config: GatewayConfig,
+    api_config: ApiConfig,
+    shutdown: CancellationToken,
+) -> anyhow::Result<(Arc<Gateway>, Endpoints)> {
+    api_config.check_addresses()?;
+    let monitor = Arc::new(StartupMonitor::new(&config));
+    let mut connection = pin!(UnregisteredGateway::connect(config, &monitor));
+    let early_result = tokio::time::timeout(MAX_LISTEN_DELAY, &mut connection).await;
+    let gateway = early_result.ok().transpose()?;
+    let endpoints = api_config.open_endpoints(monitor.clone(), shutdown)?;
+    let gateway = match gateway {
+        Some(gateway) => gateway,
+        None => connection.await?,
+    };
+    // Registration ends any other session of this name, so it is the last step.
+    Ok((gateway.register().await?, endpoints))
 }
 
 /// Replaces this process with a new run of its command line. Unlike an exit, that needs no service

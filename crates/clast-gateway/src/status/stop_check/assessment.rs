@@ -1,7 +1,7 @@
 //! Decides, without I/O, what the probes of a stop check mean.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use clast_codec::Profile;
@@ -33,11 +33,18 @@ pub(super) struct Observations {
     pub(super) has_other_gateway: bool,
 }
 
+#[derive(Default)]
+pub(super) struct VolumeAssessment {
+    /// `None` if the volume has no data that a stop could affect.
+    pub(super) loss_margin: Option<i64>,
+    has_undecodable_range: bool,
+}
+
 impl Observations {
     /// Visits every slot, so call it on a blocking thread.
     pub(super) fn assess_stop<'a>(&self, volumes: impl Iterator<Item = &'a Volume>) -> StopReport {
         let mut report = StopReport::default();
-        let remaining = self.build_remaining_topology();
+        let remaining = self.build_remaining_topology(&self.request.names);
         self.assess_volumes(&remaining, volumes, &mut report);
         self.assess_groups(&remaining, &mut report);
         // A gateway holds neither slots nor votes, so its stop lowers no margin.
@@ -54,14 +61,7 @@ impl Observations {
                 .reasons
                 .push(LastGateway.with_message(message.into()));
         }
-        if let Err(error) =
-            place_volume(self.profile, &remaining, |_| true, |_| 0, &mut rand::rng())
-        {
-            report.add_finding(
-                self.request.require_writes,
-                WritesStop.with_message(format!("Writes would stop: {error}.")),
-            );
-        }
+        self.assess_writes(&remaining, &mut report);
         report.warnings.extend(self.describe_unavailable_nodes());
         report.warnings.extend(self.describe_unavailable_slots());
         report.is_safe = report.reasons.is_empty();
@@ -69,7 +69,7 @@ impl Observations {
     }
 
     /// With a tolerance below 3, the usual margin would not let any holder stop.
-    fn get_required_margin(&self) -> i64 {
+    pub(super) fn get_required_margin(&self) -> i64 {
         MIN_SAFE_MARGIN.min(self.profile.tolerance() as i64 - 1)
     }
 
@@ -82,10 +82,10 @@ impl Observations {
         }
     }
 
-    fn build_remaining_topology(&self) -> Topology {
+    pub(super) fn build_remaining_topology(&self, stopped_names: &BTreeSet<String>) -> Topology {
         let mut remaining = Topology::clone(&self.topology);
         for node in self.topology.nodes() {
-            if self.request.names.contains(&node.name) || self.find_failure(node).is_some() {
+            if stopped_names.contains(&node.name) || self.find_failure(node).is_some() {
                 let liveness = Liveness::Down {
                     since: Timestamp(0),
                 };
@@ -152,6 +152,31 @@ impl Observations {
         result
     }
 
+    pub(super) fn assess_volume(
+        &self,
+        remaining: &Topology,
+        volume: &Volume,
+        stopped_nodes: &HashSet<NodeId>,
+    ) -> VolumeAssessment {
+        // An empty volume that can take appends may have data by the time of the stop.
+        if volume.get_referenced_length() == 0 && !volume.is_healthy(&self.topology) {
+            return VolumeAssessment::default();
+        }
+        let mut undecodable = find_rank_deficient_ranges(self.profile, volume, |_, slot| {
+            slot.state == SlotState::Active
+        });
+        let has_undecodable_range = !undecodable.difference(&volume.unreferenced).is_empty();
+        let is_lost =
+            has_undecodable_range && undecodable.total_length() == volume.get_stored_length();
+        undecodable.extend(volume.unreferenced.iter());
+        let volume = self.apply_probes(volume, stopped_nodes);
+        VolumeAssessment {
+            loss_margin: (!is_lost)
+                .then(|| compute_loss_margin(self.profile, remaining, &volume, &undecodable)),
+            has_undecodable_range,
+        }
+    }
+
     fn assess_volumes<'a>(
         &self,
         remaining: &Topology,
@@ -165,25 +190,12 @@ impl Observations {
             .filter(|node| self.request.names.contains(&node.name));
         let stopped_nodes = stopped_nodes.map(|node| node.id).collect();
         let (mut margins, mut undecodable_ids) = (Vec::new(), Vec::new());
-        // An empty volume that can take appends may have data by the time of the stop.
-        for volume in volumes.filter(|volume| {
-            volume.get_referenced_length() > 0 || volume.is_healthy(&self.topology)
-        }) {
-            let mut undecodable = find_rank_deficient_ranges(profile, volume, |_, slot| {
-                slot.state == SlotState::Active
-            });
-            if !undecodable.difference(&volume.unreferenced).is_empty() {
+        for volume in volumes {
+            let assessment = self.assess_volume(remaining, volume, &stopped_nodes);
+            margins.extend(assessment.loss_margin.map(|margin| (margin, volume.id)));
+            if assessment.has_undecodable_range {
                 undecodable_ids.push(volume.id.to_string());
-                if undecodable.total_length() == volume.get_stored_length() {
-                    continue;
-                }
             }
-            undecodable.extend(volume.unreferenced.iter());
-            let volume = self.apply_probes(volume, &stopped_nodes);
-            margins.push((
-                compute_loss_margin(profile, remaining, &volume, &undecodable),
-                volume.id,
-            ));
         }
         margins.sort_unstable();
         let loss_margin = margins
@@ -213,7 +225,17 @@ impl Observations {
         }
     }
 
-    fn assess_groups(&self, remaining: &Topology, report: &mut StopReport) {
+    pub(super) fn assess_writes(&self, remaining: &Topology, report: &mut StopReport) {
+        if let Err(error) = place_volume(self.profile, remaining, |_| true, |_| 0, &mut rand::rng())
+        {
+            report.add_finding(
+                self.request.require_writes,
+                WritesStop.with_message(format!("Writes would stop: {error}.")),
+            );
+        }
+    }
+
+    pub(super) fn assess_groups(&self, remaining: &Topology, report: &mut StopReport) {
         let live_nodes = remaining.nodes().filter(|node| node.is_up());
         let live_names: HashSet<_> = live_nodes.map(|node| node.name.as_str()).collect();
         let required_margin = self.get_required_margin();

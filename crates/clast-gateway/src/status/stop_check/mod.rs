@@ -4,6 +4,7 @@
 //! a disk counts only if it proves, during the check, that it is serving.
 
 mod assessment;
+mod batches;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_node::protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
-use clast_planner::{Membership, Node};
+use clast_planner::{Membership, Node, Topology};
 use clast_rpc::{CallError, Payload, TransportError};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -34,6 +35,9 @@ const PROBE_TIMEOUT: Duration = DISK_PROBE_TIMEOUT.saturating_add(Duration::from
 pub struct StopRequest {
     /// The names of nodes and gateways.
     pub names: BTreeSet<String>,
+    /// In place of `names`, a site whose nodes are to be stopped in batches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     /// Whether a stop of writes is a reason to refuse, instead of a warning.
     #[serde(default)]
     pub require_writes: bool,
@@ -55,10 +59,13 @@ pub struct StopReport {
     pub loss_margin: Option<i64>,
     /// The lowest quorum margin of a Raft group after the stop, if the metadata answered.
     pub quorum_margin: Option<i64>,
+    /// If a site is safe to stop, the names of its nodes. Each batch can stop while the others run.
+    #[serde(default)]
+    pub batches: Vec<Vec<String>>,
 }
 
 /// One reason or warning of a [`StopReport`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopFinding {
     /// The subject.
     pub kind: StopFindingKind,
@@ -97,8 +104,14 @@ impl StopFindingKind {
 
 /// A [`StopRequest`] has a name that is not in the cluster.
 #[derive(Debug, thiserror::Error)]
-#[error("the cluster has no node or gateway named {0:?}")]
-pub struct UnknownNameError(String);
+pub enum UnknownNameError {
+    /// One of `names`.
+    #[error("the cluster has no node or gateway named {0:?}")]
+    Process(String),
+    /// The `site`.
+    #[error("the cluster has no node in a site named {0:?}")]
+    Site(String),
+}
 
 impl Gateway {
     /// Probes the cluster, and reports what stopping the processes of `request` would leave.
@@ -113,7 +126,12 @@ impl Gateway {
             .iter()
             .find(|name| !is_known_name(&view, name))
         {
-            return Err(UnknownNameError(name.clone()));
+            return Err(UnknownNameError::Process(name.clone()));
+        }
+        if let Some(site) = &request.site
+            && list_site_nodes(view.topology(), site).is_empty()
+        {
+            return Err(UnknownNameError::Site(site.clone()));
         }
         let members = view
             .topology()
@@ -132,7 +150,7 @@ impl Gateway {
             Ok(view) => view,
             Err(error) => return Ok(refuse_without_metadata(&error)),
         };
-        let observations = Observations {
+        let mut observations = Observations {
             profile: context.profile,
             request,
             topology: view.topology().clone(),
@@ -140,7 +158,14 @@ impl Gateway {
             groups,
             has_other_gateway,
         };
-        let assess = move || observations.assess_stop(view.volumes().map(AsRef::as_ref));
+        let assess = move || {
+            let volumes = view.volumes().map(AsRef::as_ref);
+            let Some(site) = &observations.request.site else {
+                return observations.assess_stop(volumes);
+            };
+            let nodes = list_site_nodes(view.topology(), site);
+            observations.assess_batches(nodes, &Vec::from_iter(volumes))
+        };
         Ok(run_blocking(assess).await)
     }
 }
@@ -151,6 +176,13 @@ fn refuse_without_metadata(error: &MetadataError) -> StopReport {
         reasons: vec![StopFindingKind::MetadataUnavailable.with_message(message)],
         ..StopReport::default()
     }
+}
+
+fn list_site_nodes<'a>(topology: &'a Topology, site: &str) -> Vec<&'a Node> {
+    let nodes = topology.nodes().filter(|node| {
+        node.membership != Membership::Removed && topology.get_site_name(node.site) == Some(site)
+    });
+    nodes.collect()
 }
 
 fn is_known_name(view: &ClusterView, name: &str) -> bool {

@@ -71,6 +71,24 @@ impl Fixture {
 }
 
 #[test]
+fn each_batch_keeps_both_margins() {
+    let Fixture {
+        mut observations,
+        volume,
+    } = Fixture::new(Profile::SMALL);
+    let topology = observations.topology.clone();
+    let mut list_batch_sizes = |first_index| {
+        let nodes = topology.nodes().filter(|node| node.id.0 >= first_index);
+        let report = observations.assess_batches(nodes.collect(), &[&volume]);
+        assert!(report.is_safe);
+        Vec::from_iter(report.batches.iter().map(Vec::len))
+    };
+    // A batch has at most one of the nine holders and two of the nine voters.
+    assert_eq!(list_batch_sizes(0), [5, 3, 3, 3, 2, 1, 1, 1, 1]);
+    assert_eq!(list_batch_sizes(9), [4, 2, 2, 2, 1]);
+}
+
+#[test]
 fn every_profile_lets_one_holder_stop() {
     for tolerance in 1..=3 {
         let mut fixture = Fixture::new(Profile::new(4, 3, 3, tolerance, 1024).unwrap());

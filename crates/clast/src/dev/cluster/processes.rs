@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 
 use super::DevCluster;
 use crate::dev::process::{ChildProcess, ProcessHandle};
-use crate::dev::readiness::{check_cluster, wait_until_ready};
+use crate::dev::readiness::{check_cluster, check_gateway_start, wait_until_ready};
 use crate::dev::state::Member;
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +37,7 @@ impl DevCluster {
         self.save_state()
     }
 
-    /// Starts those of `names` that are stopped and waits until they listen.
+    /// Starts those of `names` that are stopped, and waits until they listen and the gateways have joined.
     pub async fn start_processes(&mut self, names: &[String]) -> anyhow::Result<()> {
         let mut children = self.spawn_processes(names)?;
         for index in self.state.find_members(names)? {
@@ -49,6 +49,13 @@ impl DevCluster {
                     .with_context(|| format!("{name} does not listen on {address}"))
             };
             wait_until_ready(&mut children, check_listening).await?;
+        }
+        let file = self.build_cluster_file();
+        for gateway in &file.gateways {
+            if names.contains(&gateway.name) {
+                let check_start = async || check_gateway_start(&file, gateway).await;
+                wait_until_ready(&mut children, check_start).await?;
+            }
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
-//! Activates the latest format version once every registered process supports it.
+//! Activates the latest format version once every registered process supports it, unless an operator
+//! holds it.
 //!
 //! Only the decision is made here. `clast-rpc` carries it to the other processes, and the leader of
 //! each Raft group logs it.
+
+mod hold;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,6 +17,8 @@ use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::hold::is_hold_record;
+use self::hold::{is_held, set_hold};
 use crate::Gateway;
 use crate::context::{Context, get_peer};
 
@@ -29,15 +34,18 @@ pub struct FormatReport {
     pub active_version: FormatVersion,
     /// The highest version that the answering gateway supports.
     pub latest_version: FormatVersion,
+    /// Whether an operator keeps the cluster in `active_version`.
+    #[serde(default)]
+    pub is_held: bool,
     /// Processes that are up and have not advertised `latest_version`.
     pub outdated_processes: Vec<String>,
     /// Processes that are down and have not advertised it. A forced activation excludes them.
     pub down_processes: Vec<String>,
 }
 
-/// Why an activation was not forced.
+/// Why a requested activation was refused.
 #[derive(Debug, thiserror::Error)]
-pub enum ForceActivationError {
+pub enum ActivateFormatError {
     /// The activation would cut off running processes.
     #[error(
         "these processes are up and have not advertised format version {}; upgrade or stop them first: {}",
@@ -45,6 +53,13 @@ pub enum ForceActivationError {
         .0.outdated_processes.join(", ")
     )]
     Outdated(FormatReport),
+    /// The activation would exclude stopped processes until they are upgraded.
+    #[error(
+        "these processes are down and have not advertised format version {}; start them with the new program, or use --force-activation: {}",
+        .0.latest_version,
+        .0.down_processes.join(", ")
+    )]
+    Down(FormatReport),
     /// The registered processes cannot be listed.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
@@ -56,34 +71,51 @@ impl Gateway {
         survey_formats(&self.context).await
     }
 
-    /// Activates the latest format version without waiting for the processes that are down.
-    pub async fn force_activation(&self) -> Result<FormatReport, ForceActivationError> {
+    /// Keeps the cluster in its active format version until [`Self::activate_format`].
+    pub async fn hold_format(&self) -> Result<FormatReport, MetadataError> {
+        set_hold(&self.context, true).await?;
+        survey_formats(&self.context).await
+    }
+
+    /// Activates the latest format version, and ends any hold. With `is_forced`, processes that are
+    /// down do not prevent that.
+    pub async fn activate_format(
+        &self,
+        is_forced: bool,
+    ) -> Result<FormatReport, ActivateFormatError> {
         let report = survey_formats(&self.context).await?;
         if !report.outdated_processes.is_empty() {
-            return Err(ForceActivationError::Outdated(report));
+            return Err(ActivateFormatError::Outdated(report));
+        }
+        if !is_forced && !report.down_processes.is_empty() {
+            return Err(ActivateFormatError::Down(report));
         }
         activate_latest_format(&self.context).await?;
+        set_hold(&self.context, false).await?;
         Ok(FormatReport {
             active_version: self.context.rpc.get_active_format(),
+            is_held: false,
             ..report
         })
     }
 }
 
 /// Returns the status notice of an unfinished upgrade.
-pub(crate) fn describe_pending_activation(context: &Context, _: &ClusterView) -> Option<String> {
+pub(crate) fn describe_pending_activation(context: &Context, view: &ClusterView) -> Option<String> {
     let (active, latest) = (context.rpc.get_active_format(), FormatVersion::LATEST);
     (active < latest).then(|| {
-        format!(
-            "The upgrade from format version {active} to {latest} is unfinished. \
-             `clast cluster format` lists the processes that it waits for."
-        )
+        let state = match is_held(view, active) {
+            true => "held until you run `clast cluster format --activate`.",
+            false => "unfinished. `clast cluster format` lists the processes that it waits for.",
+        };
+        format!("The upgrade from format version {active} to {latest} is {state}")
     })
 }
 
 /// Starts a cluster that has never had a volume in the latest format.
 pub(crate) async fn activate_if_new(context: &Context) -> Result<(), MetadataError> {
-    if context.cluster.get_view().volume_count() == 0 {
+    let view = context.cluster.get_view();
+    if view.volume_count() == 0 && !is_held(&view, context.rpc.get_active_format()) {
         activate_latest_format(context).await?;
     }
     Ok(())
@@ -95,7 +127,10 @@ pub(crate) async fn activate_when_supported(context: Arc<Context>) {
     while context.rpc.get_active_format() < FormatVersion::LATEST {
         let attempt = async {
             let report = survey_formats(context).await?;
-            if report.outdated_processes.is_empty() && report.down_processes.is_empty() {
+            if !report.is_held
+                && report.outdated_processes.is_empty()
+                && report.down_processes.is_empty()
+            {
                 activate_latest_format(context).await?;
             }
             Ok::<_, MetadataError>(())
@@ -122,19 +157,24 @@ fn get_keys(context: &Context) -> &GatewayKeys {
 }
 
 async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError> {
+    let results = match context.rpc.get_active_format() {
+        FormatVersion::LATEST => ProbeResults::new(),
+        _ => probe_nodes(context).await,
+    };
+    // Read after the probes, so that a hold or a process that is newer than they are is not overlooked.
+    let view = context.cluster.refresh().await?;
+    let active_version = context.rpc.get_active_format();
     let mut report = FormatReport {
-        active_version: context.rpc.get_active_format(),
+        active_version,
         latest_version: FormatVersion::LATEST,
+        is_held: is_held(&view, active_version),
         outdated_processes: Vec::new(),
         down_processes: Vec::new(),
     };
-    if report.active_version == report.latest_version {
+    if active_version == report.latest_version {
         return Ok(report);
     }
-    let results = probe_nodes(context).await;
     let sessions = list_upgraded_sessions(context, &results);
-    // Read after the probes, so that a process which registered meanwhile is not overlooked.
-    let view = context.cluster.refresh().await?;
     for (name, is_up) in list_pending_processes(&view, &results, &sessions) {
         match is_up {
             true => report.outdated_processes.push(name.to_owned()),

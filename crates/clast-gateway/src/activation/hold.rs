@@ -1,0 +1,52 @@
+//! Stores an operator's hold on the activation of the next format.
+//!
+//! A hold is set while the previous release still runs, so it must be a command of format 2. Each
+//! change is logged as an access key that is revoked from the start and has no secret. Its ID is
+//! `format-hold/VERSION/NUMBER`, and the cluster stays in VERSION while it has an odd number of
+//! those. An ID is created only once, so a repeated or concurrent change counts once.
+
+use clast_metadata::{AccessKey, ClusterView, KeyScope, MetadataError};
+use clast_planner::Timestamp;
+use clast_rpc::FormatVersion;
+
+use crate::context::Context;
+
+const ID_PREFIX: &str = "format-hold/";
+
+/// Returns whether `key` records a change of the hold, instead of being a real key.
+pub(crate) fn is_hold_record(key: &AccessKey) -> bool {
+    key.id.starts_with(ID_PREFIX) && key.encrypted_secret.is_empty()
+}
+
+/// Returns whether the cluster must stay in `version`.
+pub(super) fn is_held(view: &ClusterView, version: FormatVersion) -> bool {
+    count_changes(view, version) % 2 == 1
+}
+
+/// Sets or clears the hold on the active version.
+pub(super) async fn set_hold(context: &Context, should_hold: bool) -> Result<(), MetadataError> {
+    let view = context.cluster.refresh().await?;
+    let version = context.rpc.get_active_format();
+    if is_held(&view, version) == should_hold {
+        return Ok(());
+    }
+    let record = AccessKey {
+        id: format!("{ID_PREFIX}{version}/{}", count_changes(&view, version)),
+        encrypted_secret: Default::default(),
+        scope: KeyScope::Monitor,
+        created_at: Timestamp::now(),
+        description: "a record of `clast cluster format`".to_owned(),
+        expires_at: None,
+        revoked: true,
+        suspended: false,
+    };
+    context.metadata.create_access_key(record).await?;
+    tracing::info!(%version, is_held = should_hold, "changed the hold on the format version");
+    Ok(())
+}
+
+fn count_changes(view: &ClusterView, version: FormatVersion) -> usize {
+    let prefix = format!("{ID_PREFIX}{version}/");
+    let records = view.access_keys().filter(|key| is_hold_record(key));
+    records.filter(|key| key.id.starts_with(&prefix)).count()
+}

@@ -1,0 +1,107 @@
+//! Whether a load balancer should send reads to this gateway.
+//!
+//! The check must fail on a gateway that is cut off. It must pass during a fault that every gateway
+//! shares and that leaves some files readable, or the load balancer would stop those reads too.
+
+use std::time::Duration;
+
+use clast_node::protocol::Probe;
+use clast_raft::GroupId;
+use clast_rpc::Payload;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Gateway;
+use crate::context::{Context, get_peer};
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Holders are probed only if no catalog shard has answered for this long.
+const PROBE_DELAY: Duration = Duration::from_millis(300);
+
+/// Why a gateway cannot serve reads.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadinessError {
+    /// Every request would be refused before it reads anything.
+    #[error(
+        "the access rules are older than access_cache_ttl, and the cluster group does not answer"
+    )]
+    StaleAccessRules,
+    /// No chunk can be decoded.
+    #[error("{up_count} nodes are up, but a read needs {required_count}")]
+    TooFewNodes {
+        /// The number of nodes that are listed as up.
+        up_count: usize,
+        /// The number of symbols in a chunk.
+        required_count: usize,
+    },
+    /// The gateway is cut off, or most of the cluster is down.
+    #[error("no catalog shard answers, and too few nodes do")]
+    Unreachable,
+}
+
+impl Gateway {
+    /// Succeeds while this gateway can serve reads, if only of the files that it has looked up before.
+    pub async fn check_read_readiness(&self) -> Result<(), ReadinessError> {
+        let (context, deadline) = (&*self.context, Instant::now() + CHECK_TIMEOUT);
+        let Ok(Ok(())) = timeout_at(deadline, context.require_recent_view()).await else {
+            return Err(ReadinessError::StaleAccessRules);
+        };
+        let view = context.cluster.get_view();
+        let up_count = view.topology().nodes().filter(|node| node.is_up()).count();
+        let required_count = context.profile.symbol_count();
+        if up_count < required_count {
+            return Err(ReadinessError::TooFewNodes {
+                up_count,
+                required_count,
+            });
+        }
+        let check = async {
+            tokio::select! {
+                true = can_reach_shard(context) => true,
+                true = can_reach_holders(context) => true,
+                else => false,
+            }
+        };
+        match timeout_at(deadline, check).await {
+            Ok(true) => Ok(()),
+            _ => Err(ReadinessError::Unreachable),
+        }
+    }
+}
+
+async fn can_reach_shard(context: &Context) -> bool {
+    let queries = FuturesUnordered::new();
+    for group in context.metadata.raft().list_groups() {
+        if group != GroupId::Cluster {
+            queries.push(context.metadata.send_test_query(group));
+        }
+    }
+    queries.any(|result| async move { result.is_ok() }).await
+}
+
+/// Returns whether as many holders of the newest volume answer as a chunk has symbols.
+async fn can_reach_holders(context: &Context) -> bool {
+    sleep(PROBE_DELAY).await;
+    let view = context.cluster.get_view();
+    let Some(volume) = view.volumes().max_by_key(|volume| volume.id) else {
+        return false;
+    };
+    let mut probes = FuturesUnordered::new();
+    for slot in volume.slots.iter() {
+        if let Some(peer) = view.topology().get_node(slot.node).map(get_peer) {
+            probes.push(async move {
+                let call = (context.rpc).call(&peer, &Probe, Payload::empty(), CHECK_TIMEOUT);
+                call.await.is_ok_and(|(report, _)| report.ready)
+            });
+        }
+    }
+    let mut ready_count = 0;
+    while let Some(is_ready) = probes.next().await {
+        ready_count += usize::from(is_ready);
+        if ready_count == context.profile.symbol_count() {
+            return true;
+        }
+    }
+    false
+}
