@@ -32,6 +32,11 @@ Preallocating the journal would protect it from other programs, but not on a cop
 A ballast file covers both kinds of write. It follows the size of the replicas, so that a test cluster does not allocate gigabytes.
 Deleting slot files to make room was rejected: every node could do so at once, without a quorum to coordinate them.
 
+The first ballast was made with `fallocate`. A move copied its zeros as holes, so deleting it freed nothing, and ZFS does not preallocate. It now has random bytes.
+Checking its block count instead was rejected, because ZFS updates that count seconds after a write. Neither version was tested on ZFS.
+It was also deleted as soon as `statvfs` showed no available space. On ext4 a program of root then still has the reserved blocks to fill, and took the ballast's
+too before a privileged node had needed them. The node now waits until a write fails. For an unprivileged node only `tune2fs` helps.
+
 ## Moving the store
 
 Refusing to start when `--metadata-directory` changes would be safe, but makes the operator copy files on every node. Starting empty

@@ -8,8 +8,8 @@ use clast_rpc::FormatVersion;
 use itertools::Itertools;
 
 use super::Host;
-use super::reopen::{MIN_OPENING_SIZE, probe_disk};
-use crate::plan::space::SpaceLevel;
+use super::reopen::probe_disk;
+use crate::plan::space::{SpaceLevel, compute_opening_size};
 use crate::protocol::Refusal;
 use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
 use crate::storage::{
@@ -96,7 +96,7 @@ impl Host {
         self.spawn_task(async move {
             loop {
                 let attempt = async {
-                    probe_disk(&host, &host.replicas_directory, MIN_OPENING_SIZE).await?;
+                    probe_disk(&host, &host.replicas_directory, compute_opening_size(0)).await?;
                     let _guard = host.replica_set_lock.lock().await;
                     host.advance_replacement(&mut replacement).await
                 };

@@ -95,7 +95,13 @@ impl Host {
     }
 
     pub(super) fn describe_full_disk(&self) -> String {
-        format!("the disk of {} is full", self.config.directory.display())
+        let directory = self.config.directory.display();
+        match self.disk.usage.borrow().reserved_size >> 20 {
+            0 => format!("the disk of {directory} is full"),
+            size => {
+                format!("the disk of {directory} is full, except for {size} MiB reserved for root")
+            }
+        }
     }
 
     pub(super) fn describe_stall(&self) -> String {

@@ -10,14 +10,11 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
+use crate::plan::space::{MAX_FLUSH_SIZE, compute_opening_size};
 use crate::replica::Replica;
-use crate::storage::{probe_write, release_ballast, run_blocking};
+use crate::storage::{measure_allocated_size, probe_write, release_ballast, run_blocking};
 use crate::{GroupId, StoreError};
 
-/// The size of a flushed memtable. A smaller write could succeed on a disk that fails every flush.
-const PROBE_SIZE: usize = 8 << 20;
-/// The space in which a replica can vote and replicate a change of membership.
-pub(super) const MIN_OPENING_SIZE: usize = 256 << 10;
 /// Longer than the requests in progress, which keep the database open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,19 +25,17 @@ pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
     if !run_blocking(move || store.needs_reopen()).await {
         return false;
     }
-    let result = probe_disk(host, &replica.directory, PROBE_SIZE).await;
+    // A smaller write could succeed on a disk that fails every flush.
+    let result = probe_disk(host, &replica.directory, MAX_FLUSH_SIZE).await;
     result.err().is_none_or(|error| error.may_lack_space())
 }
 
 /// Writes and syncs `size` bytes in `directory`, and releases the ballast if they do not fit.
-pub(super) async fn probe_disk(
-    host: &Host,
-    directory: &Path,
-    size: usize,
-) -> Result<(), StoreError> {
+pub(super) async fn probe_disk(host: &Host, directory: &Path, size: u64) -> Result<(), StoreError> {
     let (root, directory) = (host.config.directory.clone(), directory.to_owned());
     run_blocking(move || {
-        let result = probe_write(&directory, size).map_err(StoreError::for_path(&directory));
+        let result =
+            probe_write(&directory, size as usize).map_err(StoreError::for_path(&directory));
         if result.as_ref().is_err_and(StoreError::may_lack_space) {
             release_ballast(&root);
         }
@@ -73,7 +68,9 @@ pub(super) async fn reopen_replica(host: &Arc<Host>, replica: Arc<Replica>) {
 pub(super) async fn open_when_writable(host: Arc<Host>, group: GroupId, directory: PathBuf) {
     loop {
         let attempt = async {
-            probe_disk(&host, &directory, MIN_OPENING_SIZE).await?;
+            let path = directory.clone();
+            let size = run_blocking(move || measure_allocated_size(&path)).await;
+            probe_disk(&host, &directory, compute_opening_size(size)).await?;
             let _guard = host.replica_set_lock.lock().await;
             host.open_or_replace_replica(&directory).await
         };

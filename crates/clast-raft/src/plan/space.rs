@@ -7,6 +7,16 @@ const JOURNAL_HEADROOM: u64 = 160 << 20;
 const MAX_FULL_THRESHOLD: u64 = 256 << 20;
 const MIN_BALLAST_SIZE: u64 = 2 << 20;
 const MAX_BALLAST_SIZE: u64 = 256 << 20;
+/// The size of a flushed memtable.
+pub(crate) const MAX_FLUSH_SIZE: u64 = 8 << 20;
+/// The space in which a replica can vote and replicate a change of membership.
+const VOTING_SIZE: u64 = 256 << 10;
+
+/// Returns the free bytes that a replica of `size` bytes needs to be reopened, which flushes the
+/// memtable that it recovers from its journal.
+pub(crate) fn compute_opening_size(size: u64) -> u64 {
+    size.min(MAX_FLUSH_SIZE) + VOTING_SIZE
+}
 
 /// The free space on a node's metadata disk, in ascending order of severity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +37,8 @@ pub struct SpaceUsage {
     pub(crate) capacity: u64,
     /// Includes the ballast file.
     pub(crate) available_size: u64,
+    /// The free blocks that the file system keeps for root, which are not available.
+    pub(crate) reserved_size: u64,
     pub(crate) replica_count: u64,
     pub(crate) total_replica_size: u64,
     pub(crate) max_replica_size: u64,
@@ -79,9 +91,15 @@ impl SpaceUsage {
         if self.replica_count == 0 {
             return 0;
         }
+        let opening_size = compute_opening_size(self.max_replica_size);
         (self.total_replica_size.next_power_of_two())
             .clamp(MIN_BALLAST_SIZE, MAX_BALLAST_SIZE)
             .min(self.capacity / 32)
+            .max(
+                opening_size
+                    .next_multiple_of(MIN_BALLAST_SIZE)
+                    .min(self.capacity / 8),
+            )
     }
 
     /// Does not depend on whether the ballast is allocated, so releasing it changes no level.
@@ -103,6 +121,7 @@ mod tests {
             device: 0,
             capacity: 20 << 40,
             available_size,
+            reserved_size: 0,
             replica_count: 2,
             total_replica_size: 101 << 30,
             max_replica_size: 100 << 30,
@@ -116,6 +135,19 @@ mod tests {
         assert_eq!(build_usage(reserve).get_level(), SpaceLevel::Sufficient);
         assert_eq!(build_usage(reserve / 2).get_level(), SpaceLevel::Low);
         assert_eq!(build_usage(MAX_BALLAST_SIZE).get_level(), SpaceLevel::Full);
+    }
+
+    #[test]
+    fn the_ballast_of_a_small_disk_lets_a_replica_reopen() {
+        for size in [0, 2 << 20, 8 << 20, 30 << 20] {
+            let usage = SpaceUsage {
+                capacity: 100 << 20,
+                total_replica_size: size,
+                max_replica_size: size,
+                ..build_usage(0)
+            };
+            assert!(usage.compute_ballast_size() >= compute_opening_size(size));
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A replica's persistent state, and openraft's storage traits on top of it.
 
 mod activity;
+mod ballast;
 mod damage;
 mod digest;
 #[cfg(feature = "fault-injection")]
@@ -22,6 +23,7 @@ mod view;
 mod watermark;
 
 pub(crate) use activity::{Activity, OperationKind, STALL_TIMEOUT};
+pub(crate) use ballast::{BALLAST_FILE, release_ballast, resize_ballast};
 pub(crate) use damage::Severity;
 pub(crate) use digest::{ComparisonStep, RangeDigest, RowRange};
 pub(crate) use file::{
@@ -31,7 +33,7 @@ pub(crate) use file::{
 pub(crate) use log::LogStore;
 pub(crate) use scrub::{list_directory, measure_tables, verify_files};
 pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};
-pub(crate) use space::{BALLAST_FILE, REPLICAS_DIRECTORY, release_ballast, resize_ballast};
+pub(crate) use space::{REPLICAS_DIRECTORY, measure_allocated_size};
 pub(crate) use state::StateStore;
 pub(crate) use store::Store;
 pub use store::StoreError;
