@@ -50,6 +50,9 @@ A stopping leader transfers its groups before it announces the shutdown, because
 reports of its voters are up to 2 s old, and a batch of nodes gets SIGTERM at once, so it asks them again and leaves out those that are stopping.
 A node that is signalled just after it answered can still receive a group, and therefore checks once more before it exits.
 
+With nine nodes on one busy 8-core machine and debug builds, the slowest listing after a shard's leader got SIGTERM took 3.31, 3.59 and 3.15 s
+on `8d55c92`, and 0.14, 0.24 and 0.37 s with the handover.
+
 No coordinator spreads the leaders. Each node compares its own count with those of the voters, and transfers only across a difference of two,
 which cannot oscillate. A preferred leader by hash was rejected: it would move a group a second time whenever that node returned.
 
