@@ -17,7 +17,6 @@ from obspy.clients.fdsn.header import FDSNNoDataException
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
 from support.format_fixture import extract_fixture, get_fixture_path
-from support.records import MANIFEST_COPY, list_records
 from support.s3 import MIB, NO_RETRIES, expect_error, generate_bytes, read_object
 
 
@@ -153,15 +152,6 @@ class TestFormat1(FixtureTests):
         assert list_review_requests() == []
         client.create_bucket(Bucket="later")
         assert not cluster.get_report("bucket", "waveforms", "later")["waveforms"]
-
-    def test_every_key_gets_a_recorded_manifest_copy(self, cluster, expected):
-        def count_copies() -> int:
-            return sum(record.kind == MANIFEST_COPY for record in list_records(cluster))
-
-        key_count = len(expected["file_digests"])
-        wait_until(
-            lambda: count_copies() >= 2 * key_count, "the backfill has copied each key again"
-        )
 
 
 class TestFormat2(FixtureTests):

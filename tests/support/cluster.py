@@ -80,6 +80,13 @@ class Cluster:
         command = [self.binary, *arguments, "--json", "--cluster", self.directory / "cluster.json"]
         return json.loads(subprocess.check_output(command, timeout=COMMAND_TIMEOUT_SECONDS))
 
+    def run_command(self, *arguments) -> subprocess.CompletedProcess:
+        """Run a `clast` command against this cluster and capture its output. It may fail."""
+        command = [self.binary, *arguments, "--cluster", self.directory / "cluster.json"]
+        return subprocess.run(
+            command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+        )
+
     def wait_for_latest_format(self) -> None:
         def is_latest_format_active() -> bool:
             report = self.get_report("cluster", "format")

@@ -91,11 +91,7 @@ class Archive:
         return self.send_request(f"availability/1/{resource}auth", params=parameters)
 
     def run_command(self, *arguments) -> subprocess.CompletedProcess:
-        cluster_file = self.cluster.directory / "cluster.json"
-        command = [self.cluster.binary, *arguments, "--cluster", cluster_file]
-        return subprocess.run(
-            command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
-        )
+        return self.cluster.run_command(*arguments)
 
     def get_report(self, *arguments) -> dict:
         result = self.run_command(*arguments, "--json")

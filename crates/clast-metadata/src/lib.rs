@@ -20,7 +20,7 @@ mod watcher;
 
 use std::sync::Arc;
 
-pub use catalog::backfill::{BackfillCursor, BackfillPage};
+pub use catalog::backfill::{BackfillCursor, BackfillPage, BackfillProgress, BackfillState};
 pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};

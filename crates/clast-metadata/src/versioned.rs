@@ -4,7 +4,7 @@ use clast_planner::{Volume, VolumeClass};
 use clast_rpc::FormatVersion;
 
 use crate::catalog::release::ChunkSet;
-use crate::{Manifest, Part};
+use crate::{Manifest, Part, StoredCopy};
 
 /// A value that only some format versions can store. Every command that carries one includes its
 /// version in [`crate::request::Command::get_required_format`].
@@ -41,6 +41,15 @@ impl Versioned for Manifest {
         revision_format
             .max(self.stripes.get_required_format())
             .max(get_address_format(self))
+    }
+}
+
+impl Versioned for StoredCopy {
+    fn get_required_format(&self) -> FormatVersion {
+        match self.is_shared {
+            true => FormatVersion::SHARED_COPIES,
+            false => FormatVersion::V2,
+        }
     }
 }
 

@@ -282,7 +282,7 @@ impl StorageNode {
         let slot = self.get_slot(request.slot_file)?;
         RecordValidator::for_append(self.get_profile(), &request)
             .verify_records(records.clone(), request.offset)?;
-        slot.append_records(request.write_epoch, request.offset, records)
+        slot.append_records(request.write_epoch, request.offset, records, request.class)
             .await
     }
 

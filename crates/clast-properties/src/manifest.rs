@@ -11,22 +11,51 @@ use serde::Serialize;
 use crate::Target;
 use crate::wire::check_round_trip;
 
-/// The input is tried as a segment and as the manifest within segments. It has no valid MAC, so it
-/// must never come out as a manifest.
+/// The input is tried as a chunk, and as the manifest within segments and within a shared chunk. It has
+/// no valid MAC, so it must never come out as a manifest.
 pub const MANIFEST_COPY: Target = Target {
     name: "manifest_copy",
-    build_examples: || vec![build_manifest(), encode_segment(0, &build_manifest())],
+    build_examples: || {
+        let manifest = build_manifest();
+        vec![
+            encode_segment(0, &manifest),
+            encode_shared_chunk(&manifest),
+            manifest,
+        ]
+    },
     check_input: |input| {
         let (first, second) = input.split_at(input.len() / 2);
         let mut assembler = ManifestAssembler::new([1; 32]);
-        assert_eq!(assembler.add_segment(&encode_segment(1, second)), Ok(None));
-        assert!(assembler.add_segment(&encode_segment(0, first)).is_err());
-        let result = assembler
-            .add_segment(input)
-            .map(|manifest| assert_eq!(manifest, None));
-        result.is_ok() | check_round_trip::<Manifest>(input)
+        let mut count_errors = |chunk: &[u8]| {
+            let copies = assembler.add_chunk(chunk);
+            assert!(copies.iter().all(Result::is_err));
+            copies.len()
+        };
+        assert_eq!(count_errors(&encode_segment(1, second)), 0);
+        assert_eq!(count_errors(&encode_segment(0, first)), 1);
+        assert_eq!(count_errors(&encode_shared_chunk(input)), 2);
+        // A malformed chunk gives one error.
+        (count_errors(input) != 1) | check_round_trip::<Manifest>(input)
     },
 };
+
+/// Encodes a chunk with two copies of the manifest `bytes`.
+fn encode_shared_chunk(bytes: &[u8]) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct Entry {
+        bytes: Bytes,
+    }
+    #[derive(Serialize)]
+    struct SharedChunk<'entry> {
+        version: u32,
+        copies: [&'entry Entry; 2],
+    }
+    let bytes = Bytes::copy_from_slice(bytes);
+    encode(&SharedChunk {
+        version: 2,
+        copies: [&Entry { bytes }; 2],
+    })
+}
 
 /// Encodes one of two segments.
 fn encode_segment(index: usize, bytes: &[u8]) -> Vec<u8> {

@@ -45,12 +45,14 @@ impl FormatVersion {
     pub const TAIL_DAMAGE: Self = Self(8);
     /// A catalog shard can refuse new references to ranges of a volume.
     pub const RANGE_FENCES: Self = Self(9);
+    /// Chunks with the manifest copies of several keys, and the progress and settings of the backfill.
+    pub const SHARED_COPIES: Self = Self(10);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::RANGE_FENCES;
+    pub const LATEST: Self = Self::SHARED_COPIES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -153,12 +153,21 @@ function renderRepair({ repair, durability }) {
   ]);
 }
 
+function describeBackfill(backfill) {
+  if (!backfill) return "unknown";
+  if (backfill.unfinished_shard_count === 0) return "finished";
+  const state = backfill.is_paused ? "paused" : `${formatCount(Math.round(backfill.keys_per_second))} keys/s`;
+  const count = backfill.remaining_key_count;
+  return count === null ? state : `about ${formatCount(count)} keys left, ${state}`;
+}
+
 function renderIntegrity(status) {
   const quarantinedNames = status.nodes.filter((node) => node.is_quarantined).map((node) => node.name);
   setEntries("integrity", [
     ["Oldest scrub pass", formatDate(status.scrub.oldest_pass_time ?? "") || "none yet"],
     ["Left in running passes", formatBytes(status.scrub.remaining_bytes)],
     ["Volumes overdue for scrub", formatCount(status.scrub.overdue_volume_count)],
+    ["Manifest backfill", describeBackfill(status.backfill)],
     ["Volumes with damage", formatCount(status.damaged_volume_count)],
     ["Unreadable volumes", formatCount(status.durability.unreadable_volume_count)],
     ["Of those, acknowledged", formatCount(status.durability.acknowledged_volume_count)],

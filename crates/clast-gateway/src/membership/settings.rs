@@ -24,6 +24,12 @@ pub struct SettingsUpdate {
     pub retirement_delay_seconds: Option<u64>,
     /// The new depth of stripes.
     pub max_stripe_depth: Option<usize>,
+    /// Resumes or pauses the backfill.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backfill: Option<bool>,
+    /// The new rate of the backfill.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backfill_rate: Option<u64>,
 }
 
 /// The settings in effect.
@@ -41,6 +47,12 @@ pub struct SettingsReport {
     pub retirement_delay_seconds: u64,
     /// The number of chunks that a new stripe interleaves.
     pub max_stripe_depth: usize,
+    /// Whether the backfill of manifest copies may run.
+    #[serde(default)]
+    pub backfill: bool,
+    /// The most keys per second that it copies.
+    #[serde(default)]
+    pub backfill_rate: u64,
 }
 
 impl SettingsUpdate {
@@ -54,6 +66,8 @@ impl SettingsUpdate {
             scrub_interval: scrub_interval.or(settings.scrub_interval),
             retirement_delay: retirement_delay.unwrap_or(settings.retirement_delay),
             max_stripe_depth: self.max_stripe_depth.or(settings.max_stripe_depth),
+            is_backfill_paused: !self.backfill.unwrap_or(!settings.is_backfill_paused),
+            backfill_rate: self.backfill_rate.or(settings.backfill_rate),
             ..*settings
         };
     }
@@ -86,6 +100,8 @@ impl Gateway {
             scrub_interval_seconds: context.get_scrub_interval().as_secs(),
             retirement_delay_seconds: settings.retirement_delay.as_secs(),
             max_stripe_depth: settings.get_max_stripe_depth(),
+            backfill: !settings.is_backfill_paused,
+            backfill_rate: settings.get_backfill_rate(),
         })
     }
 }

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use clast_metadata::{FileName, KeyState, Manifest};
 use futures::{StreamExt, stream};
-use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::redundancy::Evidence;
@@ -60,40 +59,12 @@ impl Objects {
         }
     }
 
-    /// Stores a copy for every key that format 1 wrote. Only a recovery starts the backfill again, and
-    /// that also restarts the gateway.
-    async fn run_backfill(self, shard: u32, lock: Arc<Mutex<()>>) {
-        loop {
-            self.wait_for_sweep(shard).await;
-            match self.backfill_pages(shard, &lock).await {
-                Ok(true) => return,
-                Ok(false) => {}
-                Err(error) => tracing::debug!(shard, %error, "the backfill will be retried"),
-            }
-        }
-    }
-
-    /// Returns whether the backfill has finished. `lock` limits all shards to one page at a time.
-    async fn backfill_pages(&self, shard: u32, lock: &Mutex<()>) -> Result<bool, ObjectError> {
-        let metadata = &self.context.metadata;
-        while self.maintains_shard(shard) {
-            let Some(page) = metadata.get_backfill_page(shard).await? else {
-                tracing::info!(shard, "every key of the shard has a manifest copy");
-                return Ok(true);
-            };
-            let _guard = lock.lock().await;
-            self.publish_keys(page.names).await?;
-            metadata.advance_backfill(shard, page.next_cursor).await?;
-        }
-        Ok(false)
-    }
-
-    fn maintains_shard(&self, shard: u32) -> bool {
+    pub(super) fn maintains_shard(&self, shard: u32) -> bool {
         let view = self.context.cluster.get_view();
         self.check_format().is_ok() && is_assigned(&self.context, &view, shard.into())
     }
 
-    async fn wait_for_sweep(&self, shard: u32) {
+    pub(super) async fn wait_for_sweep(&self, shard: u32) {
         sleep(SWEEP_INTERVAL).await;
         while !self.maintains_shard(shard) {
             sleep(SWEEP_INTERVAL).await;

@@ -1,14 +1,15 @@
 //! Copies manifests into volumes, from which a lost catalog can be rebuilt (I8).
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_metadata::{ChunkRef, Exclusion, Manifest};
+use clast_metadata::{ChunkRef, Exclusion, KeyState, Manifest, StoredCopy};
+use clast_node::protocol::IoClass;
 use clast_node::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::shared_copy::SharedCopies;
 use super::{ObjectError, Objects, mac};
 use crate::release::PendingChunk;
 
@@ -18,8 +19,8 @@ const FORMAT_VERSION: u32 = 1;
 const SEGMENT_OVERHEAD: usize = 160;
 const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 
-/// The content of a chunk of kind [`ChunkKind::ManifestCopy`]. A manifest that exceeds one chunk
-/// has several segments, possibly in different volumes.
+/// The content of a chunk of kind [`ChunkKind::ManifestCopy`] for one key. A manifest that exceeds one
+/// chunk has several segments, possibly in different volumes.
 #[derive(Serialize, Deserialize)]
 struct ManifestSegment {
     version: u32,
@@ -41,28 +42,48 @@ pub struct ManifestCopy {
     pub exclusion: Option<Exclusion>,
     /// The number of chunks that the copy takes.
     pub segment_count: usize,
+    /// Whether its chunk also has the copies of other keys.
+    pub is_shared: bool,
 }
 
 impl Objects {
-    /// Commits a copy of `manifest` and `exclusion`, and returns its chunks.
+    /// Commits a copy of the manifest and exclusion of `state`, in chunks of its own.
     pub(super) async fn store_manifest_copy(
         &self,
-        manifest: &Manifest,
-        exclusion: Exclusion,
-    ) -> Result<Arc<[ChunkRef]>, ObjectError> {
+        state: &KeyState,
+        io_class: IoClass,
+    ) -> Result<StoredCopy, ObjectError> {
+        let (manifest, exclusion) = encode_state(state);
+        let mut chunks = Vec::new();
+        for segment in encode_segments(&manifest, exclusion, self.context.profile.chunk_size()) {
+            chunks.push(self.store_copy_chunk(&segment, io_class).await?);
+        }
+        Ok(StoredCopy {
+            version: state.get_version(),
+            chunks: chunks.into(),
+            is_shared: false,
+        })
+    }
+
+    /// Commits `content`, which must fit in one chunk. Only an operator can release that chunk.
+    pub(super) async fn store_copy_chunk(
+        &self,
+        content: &[u8],
+        io_class: IoClass,
+    ) -> Result<ChunkRef, ObjectError> {
         #[cfg(feature = "fault-injection")]
         super::faults::check_fault("fail_manifest_copy")?;
-        let exclusion = (exclusion != Exclusion::default()).then_some(exclusion);
-        let (chunk_size, mut chunks) = (self.context.profile.chunk_size(), Vec::new());
-        for segment in encode_segments(&encode(manifest).into(), exclusion, chunk_size) {
-            let stored = self
-                .writer
-                .store_chunks(ChunkKind::ManifestCopy, &segment)
-                .await?;
-            chunks.extend(stored.into_iter().map(PendingChunk::into_retained));
-        }
-        Ok(chunks.into())
+        let chunks = (self.writer).store_chunks(ChunkKind::ManifestCopy, content, io_class);
+        let [chunk]: [PendingChunk; 1] =
+            (chunks.await?.try_into()).expect("`content` fits in a chunk");
+        Ok(chunk.into_retained())
     }
+}
+
+/// Returns the encoded manifest of `state`, and its exclusion if that has ever been changed.
+pub(super) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
+    let exclusion = (state.exclusion != Exclusion::default()).then_some(state.exclusion);
+    (encode(&state.manifest).into(), exclusion)
 }
 
 /// A chunk is not a segment of an authentic manifest in a supported format.
@@ -86,11 +107,23 @@ impl ManifestAssembler {
         }
     }
 
+    /// Returns the copies that `chunk` contains or completes. An invalid one does not affect the others.
+    pub fn add_chunk(&mut self, chunk: &[u8]) -> Vec<Result<ManifestCopy, InvalidManifestCopy>> {
+        let Some(shared) = SharedCopies::decode(chunk) else {
+            return Vec::from_iter(self.add_segment(chunk).transpose());
+        };
+        Vec::from_iter(shared.copies.into_iter().map(|entry| {
+            Ok(ManifestCopy {
+                manifest: self.decode_manifest(&entry.bytes)?,
+                exclusion: entry.exclusion,
+                segment_count: 1,
+                is_shared: true,
+            })
+        }))
+    }
+
     /// Returns the copy that the segment in `chunk` completes, if any.
-    pub fn add_segment(
-        &mut self,
-        chunk: &[u8],
-    ) -> Result<Option<ManifestCopy>, InvalidManifestCopy> {
+    fn add_segment(&mut self, chunk: &[u8]) -> Result<Option<ManifestCopy>, InvalidManifestCopy> {
         let segment: ManifestSegment = decode(chunk).map_err(|_| InvalidManifestCopy)?;
         if segment.version != FORMAT_VERSION || segment.index >= segment.count {
             return Err(InvalidManifestCopy);
@@ -105,14 +138,19 @@ impl ManifestAssembler {
             return Ok(None);
         }
         let encoded = Vec::from_iter(segments.into_values()).concat();
-        let manifest: Manifest = decode(&encoded).map_err(|_| InvalidManifestCopy)?;
-        mac::verify_manifest(&self.mac_key, &manifest.bucket, &manifest.key, &manifest)
-            .map_err(|_| InvalidManifestCopy)?;
         Ok(Some(ManifestCopy {
-            manifest,
+            manifest: self.decode_manifest(&encoded)?,
             exclusion: segment.exclusion,
             segment_count: segment.count,
+            is_shared: false,
         }))
+    }
+
+    fn decode_manifest(&self, encoded: &[u8]) -> Result<Manifest, InvalidManifestCopy> {
+        let manifest: Manifest = decode(encoded).map_err(|_| InvalidManifestCopy)?;
+        mac::verify_manifest(&self.mac_key, &manifest.bucket, &manifest.key, &manifest)
+            .map_err(|_| InvalidManifestCopy)?;
+        Ok(manifest)
     }
 }
 

@@ -4,6 +4,7 @@
 //! replaced its chunks, the read path finds the replacements. The absence of a key and listings can
 //! change, so they are always linearizable reads (P3).
 
+mod backfill;
 mod cache;
 mod commit;
 mod comparison;
@@ -23,6 +24,7 @@ mod redundancy;
 mod reindex;
 mod relocation;
 mod restoration;
+mod shared_copy;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -34,6 +36,7 @@ use clast_rpc::FormatVersion;
 use futures::Stream;
 use tokio::sync::Semaphore;
 
+pub use self::backfill::BackfillReport;
 use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;

@@ -3,7 +3,8 @@
 //! The request that reserved a change normally does this. So does any other write of the key, and a
 //! background task for requests that failed and gateways that died.
 
-use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert, StoredCopy};
+use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert};
+use clast_node::protocol::IoClass;
 
 use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use super::{ObjectError, Objects, describe_missing_key, mac};
@@ -36,11 +37,7 @@ impl Objects {
             if state.manifest.revision > 0 {
                 metadata.add_replacement_chunks(&state.manifest).await?;
             }
-            let chunks = self.store_manifest_copy(&state.manifest, state.exclusion);
-            let copy = StoredCopy {
-                version: state.get_version(),
-                chunks: chunks.await?,
-            };
+            let copy = self.store_manifest_copy(&state, IoClass::Append).await?;
             #[cfg(feature = "fault-injection")]
             super::faults::check_fault("fail_publication")?;
             let published = metadata.publish_key(name.clone(), copy).await?;

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
-use clast_planner::{ChunkAddress, VolumeId};
+use clast_metadata::{FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
+use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
 
 use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
@@ -91,25 +91,6 @@ impl RepeatedWrite<'_> {
 }
 
 impl Objects {
-    /// Stores the manifest copy of the key `name` again, if it has a segment at `offset` of `volume`.
-    pub(crate) async fn replace_manifest_copy(
-        &self,
-        name: FileName,
-        volume: VolumeId,
-        offset: u64,
-    ) -> Result<(), ObjectError> {
-        let is_lost =
-            |chunk: &ChunkRef| (chunk.address.volume, chunk.address.offset) == (volume, offset);
-        if let Some(mut state) = self.context.metadata.get_key_state(name.clone()).await?
-            && state.copy_chunks.iter().any(is_lost)
-        {
-            state.copy_chunks = Arc::default();
-            self.publish_state(self.authenticate_state(&name, state)?)
-                .await?;
-        }
-        Ok(())
-    }
-
     /// Applies [`Self::ensure_durability`] to the key `name`, whose chunks must be readable.
     pub(crate) async fn restore_key(&self, name: &FileName) -> Result<(), ObjectError> {
         let state = self.load_state(name).await?;

@@ -20,32 +20,44 @@ use futures::{TryFutureExt, TryStreamExt, stream};
 use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
 use super::objects::{get_record_range, is_readable};
 use super::retry_request;
-use crate::object::ManifestCopy;
+use crate::object::{InvalidManifestCopy, ManifestCopy};
 use crate::waveform::{derive_rows, read_directory};
 
 /// The manifests whose time index could not be read, by MAC. Only those that are kept are losses.
 pub(super) type UnindexedManifests = HashMap<[u8; 32], Manifest>;
 
+/// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
+const CHUNK_BYTES_PER_PERMIT: usize = 4096;
+
 impl Rebuild<'_> {
+    /// Restores the keys whose copies `record` contains or completes.
     pub(super) async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
-        let _permit = self.copy_permits.acquire().await;
         let (address, hash) = (record.address, record.chunk_hash);
+        let permit_count = (address.length as usize / CHUNK_BYTES_PER_PERMIT)
+            .clamp(1, MAX_CONCURRENT_COPY_COUNT / 4);
+        let _permits = self.copy_permits.acquire_many(permit_count as u32).await;
         let chunk = ChunkRef { address, hash };
-        let segment = self.reader.read_chunk(&chunk).await;
-        match segment.map(|segment| self.assembler.lock().add_segment(&segment)) {
-            Ok(Ok(Some(copy))) => match self.restore_key(copy, chunk).await {
-                Err(error) if self.needs_gateway(&error) => {
-                    (self.report.lock().unreconciled_volumes).insert(address.volume);
-                }
-                result => return result,
-            },
-            Ok(Ok(None)) => {}
-            Ok(Err(_)) | Err(_) => {
+        let copies = match self.reader.read_chunk(&chunk).await {
+            Ok(content) => self.assembler.lock().add_chunk(&content),
+            Err(_) => vec![Err(InvalidManifestCopy)],
+        };
+        let restore_copy = |copy| async move {
+            let Ok(copy) = copy else {
                 let range = get_record_range(self.context.profile, address);
                 self.report.lock().losses.add_range(address.volume, range);
+                return Ok(());
+            };
+            match self.restore_key(copy, chunk).await {
+                Err(error) if self.needs_gateway(&error) => {
+                    (self.report.lock().unreconciled_volumes).insert(address.volume);
+                    Ok(())
+                }
+                result => result,
             }
-        }
-        Ok(())
+        };
+        stream::iter(copies.into_iter().map(Ok))
+            .try_for_each_concurrent(permit_count, restore_copy)
+            .await
     }
 
     /// Returns whether an open shard refused a key because of a pending change, which no gateway can
@@ -91,6 +103,7 @@ impl Rebuild<'_> {
         let stored_copy = (copy.segment_count == 1).then(|| StoredCopy {
             version: KeyVersion::new(&manifest, copy.exclusion.unwrap_or_default()),
             chunks: Arc::new([chunk]),
+            is_shared: copy.is_shared,
         });
         self.restore_manifest(epoch, manifest, stored_copy, copy.exclusion)
             .await

@@ -88,11 +88,14 @@ pub(crate) async fn replace_manifest_copies(
         for mut range in ranges.iter() {
             while !range.is_empty() {
                 let copies = list_next_copies(context, shard, volume, &mut range).await?;
-                let replace_copy =
-                    |(offset, name)| objects.replace_manifest_copy(name, volume, offset);
-                stream::iter(copies)
-                    .map(Ok)
-                    .try_for_each_concurrent(MAX_CONCURRENT_LOOKUP_COUNT, replace_copy)
+                let chunks = copies.chunk_by(|left, right| left.0 == right.0);
+                let replacements = Vec::from_iter(chunks.map(|rows| {
+                    let names = rows.iter().map(|(_, name)| name.clone()).collect();
+                    objects.replace_copy_chunk(shard, names, volume, rows[0].0)
+                }));
+                stream::iter(replacements)
+                    .buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT)
+                    .try_collect::<()>()
                     .await?;
             }
         }

@@ -62,11 +62,14 @@ impl Gateway {
             let refreshed = tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()).await;
             (refreshed, disks::list_faulty_disks(context).await)
         };
-        let ((refreshed, faulty_disks), groups) = tokio::join!(refresh, check_groups(context));
+        let backfill = tokio::time::timeout(REFRESH_TIMEOUT, self.objects.describe_backfill());
+        let ((refreshed, faulty_disks), groups, backfill) =
+            tokio::join!(refresh, check_groups(context), backfill);
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
-        run_blocking(move || {
-            describe_cluster(&context, is_current, groups, faulty_disks, &activity)
+        run_blocking(move || StatusReport {
+            backfill: backfill.ok().flatten(),
+            ..describe_cluster(&context, is_current, groups, faulty_disks, &activity)
         })
         .await
     }
@@ -196,6 +199,7 @@ fn describe_cluster(
         stuck_volumes,
         unrepairable_volume_count,
         scrub: describe_scrub(context, &view),
+        backfill: None,
         recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, Verdict};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
+use crate::object::BackfillReport;
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +59,9 @@ pub struct StatusReport {
     pub unrepairable_volume_count: usize,
     /// The progress of the scrub.
     pub scrub: ScrubReport,
+    /// The progress of the backfill, if its format is active and every shard has answered.
+    #[serde(default)]
+    pub backfill: Option<BackfillReport>,
     /// The latest observations of damaged or forged data, newest first.
     pub recent_findings: Vec<FindingReport>,
     /// The largest number of unavailable slots in one volume.

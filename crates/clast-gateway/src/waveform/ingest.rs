@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
+use clast_node::protocol::IoClass;
 use clast_node::record::ChunkKind;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
@@ -55,7 +56,9 @@ pub(crate) async fn store_index(
         ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
         _ => (
             Bytes::new(),
-            writer.store_chunks(ChunkKind::Attachment, &bytes).await?,
+            writer
+                .store_chunks(ChunkKind::Attachment, &bytes, IoClass::Append)
+                .await?,
         ),
     };
     let attachment = Attachment {

@@ -129,11 +129,14 @@ impl Appender {
     ) -> Result<Vec<ChunkRef>, HolderError> {
         let Batch { chunks, records } = batch;
         let references = Vec::from_iter(chunks.iter().map(|&(reference, _)| reference));
+        let class = (chunks.iter()).fold(IoClass::Background, |class, (_, data)| {
+            class.min(data.io_class)
+        });
         let build_request = |slot_file| Append {
             slot_file,
             write_epoch: self.volume.current_write_epoch(),
             offset: references[0].address.offset,
-            class: IoClass::Append,
+            class,
         };
         let payloads = records.into_iter().map(Payload::from).collect();
         self.call_holders(build_request, payloads).await?;

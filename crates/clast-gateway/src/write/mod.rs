@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::Stripe;
+use clast_node::protocol::IoClass;
 use clast_node::record::{ChunkKind, get_record_length};
 use clast_planner::VolumeClass;
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
@@ -163,6 +164,7 @@ impl Writer {
         &self,
         kind: ChunkKind,
         bytes: &[u8],
+        io_class: IoClass,
     ) -> Result<Vec<PendingChunk>, WriteError> {
         let mut chunks = Vec::new();
         for slice in bytes.chunks(self.context.profile.chunk_size()) {
@@ -170,11 +172,9 @@ impl Writer {
                 .reserve_buffer(slice.len(), INTERNAL_ACCESS_KEY)
                 .await?;
             buffer.append_bytes(slice);
-            chunks.extend(
-                self.store_stripe(kind, buffer.into_stripe(None))
-                    .await?
-                    .chunks,
-            );
+            let mut data = buffer.into_stripe(None);
+            data.io_class = io_class;
+            chunks.extend(self.store_stripe(kind, data).await?.chunks);
         }
         Ok(chunks)
     }

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use clast_codec::{Buffer, Hash, Profile, hash_chunk_bytes, hash_symbol};
 use clast_metadata::Stripe;
+use clast_node::protocol::IoClass;
 use clast_planner::stripe::{BlockPosition, StripeGeometry, StripeLayout};
 use futures::future::join_all;
 
@@ -94,6 +95,7 @@ impl StripeBuffer {
         StripeData {
             layout: StripeLayout::new(profile, geometry),
             is_awaited: true,
+            io_class: IoClass::Append,
             shared: Arc::new(SharedBytes {
                 profile,
                 sections,
@@ -110,6 +112,7 @@ pub(crate) struct StripeData {
     pub(super) layout: StripeLayout,
     /// Whether the stripe is committed at once, instead of waiting to share a later commit.
     pub(super) is_awaited: bool,
+    pub(super) io_class: IoClass,
     shared: Arc<SharedBytes>,
 }
 

@@ -15,8 +15,14 @@ use super::workload::TestFile;
 const CHUNK_REFERENCE_LENGTH: usize = 24 + 32;
 
 #[derive(Deserialize)]
-struct Segment {
-    count: usize,
+#[serde(untagged)]
+enum CopyChunk {
+    Segment { count: usize, bytes: Bytes },
+    Shared { copies: Vec<SharedCopy> },
+}
+
+#[derive(Deserialize)]
+struct SharedCopy {
     bytes: Bytes,
 }
 
@@ -40,11 +46,17 @@ pub(super) struct Manifest {
 }
 
 impl Manifest {
-    /// Decodes the copy in `chunk`. Every manifest of the workload fits in one chunk.
-    pub fn from_chunk(chunk: &[u8]) -> anyhow::Result<Self> {
-        let Segment { count, bytes } = decode(chunk)?;
-        ensure!(count == 1, "the copy has {count} segments, expected 1");
-        Ok(decode(&bytes)?)
+    /// Decodes the copies in `chunk`. Every manifest of the workload fits in one chunk.
+    pub fn decode_copies(chunk: &[u8]) -> anyhow::Result<Vec<Self>> {
+        match decode(chunk)? {
+            CopyChunk::Segment { count, bytes } => {
+                ensure!(count == 1, "the copy has {count} segments, expected 1");
+                Ok(vec![decode(&bytes)?])
+            }
+            CopyChunk::Shared { copies } => {
+                copies.iter().map(|copy| Ok(decode(&copy.bytes)?)).collect()
+            }
+        }
     }
 
     /// Returns whether this is a later write or revision of the key than `other`.
@@ -75,10 +87,11 @@ impl Manifest {
 pub(super) struct ManifestCopies(BTreeMap<String, BTreeSet<u64>>);
 
 impl ManifestCopies {
-    /// Adds the copy in `chunk`.
+    /// Adds the copies in `chunk`.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
-        let Manifest { key, crc64, .. } = Manifest::from_chunk(chunk)?;
-        self.0.entry(key).or_default().insert(crc64);
+        for Manifest { key, crc64, .. } in Manifest::decode_copies(chunk)? {
+            self.0.entry(key).or_default().insert(crc64);
+        }
         Ok(())
     }
 

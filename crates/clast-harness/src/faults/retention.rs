@@ -89,11 +89,14 @@ impl Manifests {
             return Ok(());
         };
         *entry = None;
-        let manifest = Manifest::from_chunk(&chunk)
+        let manifests = Manifest::decode_copies(&chunk)
             .with_context(|| format!("invalid manifest copy at {address:?}"))?;
-        if (self.by_key.get(&manifest.key)).is_none_or(|(known, _)| manifest.supersedes(known)) {
-            self.by_key
-                .insert(manifest.key.clone(), (manifest, Instant::now()));
+        for manifest in manifests {
+            if (self.by_key.get(&manifest.key)).is_none_or(|(known, _)| manifest.supersedes(known))
+            {
+                self.by_key
+                    .insert(manifest.key.clone(), (manifest, Instant::now()));
+            }
         }
         Ok(())
     }

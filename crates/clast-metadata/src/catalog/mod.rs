@@ -21,7 +21,7 @@ pub(crate) mod types;
 pub(crate) mod uploads;
 pub(crate) mod volume_files;
 
-use backfill::{AdvanceBackfill, GetBackfillPage};
+use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
 use copy_index::ListVolumeCopies;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
@@ -62,6 +62,7 @@ crate::request::define_machine! {
         ReserveChange,
         PublishKey,
         AdvanceBackfill,
+        RecordSharedCopy,
         AddReplacementChunks,
         FenceChunks,
         ResolveSupersededChunks,
@@ -76,6 +77,8 @@ crate::request::define_machine! {
         GetKeyState,
         ListPendingKeys,
         GetBackfillPage,
+        GetBackfillState,
+        CountKeys,
         FindReplacementChunks,
         ListSupersededChunks,
         FindChunkReferences,

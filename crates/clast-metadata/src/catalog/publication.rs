@@ -27,6 +27,7 @@ use super::superseded::{find_refused, supersede_chunks};
 use super::uploads::complete_open_upload;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
+use crate::versioned::Versioned;
 use crate::{
     ChunkRef, Exclusion, FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection,
     SecondaryRow, UniqueId, UploadRef,
@@ -92,6 +93,9 @@ pub struct StoredCopy {
     /// Its segments.
     #[serde(with = "packed")]
     pub chunks: Arc<[ChunkRef]>,
+    /// Whether its chunk also has the copies of other keys.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shared: bool,
 }
 
 /// The open upload that a manifest completes.
@@ -171,7 +175,7 @@ pub(super) fn record_copy(
 ) -> Outcome<KeyState> {
     let mut state = require_state(transaction, name)?;
     if state.get_version() == copy.version {
-        index_copy(transaction, name, &state.copy_chunks, &copy.chunks)?;
+        index_copy(transaction, name, &state.copy_chunks, &copy)?;
         state.copy_chunks = Arc::clone(&copy.chunks);
         MANIFEST_COPIES.put(transaction, name, &CopyChunks(copy.chunks))?;
     }
@@ -298,7 +302,7 @@ impl Command for PublishKey {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        self.copy.get_required_format()
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {

@@ -8,12 +8,13 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::backfill::restart_backfill;
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
-    BACKFILL_CURSOR, ClosedUpload, EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS,
-    OPEN_UPLOADS, PARTS, SUPERSEDED_QUEUE, UNREFERENCED_CHUNKS,
+    ClosedUpload, EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
+    SUPERSEDED_QUEUE, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::superseded::{requeue_superseded_chunks, supersede_chunks};
@@ -22,6 +23,7 @@ use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_availability, check_recovery_epoch};
 use crate::request::{Command, Query};
 use crate::table::{StringPrefix, Table};
+use crate::versioned::Versioned;
 use crate::{
     Exclusion, FileName, MAX_CHUNK_COUNT, MAX_PAGE_LENGTH, Manifest, ManifestInsert, StoredCopy,
     UploadRef,
@@ -95,7 +97,7 @@ impl Command for BeginCatalogRecovery {
             for chunk in SUPERSEDED_QUEUE.scan_all(transaction, ())? {
                 SUPERSEDED_QUEUE.delete(transaction, (chunk.address, chunk.write_id))?;
             }
-            BACKFILL_CURSOR.delete(transaction, ())?;
+            restart_backfill(transaction)?;
             LAST_RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)?;
         }
         RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
@@ -123,7 +125,8 @@ impl Command for RestoreManifest {
     fn get_required_format(&self) -> FormatVersion {
         let own_format = match (&self.copy, self.exclusion) {
             (None, None) => FormatVersion::V1,
-            _ => FormatVersion::V2,
+            (None, Some(_)) => FormatVersion::V2,
+            (Some(copy), _) => copy.get_required_format(),
         };
         (self.replaced.iter().chain([&self.insert]))
             .map(Command::get_required_format)

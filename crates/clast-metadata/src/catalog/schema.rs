@@ -6,7 +6,7 @@ use clast_codec::Hash;
 use clast_planner::{ChunkAddress, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use super::backfill::BackfillCursor;
+use super::backfill::{BackfillCursor, BackfillProgress};
 use super::publication::{CopyChunks, PendingChange};
 use super::superseded::SupersededChunk;
 use super::volume_files::FileName;
@@ -35,7 +35,8 @@ pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
 pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
 /// By volume, bucket and key.
 pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
-/// The offset and key of each segment in [`MANIFEST_COPIES`], by volume and offset.
+/// The offset and key of each segment in [`MANIFEST_COPIES`], by volume and offset. The rows of a
+/// shared chunk also have the bucket and key in their table key.
 pub(super) const VOLUME_COPIES: Table<(u64, FileName)> = Table::new(31);
 /// Changes that are reserved but not published, by bucket and key.
 pub(super) const PENDING_CHANGES: Table<PendingChange> = Table::new(40);
@@ -53,6 +54,8 @@ pub(super) const SUPERSEDED_CHUNKS: Table<()> = Table::new(44);
 pub(super) const SUPERSEDED_QUEUE: Table<SupersededChunk> = Table::new(45);
 /// The chunks of revised manifests, by hash and address. The hash determines the shard.
 pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
+/// One row once the backfill has counted the keys.
+pub(super) const BACKFILL_PROGRESS: Table<BackfillProgress> = Table::new(47);
 /// The chunks that current parts have in staging volumes, by address.
 pub(super) const STAGED_CHUNKS: Table<ChunkAddress> = Table::new(50);
 /// One row: the IDs of the staging volumes in which no new part may have a chunk.

@@ -1,13 +1,12 @@
 //! Reserves and publishes the changes of keys.
 
 use super::{MetadataClient, Result, Transport};
-use crate::catalog::backfill::{AdvanceBackfill, GetBackfillPage};
 use crate::catalog::publication::{
     GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey,
 };
 use crate::{
-    BackfillCursor, BackfillPage, CompletedParts, Exclusion, FileName, KeyState, KeyVersion,
-    ManifestInsert, Reservation, StoredCopy,
+    CompletedParts, Exclusion, FileName, KeyState, KeyVersion, ManifestInsert, Reservation,
+    StoredCopy,
 };
 
 impl<T: Transport> MetadataClient<T> {
@@ -57,16 +56,5 @@ impl<T: Transport> MetadataClient<T> {
     /// Returns the first keys of `shard` that have a pending change.
     pub async fn list_pending_keys(&self, shard: u32) -> Result<Vec<FileName>> {
         self.query_shard(shard, ListPendingKeys {}).await
-    }
-
-    /// Returns the next step of the backfill of `shard`, or `None` if that has finished.
-    pub async fn get_backfill_page(&self, shard: u32) -> Result<Option<BackfillPage>> {
-        self.query_shard(shard, GetBackfillPage {}).await
-    }
-
-    /// Records that every key of `shard` up to `cursor` has a copy.
-    pub async fn advance_backfill(&self, shard: u32, cursor: BackfillCursor) -> Result<()> {
-        let command = AdvanceBackfill { cursor };
-        self.propose_to_shard(shard, command).await
     }
 }

@@ -23,6 +23,9 @@ const DURATION_RANGE: RangeInclusive<Duration> =
 const STRIPE_DEPTH_RANGE: RangeInclusive<usize> = 1..=MAX_NOMINAL_DEPTH;
 const DEFAULT_MAX_STRIPE_DEPTH: usize = 8;
 
+const BACKFILL_RATE_RANGE: RangeInclusive<u64> = 1..=1_000_000_000;
+const DEFAULT_BACKFILL_RATE: u64 = 5000;
+
 /// The run-time settings of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -40,6 +43,12 @@ pub struct ClusterSettings {
     /// `None` selects the default. See [`Self::get_max_stripe_depth`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_stripe_depth: Option<usize>,
+    /// Whether the backfill of manifest copies is paused.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_backfill_paused: bool,
+    /// `None` selects the default. See [`Self::get_backfill_rate`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backfill_rate: Option<u64>,
     /// Compare-and-swap token; increases with every change.
     pub revision: u64,
 }
@@ -53,6 +62,8 @@ impl Default for ClusterSettings {
             scrub_interval: None,
             retirement_delay: Duration::from_hours(7 * 24),
             max_stripe_depth: None,
+            is_backfill_paused: false,
+            backfill_rate: None,
             revision: 0,
         }
     }
@@ -62,6 +73,11 @@ impl ClusterSettings {
     /// Returns the depth of new interleaved stripes. The last of a body may be twice as deep.
     pub fn get_max_stripe_depth(&self) -> usize {
         self.max_stripe_depth.unwrap_or(DEFAULT_MAX_STRIPE_DEPTH)
+    }
+
+    /// Returns the most keys per second that the backfill copies in the whole cluster.
+    pub fn get_backfill_rate(&self) -> u64 {
+        self.backfill_rate.unwrap_or(DEFAULT_BACKFILL_RATE)
     }
 }
 
@@ -90,6 +106,9 @@ impl Command for ReplaceSettings {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
+        if self.settings.is_backfill_paused || self.settings.backfill_rate.is_some() {
+            return FormatVersion::SHARED_COPIES;
+        }
         (self.settings.max_stripe_depth)
             .map_or(FormatVersion::V1, |_| FormatVersion::INTERLEAVED_STRIPES)
     }
@@ -119,6 +138,11 @@ impl Command for ReplaceSettings {
         ensure_argument!(
             STRIPE_DEPTH_RANGE.contains(&depth),
             "max_stripe_depth is {depth}, outside {STRIPE_DEPTH_RANGE:?}"
+        );
+        let rate = settings.get_backfill_rate();
+        ensure_argument!(
+            BACKFILL_RATE_RANGE.contains(&rate),
+            "backfill_rate is {rate} keys per second, outside {BACKFILL_RATE_RANGE:?}"
         );
         let current = load_settings(transaction)?;
         if current == settings {

@@ -1,5 +1,6 @@
 //! Reservation, publication and revision of keys.
 
+mod backfill;
 mod fenced_ranges;
 mod restored_keys;
 
@@ -54,6 +55,7 @@ async fn publish_state(client: &Client, state: &KeyState) -> KeyState {
     let copy = StoredCopy {
         version: state.get_version(),
         chunks: build_chunks([99]),
+        is_shared: false,
     };
     let publication = client.publish_key(state.manifest.get_name(), copy);
     publication.await.unwrap()
@@ -235,6 +237,7 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     let copy = StoredCopy {
         version: KeyVersion::new(&revision.manifest, Exclusion::default()),
         chunks: build_chunks([98]),
+        is_shared: false,
     };
     restore_manifest(revision.clone(), Some(original), Some(copy))
         .await

@@ -27,7 +27,7 @@ pub enum IoClass {
     /// Repair of a volume that is within two losses of its tolerance.
     UrgentRepair,
     Repair,
-    /// Scrub and moves.
+    /// Scrub, moves and the backfill of manifest copies.
     #[serde(other)]
     Background,
 }

@@ -5,8 +5,9 @@
 //! everything that is contiguous when it starts, and syncs once. The longer a busy disk makes it
 //! wait, the more appends share its seek and its sync.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,7 +22,12 @@ use crate::protocol::{IoClass, IoReport, SlotError};
 /// Bounds how long a payload stays in memory when an earlier append never arrives.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long a background append waits for spare disk time before it becomes an ordinary one. A gateway
+/// seals a volume whose holder is 3 s behind the others.
+const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(1500);
+
 struct PendingAppend {
+    is_background: bool,
     write_epoch: WriteEpoch,
     offset: u64,
     records: Bytes,
@@ -42,6 +48,14 @@ pub(super) struct AppendQueue {
     /// Something changed since the flush task last took `pending`.
     has_changed: bool,
     is_flushing: bool,
+    /// Dropped to end the wait of a flush in the background class.
+    promotion_sender: Option<oneshot::Sender<()>>,
+}
+
+impl AppendQueue {
+    fn is_background(&self) -> bool {
+        !self.pending.is_empty() && self.pending.iter().all(|append| append.is_background)
+    }
 }
 
 impl Writer {
@@ -133,10 +147,12 @@ impl SlotFile {
         write_epoch: WriteEpoch,
         offset: u64,
         records: Bytes,
+        class: IoClass,
     ) -> Result<IoReport, SlotError> {
         let arrival_time = Instant::now();
         let (reply, receiver) = oneshot::channel();
         self.update_queue(Some(PendingAppend {
+            is_background: class == IoClass::Background,
             write_epoch,
             offset,
             records,
@@ -160,6 +176,9 @@ impl SlotFile {
         let mut queue = self.append_queue.lock();
         queue.pending.extend(append);
         queue.has_changed = true;
+        if !queue.is_background() {
+            queue.promotion_sender = None;
+        }
         if !queue.is_flushing && !queue.pending.is_empty() {
             queue.is_flushing = true;
             drop(queue);
@@ -169,16 +188,13 @@ impl SlotFile {
 
     async fn flush_queue(self: Arc<Self>) {
         loop {
-            let flushing = self.run_operation(IoClass::Append, |slot| {
-                let mut queue = slot.append_queue.lock();
-                queue.has_changed = false;
-                let appends = std::mem::take(&mut queue.pending);
-                drop(queue);
-                let deferred = slot.flush_group(appends);
-                slot.append_queue.lock().pending.extend(deferred);
-                Ok(())
-            });
-            let result = flushing.await;
+            let result = match self.flush_in_background().await {
+                Some(result) => result,
+                None => {
+                    self.run_operation(IoClass::Append, Self::flush_pending)
+                        .await
+                }
+            };
             let mut queue = self.append_queue.lock();
             if let Err(error) = result {
                 for append in queue.pending.drain(..) {
@@ -190,6 +206,48 @@ impl SlotFile {
                 return;
             }
         }
+    }
+
+    /// Flushes in the background class if all pending appends have it. Returns `None` if the flush has
+    /// not started and never will: an ordinary append must not wait behind a background one.
+    async fn flush_in_background(self: &Arc<Self>) -> Option<Result<(), SlotError>> {
+        let promotion = {
+            let mut queue = self.append_queue.lock();
+            let (sender, receiver) = queue.is_background().then(oneshot::channel)?;
+            queue.promotion_sender = Some(sender);
+            receiver
+        };
+        // Set by the operation when it starts, or by this task when it withdraws the operation.
+        let is_claimed = Arc::new(AtomicBool::new(false));
+        let try_claim = move || !is_claimed.swap(true, Ordering::Relaxed);
+        let try_start = try_claim.clone();
+        let mut flushing = pin!(self.run_operation(IoClass::Background, move |slot| {
+            if try_start() {
+                slot.flush_pending()
+            } else {
+                Ok(())
+            }
+        }));
+        let result = tokio::select! {
+            result = &mut flushing => Some(result),
+            _ = tokio::time::timeout(MAX_BACKGROUND_DELAY, promotion) => None,
+        };
+        match result {
+            _ if try_claim() => None,
+            None => Some(flushing.await),
+            result => result,
+        }
+    }
+
+    /// Blocks.
+    fn flush_pending(&self) -> Result<(), SlotError> {
+        let mut queue = self.append_queue.lock();
+        queue.has_changed = false;
+        let appends = std::mem::take(&mut queue.pending);
+        drop(queue);
+        let deferred = self.flush_group(appends);
+        self.append_queue.lock().pending.extend(deferred);
+        Ok(())
     }
 
     /// Answers the appends that are invalid or have no gap before them, and returns the others.

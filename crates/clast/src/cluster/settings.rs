@@ -31,6 +31,12 @@ pub struct SetArguments {
     /// Chunks that a stripe of a new file interleaves, from 1 to 32; more saves seeks, fewer saves CPU in an outage
     #[arg(long, value_name = "N")]
     max_stripe_depth: Option<usize>,
+    /// Whether gateways store manifest copies of the keys that lack one; off pauses that
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    backfill: Option<bool>,
+    /// Most keys per second that the backfill copies in the whole cluster
+    #[arg(long, value_name = "COUNT")]
+    backfill_rate: Option<u64>,
     #[command(flatten)]
     report: ReportArguments,
 }
@@ -44,6 +50,8 @@ impl SetArguments {
             scrub_interval_seconds: self.scrub_interval.map(|interval| interval.as_secs()),
             retirement_delay_seconds: self.retirement_delay.map(|delay| delay.as_secs()),
             max_stripe_depth: self.max_stripe_depth,
+            backfill: self.backfill,
+            backfill_rate: self.backfill_rate,
         };
         let client = self.report.connection.create_client()?;
         let report: SettingsReport = client.post_command("settings", &update).await?;
@@ -68,6 +76,12 @@ impl Report for SettingsReport {
             format_seconds(self.scrub_interval_seconds),
             format_seconds(self.retirement_delay_seconds),
             self.max_stripe_depth,
+        )?;
+        writeln!(
+            output,
+            "backfill\t{}\nbackfill-rate\t{} keys/s",
+            if self.backfill { "on" } else { "off" },
+            self.backfill_rate
         )
     }
 }

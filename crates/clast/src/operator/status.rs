@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use clast_gateway::object::BackfillReport;
 use clast_gateway::status::{RaftGroupReport, StatusReport};
 
 use crate::output::{Report, ReportArguments, escape_controls};
@@ -91,9 +92,36 @@ impl Report for StatusReport {
             "Scrub\t{} volumes overdue, {} with damage that awaits repair",
             self.scrub.overdue_volume_count, self.damaged_volume_count
         )?;
+        if let Some(backfill) = &self.backfill {
+            backfill.write_text(output)?;
+        }
         self.raft_groups
             .iter()
             .try_for_each(|group| group.write_text(output))
+    }
+}
+
+impl Report for BackfillReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        if self.unfinished_shard_count == 0 {
+            return Ok(());
+        }
+        write!(
+            output,
+            "Manifest backfill\t{} keys checked, {} copied",
+            self.examined_key_count, self.copied_key_count
+        )?;
+        if let Some(count) = self.remaining_key_count {
+            write!(output, ", about {count} left")?;
+        }
+        if self.is_paused {
+            return writeln!(output, "; paused until `clast cluster set --backfill on`");
+        }
+        write!(output, "; {:.0} keys/s", self.keys_per_second)?;
+        if let Some(duration) = self.remaining_seconds.map(Duration::from_secs) {
+            write!(output, ", about {}", humantime::format_duration(duration))?;
+        }
+        writeln!(output)
     }
 }
 

@@ -41,14 +41,16 @@ impl Tail<'_> {
             let report = self.list_records(context, range.clone()).await?;
             range.start = report.end;
             for record in report.records {
-                if record.kind == ChunkKind::ManifestCopy
-                    && let Some(segment) = self.read_chunk(context, &record).await
-                    && let Ok(Some(copy)) = assembler.add_segment(&segment)
-                    && (metadata.get_key_state(copy.manifest.get_name()).await?).is_none()
-                {
+                if record.kind != ChunkKind::ManifestCopy {
+                    continue;
+                }
+                let chunk = self.read_chunk(context, &record).await.unwrap_or_default();
+                for copy in assembler.add_chunk(&chunk).into_iter().flatten() {
                     let shard = metadata.compute_shard(&copy.manifest.bucket, &copy.manifest.key);
                     let shard_epoch = metadata.raft().get_recovery_epoch(GroupId::Catalog(shard));
-                    if copy.manifest.recovery_epoch >= shard_epoch {
+                    if copy.manifest.recovery_epoch >= shard_epoch
+                        && (metadata.get_key_state(copy.manifest.get_name()).await?).is_none()
+                    {
                         return Ok(true);
                     }
                 }

@@ -37,14 +37,46 @@ async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
 }
 
 async fn append_bytes(slot: &Arc<SlotFile>, write_epoch: u32) -> Result<(), SlotError> {
-    slot.append_records(WriteEpoch(write_epoch), slot.length(), Bytes::from("data"))
-        .await
-        .map(drop)
+    slot.append_records(
+        WriteEpoch(write_epoch),
+        slot.length(),
+        Bytes::from("data"),
+        IoClass::Append,
+    )
+    .await
+    .map(drop)
 }
 
 fn replace_descriptor(slot: &SlotFile, device: &str) {
     let file = DiskFile::open(Path::new(device), slot.queue()).unwrap();
     slot.context.descriptors.insert(slot.descriptor_key, file);
+}
+
+#[tokio::test]
+async fn appends_finish_in_order_while_the_background_class_is_blocked() {
+    let directory = TempDir::new().unwrap();
+    let slot = create_slots(directory.path(), 1).await.remove(0);
+    let (mut senders, mut operations) = (Vec::new(), tokio::task::JoinSet::new());
+    for _ in 0..16 {
+        let ((sender, receiver), slot) = (std::sync::mpsc::channel::<()>(), slot.clone());
+        senders.push(sender);
+        operations.spawn(async move {
+            (slot.run_operation(IoClass::Background, move |_| Ok(receiver.recv()))).await
+        });
+    }
+    tokio::task::yield_now().await;
+    let append_text = |offset, text: &'static str, class| {
+        slot.append_records(WriteEpoch(1), offset, Bytes::from(text), class)
+    };
+    tokio::try_join!(append_text(4, "1", IoClass::Background), async {
+        tokio::task::yield_now().await;
+        append_text(5, "2", IoClass::Append).await
+    })
+    .unwrap();
+    append_text(6, "3", IoClass::Background).await.unwrap();
+    assert!(fs::read(slot.get_path()).unwrap().ends_with(b"data123"));
+    drop(senders);
+    operations.join_all().await;
 }
 
 #[tokio::test]
