@@ -55,6 +55,15 @@ def isolate_aws_configuration():
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def state_directory(tmp_path_factory):
+    """Keep the checkpoints of commands out of the home directory."""
+    directory = tmp_path_factory.mktemp("state")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(directory))
+        yield directory
+
+
 @pytest.fixture(scope="session")
 def clast_binary(pytestconfig):
     return pytestconfig.getoption("clast_binary") or build_binary()

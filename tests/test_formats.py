@@ -68,8 +68,8 @@ class FixtureTests:
     """The tests that the fixture of every format `version` passes."""
 
     version: int
-    # The number of time indices that have the latest version, before and after a reindexing.
-    current_index_counts: tuple[int, int]
+    # The number of time indices that have the latest version. A reindexing keeps the others too.
+    current_index_count: int
 
     def test_every_file_is_listed_and_readable(self, client, expected):
         keys = [entry["Key"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
@@ -101,9 +101,10 @@ class FixtureTests:
         assert trace.data.tolist() == list(range(1001, 2001))
 
     def test_reindexing_keeps_correct_answers(self, cluster):
-        for current_count in self.current_index_counts:
+        for _ in range(2):
             report = cluster.get_report("waveform", "reindex", "s3://archive")
-            assert (report["corrected_count"], report["current_count"]) == (0, current_count)
+            assert report["corrected_count"] == 0
+            assert report["current_count"] == self.current_index_count
         for network in ["XA", "XB"]:
             self.test_time_query_returns_the_stored_samples(cluster, network)
 
@@ -137,7 +138,7 @@ class FixtureTests:
 
 class TestFormat1(FixtureTests):
     version = 1
-    current_index_counts = (0, 2)
+    current_index_count = 0
 
     def test_existing_buckets_stay_marked_and_status_asks_for_a_review(self, cluster, client):
         def list_review_requests() -> list[str]:
@@ -156,7 +157,7 @@ class TestFormat1(FixtureTests):
 
 class TestFormat2(FixtureTests):
     version = 2
-    current_index_counts = (3, 3)
+    current_index_count = 3
 
     def test_only_the_first_bucket_is_marked(self, cluster):
         assert [row["waveforms"] for row in cluster.get_report("bucket", "list")] == [True, False]

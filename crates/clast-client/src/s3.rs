@@ -144,6 +144,7 @@ impl Client {
         &self,
         bucket: &str,
         prefix: &str,
+        start_after: &str,
         continuation_token: Option<&str>,
     ) -> Result<ObjectPage, ClientError> {
         let mut request = Request::new(Method::GET, &format!("/{bucket}"))
@@ -152,6 +153,8 @@ impl Client {
             .with_query("prefix", prefix);
         if let Some(token) = continuation_token {
             request = request.with_query("continuation-token", token);
+        } else if !start_after.is_empty() {
+            request = request.with_query("start-after", start_after);
         }
         let mut page: ObjectPage = self.fetch_xml(&request).await?;
         for entry in &mut page.contents {
@@ -169,10 +172,22 @@ impl Client {
         bucket: &str,
         prefix: &str,
     ) -> impl Stream<Item = Result<Vec<ObjectEntry>, ClientError>> {
+        self.list_pages_after(bucket, prefix, "")
+    }
+
+    /// Like [`Self::list_pages`], for the keys above `start_after`.
+    pub fn list_pages_after(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        start_after: &str,
+    ) -> impl Stream<Item = Result<Vec<ObjectEntry>, ClientError>> {
         // The state is `None` after the last page, and otherwise holds the optional continuation token.
         stream::try_unfold(Some(None::<String>), move |state| async move {
             let Some(token) = state else { return Ok(None) };
-            let page = self.list_page(bucket, prefix, token.as_deref()).await?;
+            let page = self
+                .list_page(bucket, prefix, start_after, token.as_deref())
+                .await?;
             Ok(Some((
                 page.contents,
                 page.next_continuation_token.map(Some),

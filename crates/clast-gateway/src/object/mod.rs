@@ -14,6 +14,7 @@ mod error;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod holders;
+mod index_check;
 mod inspection;
 mod mac;
 mod maintenance;

@@ -3,6 +3,8 @@
 //! The request that reserved a change normally does this. So does any other write of the key, and a
 //! background task for requests that failed and gateways that died.
 
+use std::collections::HashSet;
+
 use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert};
 use clast_node::protocol::IoClass;
 
@@ -35,7 +37,7 @@ impl Objects {
                 return Ok(state);
             }
             if state.manifest.revision > 0 {
-                metadata.add_replacement_chunks(&state.manifest).await?;
+                self.add_replacement_chunks(&state.manifest).await?;
             }
             let copy = self.store_manifest_copy(&state, IoClass::Append).await?;
             #[cfg(feature = "fault-injection")]
@@ -44,6 +46,20 @@ impl Objects {
             state = self.authenticate_state(&name, published)?;
         }
         Err(describe_exhausted_attempts())
+    }
+
+    /// Lets reads find the chunks that `revised` stores at other addresses than the published manifest.
+    async fn add_replacement_chunks(&self, revised: &Manifest) -> Result<(), ObjectError> {
+        let metadata = &self.context.metadata;
+        // If `revised` is published already, its publisher has added the rows.
+        let published = metadata.get_latest_manifest(revised.get_name()).await?;
+        let previous = published.filter(|manifest| manifest.revision < revised.revision);
+        let old_chunks: HashSet<_> = previous.iter().flat_map(Manifest::iter_chunks).collect();
+        let old_hashes: HashSet<_> = old_chunks.iter().map(|chunk| chunk.hash).collect();
+        let replacements = (revised.iter_chunks())
+            .filter(|chunk| old_hashes.contains(&chunk.hash) && !old_chunks.contains(chunk))
+            .collect();
+        Ok(metadata.add_replacement_chunks(replacements).await?)
     }
 
     /// Hides the file of `manifest` from time queries or shows it.

@@ -1,14 +1,19 @@
-//! Replaces a time index that earlier parsing rules built, with a revision of its manifest.
+//! Replaces a time index that earlier parsing rules built, with a revision of its manifest, if the latest
+//! rules give other answers.
 
+use bytes::Bytes;
 use clast_metadata::{FileName, KeyState, Manifest};
-use clast_mseed::IndexVersion;
+use clast_mseed::{IndexVersion, Indexer};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::commit::Proposal;
+use super::index_check::IndexCheck;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
+use crate::compute::run_job;
 use crate::waveform::derive_rows;
-use crate::waveform::ingest::{StoredIndex, index_range, load_index, store_index};
+use crate::waveform::ingest::{StoredIndex, load_index, store_index};
 
 /// What [`Objects::rebuild_index`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +21,7 @@ use crate::waveform::ingest::{StoredIndex, index_range, load_index, store_index}
 pub enum ReindexOutcome {
     /// The index already had the latest version, so the file was not read.
     Current,
-    /// The latest rules find the same records and times.
+    /// The latest rules find the same records and times, so the index was kept.
     Unchanged,
     /// Time queries now give other answers.
     Corrected,
@@ -41,23 +46,26 @@ impl Objects {
         if !attachments.is_empty() && old_index.version == IndexVersion::LATEST {
             return Ok(ReindexOutcome::Current);
         }
-        let index = index_range(
-            &self.reader,
-            stripes.clone(),
-            0..size,
-            IndexVersion::LATEST,
-            access_key,
-        )
-        .await?;
-        let outcome = match index.has_same_records(&old_index) {
-            true => ReindexOutcome::Unchanged,
-            false => ReindexOutcome::Corrected,
+        let body = (self.reader).read_range(stripes.clone(), 0..size, access_key);
+        let scanners = (
+            Indexer::new(IndexVersion::LATEST),
+            IndexCheck::new(old_index),
+        );
+        let scan_bytes = |(mut indexer, mut check): (Indexer, IndexCheck), bytes: Bytes| {
+            run_job(move || {
+                indexer.push(&bytes);
+                check.push_bytes(&bytes);
+                Ok((indexer, check))
+            })
         };
-        let stored = store_index(&self.writer, index, size).await?;
-        if !(attachments.is_empty() && stored.attachments.is_empty()) {
-            self.replace_index(state, stored).await?;
+        let (indexer, check) = body.await?.try_fold(scanners, scan_bytes).await?;
+        let index = run_job(|| indexer.finish()).await?;
+        if check.has_same_answers(&index) {
+            return Ok(ReindexOutcome::Unchanged);
         }
-        Ok(outcome)
+        let stored = store_index(&self.writer, index, size).await?;
+        self.replace_index(state, stored).await?;
+        Ok(ReindexOutcome::Corrected)
     }
 
     async fn replace_index(&self, state: KeyState, index: StoredIndex) -> Result<(), ObjectError> {

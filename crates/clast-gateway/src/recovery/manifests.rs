@@ -69,9 +69,10 @@ impl Rebuild<'_> {
     /// `chunk` is the segment that completed `copy`.
     async fn restore_key(&self, copy: ManifestCopy, chunk: ChunkRef) -> Result<(), MetadataError> {
         let (metadata, manifest) = (&self.context.metadata, copy.manifest);
-        // These rows are in the shards of the chunk hashes, whichever shard has the key.
+        // These rows are in the shards of the chunk hashes, whichever shard has the key. The copy does
+        // not say which chunks are replacements, and those of earlier revisions may be lost.
         if manifest.revision > 0 {
-            retry_request(|| metadata.add_replacement_chunks(&manifest)).await?;
+            self.add_replacement_chunks(&manifest).await?;
         }
         let Some(epoch) = self.find_epoch(&manifest) else {
             return Ok(());
@@ -107,6 +108,11 @@ impl Rebuild<'_> {
         });
         self.restore_manifest(epoch, manifest, stored_copy, copy.exclusion)
             .await
+    }
+
+    async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<(), MetadataError> {
+        let metadata = &self.context.metadata;
+        retry_request(|| metadata.add_replacement_chunks(manifest.iter_chunks().collect())).await
     }
 
     /// Returns the recovery epoch of the shard of `manifest`, if that shard is being rebuilt.
@@ -179,7 +185,7 @@ impl Rebuild<'_> {
             .iter()
             .find(|manifest| manifest.revision == 0)
         {
-            retry_request(|| self.context.metadata.add_replacement_chunks(original)).await?;
+            self.add_replacement_chunks(original).await?;
         }
         let get_rank = |manifest| (is_readable(self.context, manifest), manifest.revision);
         Ok(get_rank(copied) > get_rank(existing))

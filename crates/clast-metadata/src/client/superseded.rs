@@ -12,7 +12,7 @@ use crate::catalog::superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
     ListSupersededChunks, ResolveSupersededChunks,
 };
-use crate::{FileName, Manifest};
+use crate::{ChunkRef, FileName};
 
 impl<T: Transport> MetadataClient<T> {
     /// Makes every shard refuse new references to the ranges of `volume` that are marked `unreferenced`.
@@ -31,10 +31,10 @@ impl<T: Transport> MetadataClient<T> {
         Ok(())
     }
 
-    /// Lets reads find each chunk of the revised `manifest` by its hash.
-    pub async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<()> {
+    /// Lets reads find each of `chunks` by its hash.
+    pub async fn add_replacement_chunks(&self, chunks: Vec<ChunkRef>) -> Result<()> {
         let mut shards = BTreeMap::<u32, BTreeMap<_, _>>::new();
-        for chunk in manifest.iter_chunks() {
+        for chunk in chunks {
             let shard = self.compute_hash_shard(chunk.hash.as_bytes());
             shards.entry(shard).or_default().insert(chunk.hash, chunk);
         }

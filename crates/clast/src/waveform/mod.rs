@@ -1,5 +1,6 @@
 //! `clast waveform`.
 
+mod checkpoint;
 mod reindex;
 
 use std::io::{self, BufWriter, Write};
