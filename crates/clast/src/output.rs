@@ -1,6 +1,7 @@
 //! Reports as aligned text or JSON.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use clap::Args;
 use futures::{Stream, TryStreamExt};
@@ -83,6 +84,12 @@ impl ReportArguments {
             .await?;
         self.output.print_report(&report)
     }
+}
+
+/// Writes an indented line for each of the nonempty `ranges`. Both ends are inclusive, as in `get --range`.
+pub fn write_byte_ranges(ranges: &[Range<u64>], output: &mut dyn Write) -> io::Result<()> {
+    (ranges.iter())
+        .try_for_each(|range| writeln!(output, "  bytes {}-{}", range.start, range.end - 1))
 }
 
 /// Escapes control characters, so that `text` cannot add lines or terminal commands to a report.

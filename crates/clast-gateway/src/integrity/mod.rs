@@ -5,13 +5,14 @@
 //! | `inspection` | Audit a range of an active slot, and commit what is wrong with it |
 //! | `findings` | Log, count and commit findings; impose and lift quarantine |
 //! | `scrub`, `scrub_schedule` | Inspect every slot once per interval, or on request |
-//! | `unreadable` | Name the files that have a chunk in an undecodable range |
+//! | `unreadable`, `lost_ranges` | Name the files that have a chunk in an undecodable range, and what they lack |
 //! | `acknowledgement` | Record the losses that an operator knows of |
 //! | `report` | The documents of the admin API |
 
 mod acknowledgement;
 mod findings;
 mod inspection;
+mod lost_ranges;
 mod report;
 mod scrub;
 mod scrub_schedule;

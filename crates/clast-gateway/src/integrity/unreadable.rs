@@ -3,20 +3,33 @@
 //! That includes keys that a failed write has left pending. No listing shows them, but they keep their
 //! ranges from being released until they are uploaded again.
 
-use clast_metadata::{FileName, MAX_PAGE_LENGTH, MetadataError};
+use std::ops::Range;
+use std::time::Duration;
+
+use clast_metadata::{ClusterView, FileName, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::VolumeId;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, timeout};
 
 use super::acknowledgement::{VolumeLoss, find_file_losses, find_manifest};
+use super::lost_ranges::{LostSymbols, find_time_ranges, is_lost};
 use crate::Gateway;
+use crate::waveform::ChannelReport;
+use crate::waveform::ingest::load_index;
+
+/// A page ends early after a file that takes it beyond this many ranges, or beyond this duration.
+const MAX_PAGE_RANGE_COUNT: usize = 50_000;
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(10);
+const INDEX_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The number of manifests that one scan holds in memory.
 pub(crate) const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
 /// A file whose content or waveform index cannot be decoded in full.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UnreadableFile {
     /// The bucket and the key.
     #[serde(flatten)]
@@ -26,6 +39,13 @@ pub struct UnreadableFile {
     /// Whether an operator has acknowledged the loss of all those chunks.
     #[serde(default)]
     pub is_acknowledged: bool,
+    /// The bytes of the file that the usable slots cannot supply.
+    #[serde(default)]
+    pub byte_ranges: Vec<Range<u64>>,
+    /// The times of each channel for which a query needs those bytes. `None` if the time index is
+    /// unreadable.
+    #[serde(default)]
+    pub time_ranges: Option<Vec<ChannelReport>>,
 }
 
 /// A position in the list of unreadable files.
@@ -56,16 +76,6 @@ impl Gateway {
         let context = &self.context;
         let view = &context.cluster.refresh().await?;
         let find_ranges = |id: VolumeId| VolumeLoss::new(context.profile, view, id).undecodable;
-        let examine_file = |name: FileName| async move {
-            let losses = (find_manifest(context, &name).await?)
-                .map(|manifest| find_file_losses(context.profile, view, &manifest))
-                .unwrap_or_default();
-            Ok::<_, MetadataError>(losses.keys().next().map(|id| UnreadableFile {
-                name,
-                volume: id.0,
-                is_acknowledged: losses.values().all(VolumeLoss::is_acknowledged),
-            }))
-        };
         for id in view.volumes().map(|volume| volume.id) {
             consume_budget().await;
             if id.0 < start_after.volume || find_ranges(id).is_empty() {
@@ -81,27 +91,71 @@ impl Gateway {
             names.sort_unstable();
             names.dedup();
             names.truncate(MAX_PAGE_LENGTH);
-            let next = match names.get(MAX_PAGE_LENGTH - 1).cloned() {
+            let mut next = match names.get(MAX_PAGE_LENGTH - 1).cloned() {
                 Some(name) => UnreadableFileCursor { name, volume: id.0 },
                 None => UnreadableFileCursor {
                     name: FileName::default(),
                     volume: id.0 + 1,
                 },
             };
-            let files: Vec<_> = stream::iter(names)
-                .map(examine_file)
-                .buffered(MAX_CONCURRENT_LOOKUP_COUNT)
-                .try_collect()
-                .await?;
-            let files = files
-                .into_iter()
-                .flatten()
-                .filter(|file| file.volume == id.0);
+            let symbols = &Mutex::new(LostSymbols::new(context.profile, view));
+            let mut results = stream::iter(names)
+                .map(|name| self.describe_loss(view, symbols, id, name))
+                .buffered(MAX_CONCURRENT_LOOKUP_COUNT);
+            let (mut files, mut range_count, start_time) = (Vec::new(), 0, Instant::now());
+            while let Some(result) = results.try_next().await? {
+                let Some(file) = result else { continue };
+                range_count +=
+                    file.byte_ranges.len() + file.time_ranges.as_ref().map_or(0, Vec::len);
+                let name = file.name.clone();
+                files.push(file);
+                if range_count > MAX_PAGE_RANGE_COUNT || start_time.elapsed() > MAX_PAGE_DURATION {
+                    next = UnreadableFileCursor { name, volume: id.0 };
+                    break;
+                }
+            }
             return Ok(UnreadableFilePage {
-                files: files.collect(),
+                files,
                 next: Some(next),
             });
         }
         Ok(UnreadableFilePage::default())
+    }
+
+    /// Reports the file `name` if `volume` is the first that cannot decode one of its chunks.
+    async fn describe_loss(
+        &self,
+        view: &ClusterView,
+        symbols: &Mutex<LostSymbols<'_>>,
+        volume: VolumeId,
+        name: FileName,
+    ) -> Result<Option<UnreadableFile>, MetadataError> {
+        let profile = self.context.profile;
+        let Some(manifest) = find_manifest(&self.context, &name).await? else {
+            return Ok(None);
+        };
+        let losses = find_file_losses(profile, view, &manifest);
+        if losses.keys().next() != Some(&volume) {
+            return Ok(None);
+        }
+        let byte_ranges = symbols.lock().find_byte_ranges(&manifest, &losses);
+        let is_index_lost =
+            (manifest.iter_attachment_chunks()).any(|chunk| is_lost(profile, &losses, &chunk));
+        let index = if is_index_lost {
+            None
+        } else {
+            let loading = load_index(self.reader(), &manifest.attachments, manifest.size);
+            timeout(INDEX_TIMEOUT, loading)
+                .await
+                .ok()
+                .and_then(Result::ok)
+        };
+        Ok(Some(UnreadableFile {
+            name,
+            volume: volume.0,
+            is_acknowledged: losses.values().all(VolumeLoss::is_acknowledged),
+            time_ranges: index.map(|index| find_time_ranges(&index, &byte_ranges)),
+            byte_ranges: byte_ranges.iter().collect(),
+        }))
     }
 }

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_client::Client;
-use clast_planner::split_range;
-use futures::{TryStreamExt, stream};
+use clast_planner::{RangeSet, split_range};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
 use super::ObjectUrl;
+use super::salvage::{Salvager, create_probe_client};
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use super::verify::has_same_content;
 
@@ -28,6 +29,9 @@ pub struct GetArguments {
     /// Byte offsets, both inclusive as in HTTP; START- reads to the end
     #[arg(long, value_name = "START-END", value_parser = parse_range)]
     range: Option<Range<u64>>,
+    /// Save what can be read of a damaged file, with zeros in its gaps, and list the gaps
+    #[arg(long)]
+    salvage: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -57,6 +61,10 @@ impl GetArguments {
             Some(size) => vec![Ok(self.plan_file(size)?)],
             None => self.plan_directory(&client).await?,
         };
+        let probe_client = self
+            .salvage
+            .then(|| create_probe_client(&client))
+            .transpose()?;
         let download_missing = async |context: &TransferContext, file: &FileTransfer| {
             if self.range.is_none()
                 && file.path.is_file()
@@ -65,10 +73,11 @@ impl GetArguments {
             {
                 return Ok(Outcome::Skipped);
             }
-            download_file(context, file)
+            let salvager = (probe_client.as_ref())
+                .map(|probe_client| Salvager::new(&context.client, probe_client, &file.url));
+            download_file(context, file, salvager)
                 .await
-                .with_context(|| format!("cannot download to {:?}", file.path))?;
-            Ok(Outcome::Transferred)
+                .with_context(|| format!("cannot download to {:?}", file.path))
         };
         self.transfer
             .transfer_files(client, files, download_missing)
@@ -165,33 +174,61 @@ pub fn create_temporary_file(
     Ok((file, path))
 }
 
-async fn download_file(context: &TransferContext, transfer: &FileTransfer) -> anyhow::Result<()> {
+async fn download_file(
+    context: &TransferContext,
+    transfer: &FileTransfer,
+    salvager: Option<Salvager<'_>>,
+) -> anyhow::Result<Outcome> {
     let (file, path) = create_temporary_file(&transfer.path)?;
     let (file, temporary_path) = file.into_parts();
-    let file = Arc::new(file);
-    let download_part = async |range: Range<u64>| {
+    let (file, ObjectUrl { bucket, key }) = (Arc::new(file), &transfer.url);
+    let download_part = async |part: Range<u64>| {
         let _permit = context.part_permits.acquire().await?;
-        let (offset, length) = (range.start - transfer.range.start, range.end - range.start);
-        let bytes = context
-            .client
-            .get_range(&transfer.url.bucket, &transfer.url.key, range)
-            .await?;
-        ensure!(
-            bytes.len() as u64 == length,
-            "expected {length} bytes, received {}",
-            bytes.len()
-        );
-        let file = file.clone();
-        spawn_blocking(move || file.write_all_at(&bytes, offset)).await??;
-        context.progress.inc(length);
-        Ok(())
+        let extents = match &salvager {
+            Some(salvager) => salvager.read_part(part).await?,
+            None => vec![(
+                part.clone(),
+                Some(context.client.get_range(bucket, key, part).await?),
+            )],
+        };
+        let mut gaps = Vec::new();
+        for (range, bytes) in extents {
+            let (offset, length) = (range.start - transfer.range.start, range.end - range.start);
+            if let Some(bytes) = bytes {
+                ensure!(
+                    bytes.len() as u64 == length,
+                    "expected {length} bytes, received {}",
+                    bytes.len()
+                );
+                let file = file.clone();
+                spawn_blocking(move || file.write_all_at(&bytes, offset)).await??;
+            } else {
+                gaps.push(range);
+            }
+            context.progress.inc(length);
+        }
+        Ok(gaps)
     };
-    let ranges = stream::iter(split_range(transfer.range.clone(), PART_SIZE).map(Ok));
-    ranges
-        .try_for_each_concurrent(context.concurrency, download_part)
-        .await?;
-    spawn_blocking(move || file.sync_data()).await??;
-    Ok(temporary_path.persist(path)?)
+    let parts = stream::iter(split_range(transfer.range.clone(), PART_SIZE)).map(download_part);
+    let gaps = RangeSet::from_iter(
+        parts
+            .buffer_unordered(context.concurrency)
+            .try_concat()
+            .await?,
+    );
+    let size = transfer.size();
+    spawn_blocking(move || file.set_len(size).and_then(|()| file.sync_data())).await??;
+    if gaps.is_empty() {
+        temporary_path.persist(path)?;
+        return Ok(Outcome::Transferred);
+    }
+    ensure!(
+        !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+        "{} bytes are unreadable, and the existing file may have them; choose another destination",
+        gaps.total_length()
+    );
+    temporary_path.persist(path)?;
+    Ok(Outcome::Salvaged(gaps))
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod durability;
 mod get;
 mod list;
 mod put;
+mod salvage;
 mod stat;
 mod transfer;
 mod url;

@@ -9,13 +9,14 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
+use clast_planner::RangeSet;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use super::ObjectUrl;
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, write_byte_ranges};
 
 /// Bytes per request of a download; a multiple of the default chunk size.
 pub const PART_SIZE: u64 = 16 << 20;
@@ -49,6 +50,8 @@ pub enum Outcome {
     Skipped,
     /// The destination has the same content, and the cluster has restored its redundancy.
     Restored,
+    /// The destination has zeros in place of these bytes of the source.
+    Salvaged(RangeSet),
 }
 
 /// The state that the files of one command share.
@@ -68,6 +71,15 @@ struct TransferReport {
     restored_file_count: u64,
     failed_file_count: u64,
     elapsed_seconds: f64,
+    /// The transferred files that have gaps.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    incomplete_files: Vec<IncompleteFile>,
+}
+
+#[derive(Serialize)]
+struct IncompleteFile {
+    url: String,
+    gaps: Vec<Range<u64>>,
 }
 
 impl TransferArguments {
@@ -110,6 +122,14 @@ impl TransferArguments {
                     report.transferred_file_count += 1;
                     report.transferred_bytes += file.size();
                 }
+                Ok(Outcome::Salvaged(gaps)) => {
+                    report.transferred_file_count += 1;
+                    report.transferred_bytes += file.size() - gaps.total_length();
+                    report.incomplete_files.push(IncompleteFile {
+                        url: file.url.to_string(),
+                        gaps: gaps.iter().collect(),
+                    });
+                }
                 Ok(Outcome::Skipped) => {
                     report.skipped_file_count += 1;
                     context.progress.dec_length(file.size());
@@ -135,6 +155,12 @@ impl TransferArguments {
             report.failed_file_count,
             entries.len()
         );
+        ensure!(
+            report.incomplete_files.is_empty(),
+            "{} of {} files were saved with zeros in their gaps",
+            report.incomplete_files.len(),
+            entries.len()
+        );
         Ok(())
     }
 }
@@ -145,6 +171,10 @@ impl Report for TransferReport {
             0 => String::new(),
             count => format!(", {count} restored to full redundancy"),
         };
+        for file in &self.incomplete_files {
+            writeln!(output, "{} has gaps:", file.url)?;
+            write_byte_ranges(&file.gaps, output)?;
+        }
         writeln!(
             output,
             "{} transferred ({} in {:.1} s), {} already present{restored}, {} failed",

@@ -14,13 +14,13 @@ use futures::{Stream, stream};
 
 use crate::connection::ConnectionArguments;
 use crate::files::ObjectUrl;
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, escape_controls, write_byte_ranges};
 
 #[derive(Subcommand)]
 pub enum IntegrityCommand {
     /// List the quarantined nodes and each node's latest findings
     Findings(ReportArguments),
-    /// List the files that have a chunk which the usable slots cannot decode
+    /// List the files that have a chunk which the usable slots cannot decode, with the bytes and times that they lack
     Unreadable(ReportArguments),
     /// Acknowledge the loss of an unreadable file, so that it no longer alerts. Nothing is deleted
     Acknowledge(AcknowledgeArguments),
@@ -91,7 +91,19 @@ pub(super) fn list_unreadable_files(
 
 impl Report for UnreadableFile {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        self.name.write_text(output)
+        self.name.write_text(output)?;
+        write_byte_ranges(&self.byte_ranges, output)?;
+        let Some(time_ranges) = &self.time_ranges else {
+            return writeln!(output, "  the time index is unreadable");
+        };
+        time_ranges.iter().try_for_each(|range| {
+            let channel = escape_controls(&range.channel);
+            writeln!(
+                output,
+                "  {channel} {} {} to {}",
+                range.quality, range.start, range.end
+            )
+        })
     }
 }
 

@@ -1,0 +1,99 @@
+//! `clast get --salvage`: reads around the blocks that the cluster cannot supply.
+//!
+//! It tries each block instead of asking for the known losses, which lack the damage that no scrub has
+//! found yet.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use clast_client::{Client, ClientConfig, ClientError};
+use clast_gateway::status::StatReport;
+use clast_planner::stripe::StripeLayout;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
+
+use super::ObjectUrl;
+
+const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
+
+/// A range of a file, with its bytes unless it is a gap.
+pub(super) type Extent = (Range<u64>, Option<Bytes>);
+
+/// Returns a client like `client` that retries once, because a file may have thousands of lost blocks.
+pub(super) fn create_probe_client(client: &Client) -> Result<Client, ClientError> {
+    Client::new(ClientConfig {
+        max_attempts: 2,
+        ..client.config().clone()
+    })
+}
+
+/// Reads the parts of one file.
+pub(super) struct Salvager<'a> {
+    client: &'a Client,
+    probe_client: &'a Client,
+    url: &'a ObjectUrl,
+    stat: OnceCell<StatReport>,
+}
+
+impl<'a> Salvager<'a> {
+    pub fn new(client: &'a Client, probe_client: &'a Client, url: &'a ObjectUrl) -> Self {
+        Self {
+            client,
+            probe_client,
+            url,
+            stat: OnceCell::new(),
+        }
+    }
+
+    /// Reads `range` at once if possible, and otherwise block by block.
+    pub async fn read_part(&self, range: Range<u64>) -> anyhow::Result<Vec<Extent>> {
+        let ObjectUrl { bucket, key } = self.url;
+        match self
+            .probe_client
+            .get_range(bucket, key, range.clone())
+            .await
+        {
+            // A response that has begun can only break off, which is a transport error.
+            Err(error) if error.is_retryable() => {}
+            result => return Ok(vec![(range, Some(result?))]),
+        }
+        let stat = (self.stat).get_or_try_init(|| self.url.fetch_stat(self.client));
+        let reads =
+            stream::iter(split_blocks(stat.await?, range)).map(|block| self.read_block(block));
+        Ok(reads
+            .buffer_unordered(MAX_CONCURRENT_BLOCK_COUNT)
+            .try_collect()
+            .await?)
+    }
+
+    /// Only the gateway's answer that it cannot supply `block` makes a gap. Overload and connection
+    /// failures get the usual retries, and then fail the file.
+    async fn read_block(&self, block: Range<u64>) -> Result<Extent, ClientError> {
+        let ObjectUrl { bucket, key } = self.url;
+        let read_with_client =
+            async |client: &Client| match client.get_range(bucket, key, block.clone()).await {
+                Err(ClientError::Status { code, .. }) if code == "ServiceUnavailable" => Ok(None),
+                result => result.map(Some),
+            };
+        let bytes = match read_with_client(self.probe_client).await {
+            Err(error) if error.is_retryable() => read_with_client(self.client).await,
+            result => result,
+        };
+        Ok((block, bytes?))
+    }
+}
+
+/// Splits `range` of the file that `stat` describes at the boundaries of its blocks.
+fn split_blocks(stat: &StatReport, range: Range<u64>) -> Vec<Range<u64>> {
+    let (mut blocks, mut stripe_start, mut offset) = (Vec::new(), 0, range.start);
+    for &geometry in &stat.stripes {
+        let [start, end] =
+            [range.start, range.end].map(|bound| bound.saturating_sub(stripe_start) as usize);
+        for (_, bytes) in StripeLayout::new(stat.profile, geometry).iter_blocks(start..end) {
+            blocks.push(offset..offset + bytes.len() as u64);
+            offset += bytes.len() as u64;
+        }
+        stripe_start += geometry.length();
+    }
+    blocks
+}

@@ -1,0 +1,64 @@
+"""A file with an undecodable chunk: what it lacks, and how to save the rest."""
+
+import json
+
+import pytest
+from obspy import UTCDateTime
+
+from support.cluster import wait_until
+from support.records import FILE_DATA, collect_new_records, corrupt_records
+from support.waveforms import Archive, generate_samples
+
+SYMBOL_COUNT, SLOT_COUNT = 4, 9
+
+
+@pytest.fixture(scope="module")
+def cluster(start_small_cluster):
+    with start_small_cluster(node_count=9) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("intact_slot_count", [0, 1])
+def test_salvage_saves_all_but_the_listed_ranges(cluster, tmp_path, intact_slot_count):
+    """The first slot has a unit row, so its block outlives the rest of the chunk."""
+    archive = Archive(cluster, f"1{intact_slot_count}")
+    url, path = f"s3://{archive.bucket}/day", tmp_path / "day"
+    data = bytearray().join(archive.pack_records(0, generate_samples(2_500_000, intact_slot_count)))
+    with collect_new_records(cluster) as records:
+        archive.store_file("day", [data])
+    archive.store_file("intact", [b"intact"])
+    assert len(cluster.get_report("stat", url)["stripes"]) > 1
+    last_record = max(record for record in records if record.kind == FILE_DATA)
+    corrupt_records(cluster, [last_record], range(intact_slot_count, SLOT_COUNT))
+
+    result = cluster.run_command("get", "--salvage", "--json", f"s3://{archive.bucket}/", tmp_path)
+    assert (result.returncode, (tmp_path / "intact").read_bytes()) == (1, b"intact")
+    [incomplete_file] = json.loads(result.stdout)["incomplete_files"]
+    gaps = incomplete_file["gaps"]
+    assert (incomplete_file["url"], len(gaps)) == (url, SYMBOL_COUNT - intact_slot_count)
+    for gap in gaps:
+        data[gap["start"] : gap["end"]] = bytes(gap["end"] - gap["start"])
+    assert path.read_bytes() == data
+    assert "choose another destination" in cluster.run_command("get", "--salvage", url, path).stderr
+
+    start, end = gaps[0]["start"], gaps[0]["end"]
+    path.unlink()
+    result = cluster.run_command("get", "--salvage", url, path, f"--range={start - 9}-{end - 1}")
+    assert f"  bytes {start}-{end - 1}\n" in result.stdout
+    assert path.read_bytes() == data[start - 9 : end]
+
+    def find_loss() -> dict:
+        files = cluster.get_report("integrity", "unreadable")
+        return next((file for file in files if file["bucket"] == archive.bucket), {})
+
+    cluster.get_report("scrub")
+    wait_until(lambda: find_loss().get("byte_ranges") == gaps, "the report lists the same gaps")
+    text = cluster.run_command("integrity", "unreadable").stdout
+    assert f"{url}\n  bytes {start}-{end - 1}\n" in text
+    time_ranges = find_loss()["time_ranges"]
+    assert len(time_ranges) == len(gaps)
+    for time_range in time_ranges:
+        assert f"  {archive.network}.STA..HHZ D {time_range['start']} to " in text
+        first, last = UTCDateTime(time_range["start"]), UTCDateTime(time_range["end"])
+        assert archive.fetch_records(start=first - 2, end=first - 1)
+        assert archive.query_records(start=first + 1, end=last - 1).status_code == 503
