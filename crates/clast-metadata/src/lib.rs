@@ -34,7 +34,7 @@ pub use client::{MetadataClient, Transport, encode_recovery_start};
 pub use cluster::access::SuspendedAccess;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
-pub use cluster::scrub::{ScrubProgress, ScrubRequest};
+pub use cluster::scrub::{PartialPass, ScrubProgress, ScrubRequest, ScrubScope};
 pub use cluster::security::{SecurityState, UpdateSecurity};
 pub use cluster::settings::ClusterSettings;
 pub use cluster::stuck_volumes::StuckVolumes;

@@ -35,7 +35,7 @@ pub struct ClusterView {
     stuck_volumes: OrdMap<GatewayId, StuckVolumes>,
     settings: ClusterSettings,
     findings: OrdMap<NodeId, Arc<NodeFindings>>,
-    scrub_request: ScrubRequest,
+    scrub_request: Arc<ScrubRequest>,
     scrub_progress: OrdMap<VolumeId, ScrubProgress>,
     acknowledged_losses: OrdMap<VolumeId, AcknowledgedLoss>,
     buckets: OrdMap<String, Bucket>,
@@ -164,8 +164,8 @@ impl ClusterView {
     }
 
     /// Returns the latest request for an immediate scrub.
-    pub fn scrub_request(&self) -> ScrubRequest {
-        self.scrub_request
+    pub fn scrub_request(&self) -> &ScrubRequest {
+        &self.scrub_request
     }
 
     /// Looks up the state of the latest scrub pass over a volume.
@@ -286,7 +286,7 @@ impl ClusterView {
             Change::TemplateMatrix(matrix) => self.template_matrix = Some(matrix),
             Change::RepairCounters(counters) => self.repair_counters = counters,
             Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
-            Change::ScrubRequest(request) => self.scrub_request = request,
+            Change::ScrubRequest(request) => self.scrub_request = Arc::new(request),
             Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
             Change::AcknowledgedLoss(id, loss) => drop(self.acknowledged_losses.insert(id, loss)),
             Change::Security(state) => self.security = Arc::new(state),

@@ -47,12 +47,14 @@ impl FormatVersion {
     pub const RANGE_FENCES: Self = Self(9);
     /// Chunks with the manifest copies of several keys, and the progress and settings of the backfill.
     pub const SHARED_COPIES: Self = Self(10);
+    /// Scrub requests with a scope, their cancellation, and partial passes.
+    pub const SCRUB_SCOPES: Self = Self(11);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::SHARED_COPIES;
+    pub const LATEST: Self = Self::SCRUB_SCOPES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -1,6 +1,8 @@
 //! Scrub, findings, losses and quarantine.
 
-use clast_gateway::integrity::{AcknowledgementError, QuarantineRequest, UnreadableFileCursor};
+use clast_gateway::integrity::{
+    AcknowledgementError, QuarantineRequest, ScrubError, ScrubTarget, UnreadableFileCursor,
+};
 use s3s::{HttpResponse, S3ErrorCode, S3Result};
 
 use super::membership::parse_start_after;
@@ -19,12 +21,37 @@ impl ToErrorCode for AcknowledgementError {
     }
 }
 
+impl ToErrorCode for ScrubError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::NoSuchTarget(_) => S3ErrorCode::NoSuchResource,
+            Self::TooManyKeys(_) => S3ErrorCode::InvalidRequest,
+            Self::OtherTarget(_) => S3ErrorCode::OperationAborted,
+            Self::Object(error) => error.to_error_code(),
+        }
+    }
+}
+
 pub(super) async fn describe_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     encode_report(&request.gateway.get_scrub_report().await.map_s3_error()?)
 }
 
 pub(super) async fn request_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.request_scrub().await.map_s3_error()?)
+    let report = request.gateway.request_scrub(parse_scrub_target(request)?);
+    encode_report(&report.await.map_s3_error()?)
+}
+
+pub(super) async fn cancel_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let report = request.gateway.cancel_scrub(parse_scrub_target(request)?);
+    encode_report(&report.await.map_s3_error()?)
+}
+
+/// An empty body and `null` select all volumes.
+fn parse_scrub_target(request: &AdminRequest<'_>) -> S3Result<ScrubTarget> {
+    if !request.has_body() {
+        return Ok(ScrubTarget::All);
+    }
+    Ok(request.parse_command::<Option<_>>()?.unwrap_or_default())
 }
 
 pub(super) async fn list_findings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

@@ -72,6 +72,10 @@ impl<'a> AdminRequest<'a> {
             .ok_or_else(|| s3_error!(InvalidArgument, "the query parameter {name} is missing"))
     }
 
+    pub fn has_body(&self) -> bool {
+        !self.signed.input.is_empty()
+    }
+
     /// Decodes the JSON body of a POST request.
     pub fn parse_command<T: DeserializeOwned>(&self) -> S3Result<T> {
         serde_json::from_slice(&self.signed.input)

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `inspection` | Audit a range of an active slot, and commit what is wrong with it |
 //! | `findings` | Log, count and commit findings; impose and lift quarantine |
-//! | `scrub`, `scrub_schedule` | Inspect every slot once per interval, or on request |
+//! | `scrub`, `scrub_schedule`, `scrub_request` | Inspect every slot once per interval, or on request |
 //! | `unreadable`, `lost_ranges` | Name the files that have a chunk in an undecodable range, and what they lack |
 //! | `acknowledgement` | Record the losses that an operator knows of |
 //! | `report` | The documents of the admin API |
@@ -15,6 +15,7 @@ mod inspection;
 mod lost_ranges;
 mod report;
 mod scrub;
+mod scrub_request;
 mod scrub_schedule;
 mod unreadable;
 
@@ -31,6 +32,7 @@ pub use self::report::{
     FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,
     ScrubReport, describe_findings, describe_scrub,
 };
+pub use self::scrub_request::{ScrubError, ScrubTarget};
 pub(crate) use self::unreadable::MAX_CONCURRENT_LOOKUP_COUNT;
 pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
 use crate::context::Context;

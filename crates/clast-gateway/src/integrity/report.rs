@@ -7,8 +7,8 @@ use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, NodeId, Timestamp, Volume};
 use serde::{Deserialize, Serialize};
 
-use super::VolumeLoss;
-use super::scrub_schedule::ScrubSchedule;
+use super::scrub_schedule::{ScrubSchedule, Selection};
+use super::{ScrubTarget, VolumeLoss};
 use crate::context::Context;
 
 /// The progress of the scrub. Counts of slots and bytes cover each volume's latest pass.
@@ -18,6 +18,9 @@ pub struct ScrubReport {
     pub interval_seconds: u64,
     /// The number of volumes.
     pub volume_count: usize,
+    /// The target of the latest request for a scrub, unless it was cancelled.
+    #[serde(default)]
+    pub target: Option<ScrubTarget>,
     /// The number of volumes for which the latest request for a scrub still waits.
     pub pending_volume_count: usize,
     /// The number of volumes without a complete pass in the last two intervals.
@@ -115,12 +118,14 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
     let mut report = ScrubReport {
         interval_seconds: schedule.interval.as_secs(),
         volume_count: view.volume_count(),
+        target: ScrubTarget::from_view(view),
         ..ScrubReport::default()
     };
     let mut oldest_time = None;
     for volume in view.volumes() {
         let progress = view.get_scrub_progress(volume.id);
-        report.pending_volume_count += usize::from(schedule.is_pending(volume.id, progress));
+        let selection = schedule.find_pending_selection(volume, progress);
+        report.pending_volume_count += usize::from(selection.is_some());
         let loss = VolumeLoss::new(context.profile, view, volume.id);
         report.acknowledged_volume_count += usize::from(loss.is_acknowledged());
         let undecodable = loss.undecodable;
@@ -143,18 +148,48 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
             .map(|transfer| transfer.audited_length)
             .sum::<u64>();
         if let Some(progress) = progress {
-            let remaining_length = volume
-                .committed_length
-                .saturating_sub(progress.next_offset.unwrap_or(u64::MAX));
-            report.remaining_bytes += remaining_length * volume.slots.len() as u64;
+            report.remaining_bytes +=
+                count_remaining_bytes(volume, Selection::Volume, progress.next_offset);
             report.overdue_volume_count += usize::from(schedule.is_overdue(progress, now));
             report.damaged_slot_count += progress.damaged_slots.len();
             report.skipped_slot_count += progress.skipped_slots.len();
+            if let Some(pass) = schedule.find_partial_pass(progress) {
+                report.damaged_slot_count += pass
+                    .damaged_slots
+                    .difference(&progress.damaged_slots)
+                    .count();
+                report.skipped_slot_count += pass
+                    .skipped_slots
+                    .difference(&progress.skipped_slots)
+                    .count();
+                report.remaining_bytes += selection.map_or(0, |selection| {
+                    count_remaining_bytes(volume, selection, pass.next_offset)
+                });
+            }
             oldest_time = progress.completed_at.into_iter().chain(oldest_time).min();
         }
     }
     report.oldest_pass_time = oldest_time.map(format_time);
     report
+}
+
+/// Returns the bytes of `selection` from `next_offset` on, over all its slots.
+fn count_remaining_bytes(
+    volume: &Volume,
+    selection: Selection<'_>,
+    next_offset: Option<u64>,
+) -> u64 {
+    let measure_remainder = |range: Range<u64>| {
+        range
+            .end
+            .saturating_sub(next_offset.unwrap_or(u64::MAX).max(range.start))
+    };
+    let slot_count = volume.slots.len() as u64;
+    match selection {
+        Selection::Volume => measure_remainder(0..volume.committed_length) * slot_count,
+        Selection::Slot(_) => measure_remainder(0..volume.committed_length),
+        Selection::Ranges(ranges) => ranges.iter().map(measure_remainder).sum::<u64>() * slot_count,
+    }
 }
 
 /// Reports the evidence in `view` about the member nodes.

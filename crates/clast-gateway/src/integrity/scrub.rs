@@ -1,13 +1,13 @@
 //! Audits every slot of this gateway's volumes, one batch at a time.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ClusterView, FindingKind, MetadataError, ScrubProgress, ScrubRequest};
+use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_node::protocol::IoClass;
 use clast_planner::repair::find_unreferenced_holes;
-use clast_planner::{Node, Timestamp, Volume, VolumeId};
+use clast_planner::{Node, SlotIndex, Timestamp, Volume, VolumeId};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -15,9 +15,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::scrub_schedule::ScrubSchedule;
-use super::{ObservedSlot, ScrubReport, describe_scrub};
-use crate::Gateway;
+use super::ObservedSlot;
+use super::scrub_schedule::{ScrubSchedule, Selection};
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
 use crate::context::{Context, is_assigned, wait_for_view};
 use crate::metrics::AddMetric;
@@ -46,14 +45,24 @@ pub(super) async fn run_scrubber(context: Arc<Context>) {
         let view = context.cluster.get_view();
         overdue_volumes.set(count_overdue_volumes(context, &view).await);
         let mut due_volumes = list_due_volumes(context, &view).await;
-        let get_assignment =
-            |view: &ClusterView| (view.scrub_request(), Vec::from_iter(view.live_gateways()));
+        let get_assignment = |view: &ClusterView| {
+            (
+                view.scrub_request().number,
+                Vec::from_iter(view.live_gateways()),
+            )
+        };
         let assignment = get_assignment(&view);
         let scan_time = Instant::now()
             + (context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
         let audit_count = AUDITS_PER_DISK * count_disks_per_gateway(&view);
-        let volume_limit =
+        let mut volume_limit =
             (audit_count / context.profile.slot_count()).clamp(1, MAX_RUNNING_VOLUME_COUNT);
+        let first_volume = due_volumes.front().and_then(|&id| view.get_volume(id));
+        if let Some(Selection::Slot(_)) =
+            first_volume.and_then(|volume| find_due_selection(context, &view, volume))
+        {
+            volume_limit = volume_limit.min(AUDITS_PER_DISK);
+        }
         loop {
             while tasks.len() < volume_limit
                 && let Some(id) = due_volumes.pop_front()
@@ -72,7 +81,7 @@ pub(super) async fn run_scrubber(context: Arc<Context>) {
                 Some(id) = tasks.next() => {
                     running_volumes.remove(&id);
                     let view = context.cluster.get_view();
-                    if view.get_volume(id).is_some_and(|volume| is_due(context, &view, volume)) {
+                    if view.get_volume(id).and_then(|volume| find_due_selection(context, &view, volume)).is_some() {
                         due_volumes.push_front(id);
                     }
                 }
@@ -93,49 +102,97 @@ async fn count_overdue_volumes(context: &Context, view: &ClusterView) -> i64 {
     overdue_count
 }
 
-/// Returns whether `volume` is assigned to this gateway and has work due.
-fn is_due(context: &Context, view: &ClusterView, volume: &Volume) -> bool {
-    ScrubSchedule::new(context.get_scrub_interval(), view)
-        .find_due_work(volume, view.get_scrub_progress(volume.id), Timestamp::now())
-        .is_some_and(|_| is_assigned(context, view, volume.id.0))
+/// Returns what is due in `volume`, if that work is assigned to this gateway.
+fn find_due_selection<'view>(
+    context: &Context,
+    view: &'view ClusterView,
+    volume: &Volume,
+) -> Option<Selection<'view>> {
+    let (_, selection) = ScrubSchedule::new(context.get_scrub_interval(), view).find_due_work(
+        volume,
+        view.get_scrub_progress(volume.id),
+        Timestamp::now(),
+    )?;
+    is_responsible(context, view, volume, selection).then_some(selection)
 }
 
-/// Lists the volumes that are due, least recently scrubbed first.
+/// One gateway audits all slots of a requested node, because they may be on a single disk.
+fn is_responsible(
+    context: &Context,
+    view: &ClusterView,
+    volume: &Volume,
+    selection: Selection<'_>,
+) -> bool {
+    let key = match selection {
+        Selection::Slot(index) => volume.slots[index.as_usize()].node.0.into(),
+        _ => volume.id.0,
+    };
+    is_assigned(context, view, key)
+}
+
+/// Lists the volumes that are due: the requested ones first, and then the least recently scrubbed.
 async fn list_due_volumes(context: &Context, view: &ClusterView) -> VecDeque<VolumeId> {
     let mut ids = Vec::new();
     for volume in view.volumes() {
-        ids.extend(is_due(context, view, volume).then_some(volume.id));
+        ids.extend(find_due_selection(context, view, volume).map(|_| volume.id));
         consume_budget().await;
     }
+    let schedule = ScrubSchedule::new(context.get_scrub_interval(), view);
     ids.sort_by_cached_key(|&id| {
-        view.get_scrub_progress(id)
-            .map(|progress| progress.completed_at)
+        let progress = view.get_scrub_progress(id);
+        let request = (view.get_volume(id))
+            .and_then(|volume| schedule.find_pending_selection(volume, progress));
+        (
+            request.is_none(),
+            progress.map(|progress| progress.completed_at),
+        )
     });
     ids.into()
 }
 
 /// Audits the due batches of a volume until the next checkpoint, and commits the progress.
 async fn scrub_volume(context: &Context, id: VolumeId) -> Result<(), MetadataError> {
+    #[cfg(feature = "fault-injection")]
+    crate::object::faults::wait_while_set("pause_scrub").await;
     let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
     let mut progress = context.cluster.get_view().get_scrub_progress(id).cloned();
+    let mut has_changed = false;
     while Instant::now() < checkpoint_time
         && let view = context.cluster.get_view()
         && let Some(volume) = view.get_volume(id)
-        && let Some(due) = ScrubSchedule::new(context.get_scrub_interval(), &view).find_due_work(
-            volume,
-            progress.as_ref(),
-            Timestamp::now(),
-        )
+        && let schedule = ScrubSchedule::new(context.get_scrub_interval(), &view)
+        && let Some((due, selection)) =
+            schedule.find_due_work(volume, progress.as_ref(), Timestamp::now())
+        && is_responsible(context, &view, volume, selection)
     {
+        has_changed = true;
         let progress = progress.insert(due);
-        if let Some(offset) = progress.next_offset {
-            scrub_batch(context, &view, volume, offset, progress).await?;
-        }
-        if progress.next_offset.is_none() {
+        let is_whole = matches!(selection, Selection::Volume);
+        let (next_offset, damaged_slots, skipped_slots) = match &mut progress.partial_pass {
+            Some(pass) if !is_whole => (
+                &mut pass.next_offset,
+                &mut pass.damaged_slots,
+                &mut pass.skipped_slots,
+            ),
+            _ => (
+                &mut progress.next_offset,
+                &mut progress.damaged_slots,
+                &mut progress.skipped_slots,
+            ),
+        };
+        let Some(offset) = *next_offset else { break };
+        let pass = Pass {
+            selection,
+            damaged_slots,
+            skipped_slots,
+        };
+        *next_offset = scrub_batch(context, &view, volume, offset, pass).await?;
+        if next_offset.is_none() {
+            progress.completed_at = is_whole.then(Timestamp::now).or(progress.completed_at);
             break;
         }
     }
-    if let Some(mut progress) = progress {
+    if let Some(mut progress) = progress.filter(|_| has_changed) {
         progress.sequence += 1;
         context.metadata.record_scrub_progress(id, progress).await?;
         context.cluster.refresh().await?;
@@ -143,19 +200,35 @@ async fn scrub_volume(context: &Context, id: VolumeId) -> Result<(), MetadataErr
     Ok(())
 }
 
-/// Inspects the first unreleased batch at or after `offset` in every slot, and advances `progress`.
+/// What a pass audits, and what it has found.
+struct Pass<'a> {
+    selection: Selection<'a>,
+    damaged_slots: &'a mut BTreeSet<SlotIndex>,
+    skipped_slots: &'a mut BTreeSet<SlotIndex>,
+}
+
+/// Inspects the first unreleased batch at or after `offset` that `pass` selects. Returns the offset at
+/// which the pass continues, or `None` at its end.
 async fn scrub_batch(
     context: &Context,
     view: &ClusterView,
     volume: &Volume,
     offset: u64,
-    progress: &mut ScrubProgress,
-) -> Result<(), MetadataError> {
+    pass: Pass<'_>,
+) -> Result<Option<u64>, MetadataError> {
     let mut end = volume.committed_length;
     let mut holes = find_unreferenced_holes(context.profile, volume);
     holes.extend(volume.released.iter());
+    let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
+    match pass.selection {
+        Selection::Volume => {}
+        Selection::Slot(index) => slots = vec![index],
+        Selection::Ranges(ranges) => holes.extend(ranges.find_gaps(offset..end)),
+    }
     if let Some(range) = holes.find_gaps(offset..end).first() {
-        let skipped_slots = &progress.skipped_slots;
+        let skipped_slots = &*pass.skipped_slots;
+        let is_available =
+            |slot: SlotIndex| volume.slots[slot.as_usize()].is_available(view.topology());
         let observe_slot = |slot| ObservedSlot {
             context,
             view,
@@ -163,8 +236,8 @@ async fn scrub_batch(
             slot,
             class: IoClass::Background,
         };
-        let inspections = try_join_all(volume.iter_slots().map(|(slot, entry)| async move {
-            if !entry.is_available(view.topology()) {
+        let inspections = try_join_all(slots.clone().into_iter().map(|slot| async move {
+            if !is_available(slot) {
                 return Ok(None);
             }
             let timeout = if skipped_slots.contains(&slot) {
@@ -176,7 +249,7 @@ async fn scrub_batch(
             let inspecting =
                 observe_slot(slot).inspect_unmarked_range(range.clone(), length, timeout);
             let detect_failure = |view: &ClusterView| {
-                let holder = view.topology().get_node(entry.node);
+                let holder = view.topology().get_node(volume.slots[slot.as_usize()].node);
                 (!holder.is_some_and(Node::is_up)).then_some(())
             };
             tokio::select! {
@@ -185,17 +258,18 @@ async fn scrub_batch(
             }
         }))
         .await?;
-        if volume.count_available_slots(view.topology()) >= context.profile.symbol_count()
+        let available_count = slots.iter().filter(|&&slot| is_available(slot)).count();
+        if available_count >= context.profile.symbol_count()
             && inspections.iter().all(Option::is_none)
         {
             // So many holders fail together only while this gateway cannot reach them.
             sleep(RETRY_TIMEOUT).await;
-            return Ok(());
+            return Ok(Some(offset));
         }
         end = range.end;
-        for ((slot, entry), inspection) in volume.iter_slots().zip(inspections) {
+        for (slot, inspection) in slots.into_iter().zip(inspections) {
             let Some(inspection) = inspection else {
-                if progress.skipped_slots.insert(slot) && entry.is_available(view.topology()) {
+                if pass.skipped_slots.insert(slot) && is_available(slot) {
                     let observed = observe_slot(slot);
                     let finding = observed.build_finding(FindingKind::MissingProof, range.clone());
                     observed.record_finding(finding).await;
@@ -204,38 +278,9 @@ async fn scrub_batch(
             };
             end = end.min(inspection.end);
             if !inspection.damaged.is_empty() {
-                progress.damaged_slots.insert(slot);
+                pass.damaged_slots.insert(slot);
             }
         }
     }
-    progress.next_offset = (end < volume.committed_length).then_some(end);
-    if progress.next_offset.is_none() {
-        progress.completed_at = Some(Timestamp::now());
-    }
-    Ok(())
-}
-
-impl Gateway {
-    /// Reports the progress of the scrub. The result is linearizable.
-    pub async fn get_scrub_report(&self) -> Result<ScrubReport, MetadataError> {
-        Ok(describe_scrub(
-            &self.context,
-            &*self.context.cluster.refresh().await?,
-        ))
-    }
-
-    /// Makes the gateways audit every volume from its start, without pacing.
-    pub async fn request_scrub(&self) -> Result<ScrubReport, MetadataError> {
-        let view = self.context.cluster.refresh().await?;
-        let request = ScrubRequest {
-            number: view.scrub_request().number + 1,
-            last_volume: view
-                .volumes()
-                .map(|volume| volume.id)
-                .max_by_key(|id| id.get_sequence_number())
-                .unwrap_or_default(),
-        };
-        self.context.metadata.request_scrub(request).await?;
-        self.get_scrub_report().await
-    }
+    Ok((end < volume.committed_length).then_some(end))
 }

@@ -6,51 +6,107 @@
 
 use std::time::Duration;
 
-use clast_metadata::{ClusterView, ScrubProgress, ScrubRequest};
-use clast_planner::{Timestamp, Volume, VolumeId};
+use clast_metadata::{ClusterView, PartialPass, ScrubProgress, ScrubRequest, ScrubScope};
+use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
 
 /// 2^64 divided by the golden ratio. Its multiples spread consecutive IDs evenly.
 const PHASE_MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
 
-pub(super) struct ScrubSchedule {
+/// What a pass audits in one volume.
+#[derive(Clone, Copy)]
+pub(super) enum Selection<'view> {
+    Volume,
+    Slot(SlotIndex),
+    Ranges(&'view RangeSet),
+}
+
+pub(super) struct ScrubSchedule<'view> {
     pub interval: Duration,
-    request: ScrubRequest,
+    request: &'view ScrubRequest,
+    /// The recovery epoch of `cluster`.
+    recovery_epoch: u32,
     /// The time over which a pass over one volume is spread.
     pass_duration: Duration,
 }
 
-impl ScrubSchedule {
-    pub fn new(interval: Duration, view: &ClusterView) -> Self {
+impl<'view> ScrubSchedule<'view> {
+    pub fn new(interval: Duration, view: &'view ClusterView) -> Self {
         let volume_count = view.volume_count() / view.live_gateways().count().max(1);
         Self {
             interval,
             request: view.scrub_request(),
+            recovery_epoch: view.next_generation().get_recovery_epoch(),
             pass_duration: interval.div_f64(volume_count.max(2) as f64),
         }
     }
 
-    /// Returns the state from which work on `volume` continues, if any is due at `now`.
+    /// Returns the state from which work on `volume` continues, if any is due at `now`. Unless the
+    /// selection is the whole volume, that work is the partial pass of the state.
     pub fn find_due_work<M>(
         &self,
         volume: &Volume<M>,
         progress: Option<&ScrubProgress>,
+        now: Timestamp,
+    ) -> Option<(ScrubProgress, Selection<'view>)> {
+        let selection = self.find_pending_selection(volume, progress);
+        let Some(selection @ (Selection::Slot(_) | Selection::Ranges(_))) = selection else {
+            let due = self.find_due_pass(volume, progress, selection.is_some(), now)?;
+            return Some((due, Selection::Volume));
+        };
+        let mut due =
+            (progress.cloned()).or_else(|| self.find_due_pass(volume, None, false, now))?;
+        if self.find_partial_pass(&due).is_none() {
+            due.partial_pass = Some(Box::new(PartialPass {
+                request_number: self.request.number,
+                next_offset: Some(0),
+                ..PartialPass::default()
+            }));
+        }
+        Some((due, selection))
+    }
+
+    /// Like [`Self::find_due_work`], for a pass over all of `volume`.
+    fn find_due_pass<M>(
+        &self,
+        volume: &Volume<M>,
+        progress: Option<&ScrubProgress>,
+        is_requested: bool,
         now: Timestamp,
     ) -> Option<ScrubProgress> {
         let build_progress = |next_offset| ScrubProgress {
             sequence: progress.map_or(0, |progress| progress.sequence),
             completed_at: progress.and_then(|progress| progress.completed_at),
             request_number: self.request.number,
-            is_requested: self.has_new_request(volume.id, progress),
+            is_requested,
             started_at: now,
             next_offset,
+            // The new pass supersedes the findings of a partial one, which must not start again.
+            partial_pass: (progress.and_then(|progress| self.find_partial_pass(progress))).map(
+                |pass| {
+                    Box::new(PartialPass {
+                        request_number: pass.request_number,
+                        ..PartialPass::default()
+                    })
+                },
+            ),
             ..ScrubProgress::default()
         };
-        if self.has_new_request(volume.id, progress) {
-            return Some(build_progress(Some(0)));
-        }
         let Some(progress) = progress else {
-            return Some(build_progress(None));
+            return Some(build_progress(is_requested.then_some(0)));
         };
+        if progress.request_number < self.request.number {
+            if is_requested {
+                return Some(build_progress(Some(0)));
+            }
+            if progress.is_requested && progress.next_offset.is_some() {
+                // The pass was cancelled, so the next periodic one follows the last complete one.
+                return Some(ScrubProgress {
+                    next_offset: None,
+                    started_at: progress.completed_at.unwrap_or(progress.started_at),
+                    ..progress.clone()
+                });
+            }
+        }
         let Some(offset) = progress.next_offset else {
             let is_due =
                 self.get_cycle(volume.id, now) != self.get_cycle(volume.id, progress.started_at);
@@ -63,11 +119,29 @@ impl ScrubSchedule {
             .then(|| progress.clone())
     }
 
-    /// Returns whether the latest request still waits for `volume`.
-    pub fn is_pending(&self, volume: VolumeId, progress: Option<&ScrubProgress>) -> bool {
-        self.has_new_request(volume, progress)
-            || progress
-                .is_some_and(|progress| progress.is_requested && progress.next_offset.is_some())
+    /// Returns what the latest request selects of `volume`, unless that has been audited.
+    pub fn find_pending_selection<M>(
+        &self,
+        volume: &Volume<M>,
+        progress: Option<&ScrubProgress>,
+    ) -> Option<Selection<'view>> {
+        let selection = self.find_selection(volume)?;
+        let is_finished = progress.is_some_and(|progress| match selection {
+            Selection::Volume => {
+                progress.request_number >= self.request.number
+                    && !(progress.is_requested && progress.next_offset.is_some())
+            }
+            _ => (self.find_partial_pass(progress)).is_some_and(|pass| pass.next_offset.is_none()),
+        });
+        (!is_finished).then_some(selection)
+    }
+
+    /// Returns the partial pass of `progress` if it belongs to the latest request.
+    pub fn find_partial_pass<'progress>(
+        &self,
+        progress: &'progress ScrubProgress,
+    ) -> Option<&'progress PartialPass> {
+        (progress.partial_pass.as_deref()).filter(|pass| pass.request_number == self.request.number)
     }
 
     /// Returns whether no pass has ended for two intervals.
@@ -76,9 +150,33 @@ impl ScrubSchedule {
             > self.interval
     }
 
-    fn has_new_request(&self, volume: VolumeId, progress: Option<&ScrubProgress>) -> bool {
-        volume.get_sequence_number() <= self.request.last_volume.get_sequence_number()
-            && progress.map_or(0, |progress| progress.request_number) < self.request.number
+    fn find_selection<M>(&self, volume: &Volume<M>) -> Option<Selection<'view>> {
+        let request = self.request;
+        if request.number == 0
+            || volume.id.get_sequence_number() > request.last_volume.get_sequence_number()
+        {
+            return None;
+        }
+        let Some(scope) = &request.scope else {
+            return Some(Selection::Volume);
+        };
+        match scope {
+            ScrubScope::Cancelled => None,
+            ScrubScope::Volume(id) => (*id == volume.id).then_some(Selection::Volume),
+            ScrubScope::Node {
+                node,
+                next_generation,
+            } => (volume.iter_slots())
+                .find(|(_, slot)| slot.node == *node && slot.generation < *next_generation)
+                .map(|(index, _)| Selection::Slot(index)),
+            ScrubScope::Prefix {
+                ranges,
+                recovery_epoch,
+                ..
+            } => (ranges.get(&volume.id))
+                .filter(|_| *recovery_epoch == self.recovery_epoch)
+                .map(Selection::Ranges),
+        }
     }
 
     /// Returns a number that increases once per interval, at the phase of `volume`.
@@ -94,12 +192,48 @@ mod tests {
     use super::*;
 
     #[test]
+    fn cancelled_pass_ends_and_does_not_postpone_the_periodic_one() {
+        let schedule = ScrubSchedule {
+            interval: Duration::from_secs(10),
+            request: &ScrubRequest {
+                number: 2,
+                last_volume: VolumeId(1),
+                scope: Some(ScrubScope::Cancelled),
+            },
+            recovery_epoch: 0,
+            pass_duration: Duration::from_secs(1),
+        };
+        let (volume, now) = (Volume::new(VolumeId(1), (), Vec::new()), Timestamp(10_000));
+        let running = ScrubProgress {
+            request_number: 1,
+            is_requested: true,
+            started_at: now,
+            next_offset: Some(512),
+            completed_at: Some(Timestamp(0)),
+            ..ScrubProgress::default()
+        };
+        let (ended, _) = schedule
+            .find_due_work(&volume, Some(&running), now)
+            .unwrap();
+        assert_eq!(
+            (ended.next_offset, ended.completed_at),
+            (None, running.completed_at)
+        );
+        let (periodic, _) = schedule.find_due_work(&volume, Some(&ended), now).unwrap();
+        assert_eq!(
+            (periodic.next_offset, periodic.is_requested),
+            (Some(0), false)
+        );
+    }
+
+    #[test]
     fn each_batch_is_due_once_per_interval_at_an_even_rate() {
         const VOLUME_COUNT: u64 = 50;
         const BATCH_COUNT: u64 = 20;
         let schedule = ScrubSchedule {
             interval: Duration::from_secs(10),
-            request: ScrubRequest::default(),
+            request: &ScrubRequest::default(),
+            recovery_epoch: 0,
             pass_duration: Duration::from_secs(10) / VOLUME_COUNT as u32,
         };
         let mut batches_per_second = [0; 30];
@@ -108,7 +242,7 @@ mod tests {
             volume.committed_length = BATCH_COUNT;
             let mut stored = None;
             for time_ms in 0..30_000 {
-                if let Some(mut progress) =
+                if let Some((mut progress, _)) =
                     schedule.find_due_work(&volume, stored.as_ref(), Timestamp(time_ms))
                 {
                     if let Some(offset) = progress.next_offset {

@@ -27,7 +27,7 @@ pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
 }
 
 /// Returns once the fault `name` is not set. Records the event `name` if it has to wait.
-pub(super) async fn wait_while_set(name: &str) {
+pub(crate) async fn wait_while_set(name: &str) {
     if clast_faults::is_fault_set(name) {
         clast_faults::record_event(name, &());
     }

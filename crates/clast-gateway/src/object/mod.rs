@@ -12,7 +12,7 @@ mod concatenation;
 mod copy;
 mod error;
 #[cfg(feature = "fault-injection")]
-mod faults;
+pub(crate) mod faults;
 mod holders;
 mod index_check;
 mod inspection;

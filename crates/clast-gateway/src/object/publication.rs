@@ -24,7 +24,7 @@ impl Objects {
     }
 
     /// Returns the latest state of a key that is known to be reserved or published.
-    pub(super) async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
+    pub(crate) async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
         let state = self.context.metadata.get_key_state(name.clone()).await?;
         self.authenticate_state(name, state.ok_or_else(describe_missing_key)?)
     }

@@ -7,11 +7,13 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
-use clast_gateway::integrity::ScrubReport;
+use clast_gateway::integrity::{ScrubReport, ScrubTarget};
+use clast_metadata::FileName;
 use futures::TryStreamExt;
 
 use super::integrity::list_unreadable_files;
-use crate::output::{Report, ReportArguments};
+use crate::files::ObjectUrl;
+use crate::output::{Report, ReportArguments, escape_controls};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than the longest backoff of the repair queue.
@@ -19,11 +21,23 @@ const REPAIR_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(Args)]
 pub struct ScrubArguments {
-    /// Wait until every volume is audited and all damage is repaired
+    /// Audit only the files whose keys start with this
+    #[arg(value_name = "s3://BUCKET/PREFIX", group = "target")]
+    prefix: Option<ObjectUrl>,
+    /// Audit only the slots of this node
+    #[arg(long, value_name = "NAME", group = "target")]
+    node: Option<String>,
+    /// Audit only this volume
+    #[arg(long, value_name = "ID", group = "target")]
+    volume: Option<u64>,
+    /// End the requested scrub. The periodic one continues
+    #[arg(long, conflicts_with_all = ["wait", "status"])]
+    cancel: bool,
+    /// Wait until the audits have ended and all damage is repaired
     #[arg(long)]
     wait: bool,
     /// Report on the current scrub instead of starting one
-    #[arg(long)]
+    #[arg(long, conflicts_with = "target")]
     status: bool,
     #[command(flatten)]
     report: ReportArguments,
@@ -32,10 +46,21 @@ pub struct ScrubArguments {
 impl ScrubArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.report.connection.create_client()?;
+        let target = (self.node.map(ScrubTarget::Node))
+            .or(self.volume.map(ScrubTarget::Volume))
+            .or((self.prefix).map(|url| ScrubTarget::Prefix(FileName::new(&url.bucket, &url.key))));
         let mut report: ScrubReport = if self.status {
             client.get_report("scrub", &[]).await?
+        } else if self.cancel {
+            client.post_command("scrub/cancel", &target).await?
         } else {
-            client.post_command("scrub", &()).await?
+            // At `scrub`, a gateway of the previous release would ignore a target and audit everything.
+            let path = if target.is_some() {
+                "scrub/start"
+            } else {
+                "scrub"
+            };
+            client.post_command(path, &target).await?
         };
         if self.wait {
             report = wait_for_scrub(&client, report).await?;
@@ -63,8 +88,12 @@ async fn wait_for_scrub(client: &Client, mut report: ScrubReport) -> anyhow::Res
     while activity_time.elapsed() < REPAIR_IDLE_TIMEOUT && has_pending_work(client, &report).await?
     {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let previous_bytes = report.checkpointed_bytes;
+        let (previous_bytes, had_target) = (report.checkpointed_bytes, report.target.is_some());
         report = client.get_report("scrub", &[]).await?;
+        ensure!(
+            !had_target || report.target.is_some(),
+            "the scrub was cancelled"
+        );
         // A repair from reverified slots shows only in its checkpoints.
         if report.pending_volume_count + report.active_transfer_count > 0
             || report.checkpointed_bytes != previous_bytes
@@ -92,6 +121,13 @@ impl Report for ScrubReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         let interval = humantime::format_duration(Duration::from_secs(self.interval_seconds));
         writeln!(output, "Interval\t{interval}")?;
+        if let Some(target) = &self.target {
+            writeln!(
+                output,
+                "Last request\t{}",
+                escape_controls(&target.to_string())
+            )?;
+        }
         writeln!(
             output,
             "Volumes\t{}, {} pending, {} overdue",
