@@ -4,7 +4,7 @@
 //! released when one of its keys gets another copy, so the others keep theirs (I10).
 
 use bytes::Bytes;
-use clast_metadata::{ChunkRef, Exclusion, FileName, KeyState};
+use clast_metadata::{ChunkRef, Exclusion, FileName, KeyState, MetadataError, Rejection};
 use clast_node::protocol::IoClass;
 use clast_planner::VolumeId;
 use clast_rpc::encoding::{decode, encode};
@@ -65,9 +65,12 @@ impl Objects {
             (states, remaining_states) = remaining_states.split_at(group.copies.len());
             if let [state] = states {
                 let copy = self.store_manifest_copy(state, io_class).await?;
-                metadata
-                    .publish_key(state.manifest.get_name(), copy)
+                let recorded = metadata
+                    .publish_key(state.manifest.get_name(), copy.clone())
                     .await?;
+                if recorded.get_version() == copy.version && recorded.copy_chunks != copy.chunks {
+                    return Err(MetadataError::from(Rejection::RangeFenced).into());
+                }
             } else {
                 let chunk = self.store_copy_chunk(&encode(&group), io_class).await?;
                 let keys = Vec::from_iter(

@@ -11,6 +11,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::fenced_ranges::find_fenced;
 use super::publication::{load_state, record_copy};
 use super::recovery::ScanManifests;
 use super::schema::{
@@ -19,7 +20,7 @@ use super::schema::{
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::table::Key;
-use crate::{ChunkRef, FileName, KeyState, KeyVersion, Manifest, StoredCopy};
+use crate::{ChunkRef, FileName, KeyState, KeyVersion, Manifest, Rejection, StoredCopy};
 
 /// The rows that one [`CountKeys`] query reads.
 const MAX_COUNTED_KEY_COUNT: u64 = 20_000;
@@ -169,6 +170,9 @@ impl Command for RecordSharedCopy {
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        if !find_fenced(transaction, [self.chunk.address].into_iter())?.is_empty() {
+            return Err(Rejection::RangeFenced.into());
+        }
         for (name, version) in self.keys {
             if SUMMARIES.contains(transaction, &name)?
                 && !PENDING_CHANGES.contains(transaction, &name)?
