@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.browser import start_browser
 from support.cluster import build_binary, start_cluster
 
 # A test with one of these markers is deselected unless the option of the same name is given.
@@ -99,6 +100,12 @@ def client(cluster):
 def other_client(cluster):
     """A client of the second gateway."""
     return cluster.create_client(1)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as browser:
+        yield browser
 
 
 @pytest.fixture

@@ -59,7 +59,8 @@ def test_header_checksum_is_verified_and_stored(client, other_client, bucket, al
 )
 def test_content_md5_and_payload_hash_are_verified(cluster, object_url, headers, body):
     request = SignedRequest(cluster, "PUT", object_url, headers)
-    assert get_error(request.send(body)) == (400, "BadDigest")
+    code = "BadDigest" if "content-md5" in headers else "XAmzContentSHA256Mismatch"
+    assert get_error(request.send(body)) == (400, code)
     assert request.send(DATA).status == 200
 
 

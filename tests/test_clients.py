@@ -10,11 +10,12 @@ import numpy as np
 import pytest
 import requests
 import s3fs
+from botocore import UNSIGNED
 from botocore.config import Config
 
 from support.clients import run_client
 from support.cluster import COMMAND_TIMEOUT_SECONDS
-from support.s3 import MIB, Upload, generate_bytes, read_object
+from support.s3 import MIB, Upload, expect_error, generate_bytes, read_object
 
 FILES = {
     "empty": b"",
@@ -54,10 +55,10 @@ def read_directory(directory: Path) -> dict[str, bytes]:
     return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
 
 
-def fetch_url(cluster, url: str, method: str = "GET", body: bytes | None = None) -> bytes:
+def fetch_url(cluster, url: str, method: str = "GET", body=None, headers=None) -> bytes:
     verify = cluster.description.get("ca_bundle")
     response = requests.request(
-        method, url, data=body, verify=verify, timeout=COMMAND_TIMEOUT_SECONDS
+        method, url, data=body, headers=headers, verify=verify, timeout=COMMAND_TIMEOUT_SECONDS
     )
     assert response.status_code == 200, response.text
     return response.content
@@ -72,6 +73,19 @@ def test_aws_cli(cluster, run_program, bucket, tmp_path):
     assert read_directory(tmp_path / "output") == FILES
     url = run_program(f"aws s3 presign s3://{bucket}/second/large.bin")
     assert fetch_url(cluster, url.strip()) == FILES["large.bin"]
+
+
+def test_aws_crt(cluster, run_program, bucket, tmp_path):
+    run_program("aws configure set s3.preferred_transfer_client crt")
+    # Without a bandwidth, the CRT tries to identify the machine.
+    run_program("aws configure set s3.target_bandwidth 1Gb/s")
+    run_program("aws configure set region us-east-1")
+    # The CRT client takes its scheme from this option, and not from AWS_ENDPOINT_URL.
+    copy = f"aws --endpoint-url {cluster.endpoint} s3 cp"
+    run_program(f"{copy} --recursive source s3://{bucket}")
+    run_program(f"{copy} --recursive s3://{bucket} output")
+    assert read_directory(tmp_path / "output") == FILES
+    assert run_program(f"{copy} s3://{bucket}/empty -") == ""
 
 
 def test_rclone(run_program, bucket, tmp_path):
@@ -130,6 +144,36 @@ def test_boto3_transfers_and_presigned_urls(cluster, credentials, bucket, tmp_pa
         fetch_url(cluster, client.generate_presigned_url("put_object", parameters), "PUT", data)
         parameters["ResponseContentDisposition"] = "attachment; filename=a b"
         assert fetch_url(cluster, client.generate_presigned_url("get_object", parameters)) == data
+
+
+def test_stored_headers_may_have_utf8(cluster, credentials, client, bucket):
+    writer = cluster.create_client(config=Config(signature_version="s3v4"), **credentials)
+    disposition = 'attachment; filename="séisme 地震.txt"'
+    fields = {"ContentDisposition": disposition, "ContentType": "text/plain; name=é"}
+    writer.put_object(Bucket=bucket, Key="put", Body=b"data", Metadata={"a": "b"}, **fields)
+    upload = Upload(writer, bucket, "multipart", **fields)
+    upload.complete(upload.upload_parts([b"data"]))
+    copy = {"CopySource": f"{bucket}/put", "MetadataDirective": "REPLACE"}
+    writer.copy_object(Bucket=bucket, Key="copy", **copy, **fields)
+    parameters = {"Bucket": bucket, "Key": "presigned", "ContentDisposition": disposition}
+    url = writer.generate_presigned_url("put_object", parameters)
+    fetch_url(cluster, url, "PUT", b"data", {"Content-Disposition": disposition.encode()})
+    for key in ["put", "multipart", "copy", "presigned"]:
+        response = client.get_object(Bucket=bucket, Key=key)
+        assert response["Body"].read() == b"data"
+        # Python decodes response headers as Latin-1.
+        assert response["ContentDisposition"].encode("latin-1").decode() == disposition
+    assert client.head_object(Bucket=bucket, Key="put")["Metadata"] == {"a": "b"}
+    response = client.get_object(Bucket=bucket, Key="put", ResponseContentDisposition="é")
+    assert response["ContentDisposition"].encode("latin-1").decode() == "é"
+
+    for overrides, code in [
+        (cluster.create_key("--read", bucket), "AccessDenied"),
+        ({"config": Config(signature_version=UNSIGNED)}, "AccessDenied"),
+        ({"aws_secret_access_key": "wrong"}, "SignatureDoesNotMatch"),
+    ]:
+        with expect_error(403, code):
+            cluster.create_client(**overrides).put_object(Bucket=bucket, Key="refused", **fields)
 
 
 def test_virtual_host_addressing(cluster, client, bucket, monkeypatch):

@@ -134,7 +134,6 @@ def test_client_receives_the_error_of_a_refused_large_upload(cluster):
         {"ACL": "public-read"},
         {"ObjectLockLegalHoldStatus": "ON"},
         {"ServerSideEncryption": "AES256"},
-        {"Tagging": "a=b"},
         {"WriteOffsetBytes": 4},
     ],
 )

@@ -1,15 +1,11 @@
 """The status page in a real browser, the metrics, the alert rules, JSON logs and `clast status`."""
 
 import json
-import os
 import re
-import shutil
 import subprocess
 from datetime import UTC, datetime
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 
 from support.cluster import REPOSITORY_ROOT, start_cluster, wait_until
 from support.monitoring import (
@@ -23,15 +19,6 @@ from support.raw_http import send_request
 from support.records import MANIFEST_COPY, collect_new_records, corrupt_records
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
-BROWSER_OPTIONS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-dev-shm-usage",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-    "--window-size=1280,1000",
-]
 OBJECT_SIZE = 300_000
 MARKUP = '<img src="x" onerror="document.title=1"></section>&amp;'
 
@@ -48,19 +35,6 @@ def small_cluster(clast_binary, tmp_path_factory):
             client.put_object(Bucket="archive", Key="key", Body=bytes(OBJECT_SIZE))
             client.get_object(Bucket="archive", Key="key")["Body"].read()
             yield cluster
-
-
-@pytest.fixture(scope="module")
-def browser():
-    paths = {name: shutil.which(name) for name in ("chromium", "chromedriver")}
-    assert all(paths.values()), f"these programs must be on PATH: {paths}"
-    options = webdriver.ChromeOptions()
-    options.binary_location = paths["chromium"]
-    # Chromium refuses to start its sandbox as root.
-    for option in BROWSER_OPTIONS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(option)
-    with webdriver.Chrome(options, Service(paths["chromedriver"])) as browser:
-        yield browser
 
 
 @pytest.fixture

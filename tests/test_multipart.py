@@ -36,7 +36,7 @@ def test_parts_of_any_size_arrive_in_any_order_through_any_gateway(other_client,
     assert (response["ETag"], response["PartsCount"]) == (etag, 3)
     assert (response["ContentType"], response["Metadata"]) == ("text/plain", {"station": "ULN"})
     assert read_object(other_client, bucket, "key") == b"".join(bodies)
-    with expect_error(416, "InvalidRange"):
+    with expect_error(416, "InvalidPartNumber"):
         read_object(other_client, bucket, "key", PartNumber=4)
 
 
@@ -52,6 +52,7 @@ def test_invalid_completion_leaves_the_upload_open(client, bucket, upload):
     first, second = upload.upload_parts([b"first", b"second"])
     for parts, code in [
         ([first, second], "EntityTooSmall"),
+        ([], "MalformedXML"),
         ([second, first], "InvalidPartOrder"),
         ([first | {"ETag": second["ETag"]}], "InvalidPart"),
         ([first | {"PartNumber": 3}], "InvalidPart"),

@@ -91,7 +91,7 @@ def test_invalid_and_unsupported_values_are_refused(send_signed, client, bucket)
         ("x-amz-checksum-sha256", DATA_SHA256, (400, "BadDigest")),
         ("x-amz-acl", "public-read", (501, "NotImplemented")),
         ("x-amz-server-side-encryption", "AES256", (501, "NotImplemented")),
-        ("X-Amz-Tagging", "a=b", (501, "NotImplemented")),
+        ("X-Amz-Tagging", "=b", (400, "InvalidTag")),
         ("x-amz-meta-note", "x" * 2048, (400, "MetadataTooLarge")),
         ("x-amz-note", "x" * 16_384, (400, "RequestHeaderSectionTooLarge")),
         ("x-amz-meta-note", "two\nlines", (400, "InvalidArgument")),
@@ -125,8 +125,8 @@ def test_copy_needs_permission_to_read_its_source(send_signed, cluster, client, 
 
 
 def test_multipart_requests_apply_their_parameters(send_signed, client, bucket, copy_fields):
-    response = send_signed("POST", {"uploads": "", "x-amz-tagging": "a=b"})
-    assert get_error(response) == (501, "NotImplemented")
+    response = send_signed("POST", {"uploads": "", "x-amz-tagging": "=b"})
+    assert get_error(response) == (400, "InvalidTag")
     upload = Upload(client, bucket, "key", ChecksumAlgorithm="CRC32", ChecksumType="FULL_OBJECT")
     identity = {"uploadId": upload.identity["UploadId"]}
     fields = {"partNumber": "1", "x-amz-copy-source-range": "bytes=2-5"}

@@ -16,7 +16,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
-from support.s3 import MIB, Upload, generate_bytes, read_object
+from support.s3 import MIB, NO_RETRIES, Upload, expect_error, generate_bytes, read_object
 
 pytestmark = pytest.mark.previous_binary
 
@@ -183,9 +183,16 @@ def test_new_files_stay_plain_while_an_old_gateway_runs(old_cluster, new_cluster
     other_client.complete_multipart_upload(**upload.identity, MultipartUpload={"Parts": [part]})
     assert read_object(other_client, BUCKET, "plain") == data
     assert read_object(other_client, BUCKET, "copy") == data[1:]
+    new_attributes = {"Tagging": "a=b", "ContentDisposition": "é"}
+    writer = new_cluster.create_client(0, NO_RETRIES)
+    for name, value in new_attributes.items():
+        for write in [writer.put_object, writer.create_multipart_upload]:
+            with expect_error(503, "ServiceUnavailable", "format"):
+                write(Bucket=BUCKET, Key="tagged", **{name: value})
 
     restart_processes(new_cluster, ["gateway-1"])
     new_cluster.wait_for_latest_format()
+    client.put_object(Bucket=BUCKET, Key="tagged", **new_attributes)
     for key in ["plain", "interleaved"]:
         client.put_object(Bucket=BUCKET, Key=key, Body=data)
         assert read_object(other_client, BUCKET, key) == data

@@ -56,6 +56,20 @@ def test_deletion_is_refused(client, bucket):
     assert read_object(client, bucket, "key") == b"data"
 
 
+def test_deletion_of_absent_keys_succeeds(cluster, client, bucket):
+    client.delete_object(Bucket=bucket, Key="key")
+    objects = [{"Key": "absent"}, {"Key": "key"}]
+    assert client.delete_objects(Bucket=bucket, Delete={"Objects": objects})["Deleted"] == objects
+    quiet_deletion = {"Objects": objects, "Quiet": True}
+    assert "Deleted" not in client.delete_objects(Bucket=bucket, Delete=quiet_deletion)
+    client.put_object(Bucket=bucket, Key="key", Body=b"data")
+    with expect_error(405, "MethodNotAllowed", 'key "key"'):
+        client.delete_objects(Bucket=bucket, Delete=quiet_deletion)
+    reader = cluster.create_client(**cluster.create_key("--read", bucket))
+    with expect_error(403, "AccessDenied"):
+        reader.delete_object(Bucket=bucket, Key="absent")
+
+
 def test_conditional_writes(client, bucket):
     target = {"Bucket": bucket, "Key": "key"}
     with expect_error(404, "NoSuchKey"):

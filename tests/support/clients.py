@@ -10,13 +10,15 @@ from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, Cluster
 def run_client(
     cluster: Cluster, credentials: dict[str, str], directory: Path, command_line: str
 ) -> str:
-    """Run the AWS CLI, rclone or s5cmd in `directory`, and return its output."""
+    """Run the AWS CLI, mc, rclone or s5cmd in `directory`, and return its output."""
+    user_information = "{aws_access_key_id}:{aws_secret_access_key}".format(**credentials)
     environment = {name.upper(): value for name, value in credentials.items()} | {
         "PATH": f"{REPOSITORY_ROOT}/.tools/bin:{os.environ['PATH']}",
         "HOME": str(directory),
         "LC_ALL": "C.UTF-8",
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_ENDPOINT_URL": cluster.endpoint,
+        "MC_HOST_clast": cluster.endpoint.replace("//", f"//{user_information}@"),
         "S3_ENDPOINT_URL": cluster.endpoint,
         "RCLONE_CONFIG_CLAST_TYPE": "s3",
         "RCLONE_CONFIG_CLAST_PROVIDER": "Other",
@@ -25,7 +27,9 @@ def run_client(
         "RCLONE_CONFIG_CLAST_SECRET_ACCESS_KEY": credentials["aws_secret_access_key"],
     }
     if ca_bundle := cluster.description.get("ca_bundle"):
-        environment |= {"AWS_CA_BUNDLE": ca_bundle, "RCLONE_CA_CERT": ca_bundle}
+        environment |= dict.fromkeys(
+            ["AWS_CA_BUNDLE", "RCLONE_CA_CERT", "SSL_CERT_FILE"], ca_bundle
+        )
 
     return subprocess.check_output(
         command_line.split(),

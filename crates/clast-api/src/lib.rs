@@ -1,11 +1,13 @@
 //! The HTTP front ends of a Clast gateway: S3, FDSN, the admin API, `/health` and `/metrics`.
 
 mod admin;
+mod cors;
 mod fdsn;
 mod metrics;
 mod monitoring;
 mod query;
 mod request_body;
+mod request_id;
 mod router;
 mod s3;
 mod server;
@@ -23,6 +25,7 @@ use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::cors::{CorsOrigin, CorsPolicy, InvalidCorsOrigin};
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
 use crate::server::HttpServer;
@@ -44,6 +47,8 @@ pub struct ApiConfig {
     pub station_proxy: Option<StationProxy>,
     /// The domains whose subdomains name buckets.
     pub domains: Vec<String>,
+    /// Which web pages may use the S3 endpoint.
+    pub cors: CorsPolicy,
     /// How long a client may stay idle, or stall a request or response.
     pub client_timeout: Duration,
     /// The number of connections that each endpoint serves. Further ones get 503 `SlowDown`.
@@ -102,6 +107,8 @@ impl ApiConfig {
         let server = Arc::new(HttpServer {
             router: Default::default(),
             startup_router: StartupRouter::new(monitor),
+            domains: s3::Domains::new(&self.domains),
+            cors: self.cors.clone(),
             tls: (self.tls.clone().map(TlsFiles::create_acceptor)).transpose()?,
             client_timeout: self.client_timeout,
             max_connection_count: self.max_connection_count,

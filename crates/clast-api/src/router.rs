@@ -6,10 +6,9 @@ use std::time::Instant;
 
 use clast_gateway::Gateway;
 use http::header::{CONNECTION, EXPECT};
-use http::{HeaderValue, Request, StatusCode};
+use http::{HeaderValue, StatusCode};
 use http_body::Body as _;
-use hyper::body::Incoming;
-use s3s::{Body, HttpRequest, HttpResponse};
+use s3s::{HttpRequest, HttpResponse};
 
 use crate::admin::basic_auth::BasicAuth;
 use crate::admin::response::create_text_response;
@@ -24,6 +23,12 @@ use crate::{ApiConfig, admin, monitoring};
 pub(crate) enum Endpoint {
     S3,
     Admin,
+}
+
+/// Returns whether a `request` to the S3 endpoint is for an FDSN service.
+pub(crate) fn is_fdsn_request(request: &HttpRequest, domains: &Domains) -> bool {
+    request.uri().path().starts_with(fdsn::PATH_PREFIX)
+        && !domains.is_virtual_host(request.headers())
 }
 
 pub(crate) struct Router {
@@ -65,11 +70,10 @@ impl Router {
         &self,
         endpoint: Endpoint,
         peer: IpAddr,
-        request: Request<Incoming>,
+        mut request: HttpRequest,
     ) -> HttpResponse {
         let has_body = !request.body().is_end_stream();
         let expects_continue = request.headers().contains_key(EXPECT);
-        let mut request = request.map(Body::from);
         if has_body {
             request = self.body_limits.limit_body(request);
         }
@@ -95,12 +99,7 @@ impl Router {
     async fn handle_s3_request(&self, request: HttpRequest) -> HttpResponse {
         let start_time = Instant::now();
         let method = request.method().clone();
-        let is_fdsn_request = request.uri().path().starts_with(fdsn::PATH_PREFIX)
-            && !self
-                .signed_service
-                .domains
-                .is_virtual_host(request.headers());
-        let (response, metrics) = if is_fdsn_request {
+        let (response, metrics) = if is_fdsn_request(&request, &self.signed_service.domains) {
             (self.fdsn.handle_request(request).await, &self.fdsn_metrics)
         } else {
             (

@@ -15,7 +15,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use s3s::{Body, HttpResponse, s3_error};
+use s3s::{Body, HttpRequest, HttpResponse, s3_error};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,7 +25,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::cors::{self, CorsPolicy};
+use crate::request_id::RequestId;
 use crate::router::{Endpoint, Router};
+use crate::s3::{Domains, ErrorContext};
 use crate::startup::StartupRouter;
 
 /// Connections beyond the limit that are being refused. Yet more wait in the listen backlog.
@@ -49,6 +52,8 @@ pub(crate) struct HttpServer {
     /// Set once the gateway has joined its cluster.
     pub(crate) router: SetOnce<Router>,
     pub(crate) startup_router: StartupRouter,
+    pub(crate) domains: Domains,
+    pub(crate) cors: CorsPolicy,
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) client_timeout: Duration,
     pub(crate) max_connection_count: usize,
@@ -96,29 +101,52 @@ impl HttpServer {
         }
     }
 
+    /// Adds the request ID and the CORS headers to every response.
+    async fn handle_request(
+        &self,
+        connection: &Connection,
+        peer: IpAddr,
+        request: Request<Incoming>,
+    ) -> HttpResponse {
+        let mut request = request.map(Body::from);
+        let request_id = RequestId::get_or_assign(&mut request);
+        let has_cors = connection.endpoint == Endpoint::S3;
+        let allowed_origin = self.cors.find_allowed_origin(&request, &self.domains);
+        let mut response = if connection.service_permit.is_none() {
+            self.create_refusal(request)
+        } else if has_cors && cors::find_preflight_method(&request).is_some() {
+            let result = cors::answer_preflight(&request, allowed_origin.is_some());
+            ErrorContext::new(&mut request, &self.domains).encode_result(result)
+        } else {
+            self.route_request(connection.endpoint, peer, request).await
+        };
+        if has_cors {
+            cors::insert_headers(&mut response, allowed_origin);
+        }
+        request_id.insert_header(&mut response);
+        response
+    }
+
     async fn route_request(
         &self,
         endpoint: Endpoint,
         peer: IpAddr,
-        request: Request<Incoming>,
+        request: HttpRequest,
     ) -> HttpResponse {
         match timeout(STARTUP_TIMEOUT, self.router.wait()).await {
             Ok(router) => router.handle_request(endpoint, peer, request).await,
-            Err(_) => {
-                let request = request.map(Body::from);
-                self.startup_router.handle_request(endpoint, request).await
-            }
+            Err(_) => self.startup_router.handle_request(endpoint, request).await,
         }
     }
 
-    fn create_refusal(&self) -> HttpResponse {
+    fn create_refusal(&self, mut request: HttpRequest) -> HttpResponse {
         self.refusal_count.inc();
         let limit = self.max_connection_count;
         let error = s3_error!(
             SlowDown,
             "the gateway is at its limit of {limit} connections"
         );
-        let mut response = error.to_http_response().expect("the error serializes");
+        let mut response = ErrorContext::new(&mut request, &self.domains).encode_result(Err(error));
         response
             .headers_mut()
             .insert(CONNECTION, HeaderValue::from_static("close"));
@@ -192,10 +220,7 @@ impl Connection {
             server, shutdown, ..
         } = self;
         let service = service_fn(move |request| async move {
-            Ok::<_, Infallible>(match self.service_permit {
-                Some(_) => server.route_request(self.endpoint, peer, request).await,
-                None => server.create_refusal(),
-            })
+            Ok::<_, Infallible>(server.handle_request(self, peer, request).await)
         });
         {
             let mut connection = pin!(

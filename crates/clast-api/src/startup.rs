@@ -15,8 +15,8 @@ use s3s::{
 
 use crate::admin::response::{convert_response, create_text_response, encode_report};
 use crate::router::Endpoint;
-use crate::s3::Domains;
 use crate::s3::guard::prepare_request;
+use crate::s3::{Domains, ErrorContext};
 use crate::{admin, fdsn};
 
 pub(crate) struct StartupRouter {
@@ -37,28 +37,33 @@ impl StartupRouter {
     pub(crate) async fn handle_request(
         &self,
         endpoint: Endpoint,
-        request: HttpRequest,
+        mut request: HttpRequest,
     ) -> HttpResponse {
+        let domains = Domains::new(&[]);
+        let context = ErrorContext::new(&mut request, &domains);
         let path = request.uri().path();
         let is_status_request = request.method() == Method::GET
             && path.strip_prefix(admin::PATH_PREFIX) == Some("status");
         let result = if is_status_request {
-            self.get_status(request).await
+            self.get_status(request, &domains).await
         } else if endpoint == Endpoint::Admin || path.starts_with(fdsn::PATH_PREFIX) {
             let status = StatusCode::SERVICE_UNAVAILABLE;
             Ok(create_text_response(status, STARTING_MESSAGE))
         } else {
             Err(create_refusal())
         };
-        let mut response =
-            result.unwrap_or_else(|error| error.to_http_response().expect("the error serializes"));
+        let mut response = context.encode_result(result);
         // The body of the request is unread.
         (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
         response
     }
 
-    async fn get_status(&self, mut request: HttpRequest) -> S3Result<HttpResponse> {
-        prepare_request(&mut request, &Domains::new(&[]))?;
+    async fn get_status(
+        &self,
+        mut request: HttpRequest,
+        domains: &Domains,
+    ) -> S3Result<HttpResponse> {
+        prepare_request(&mut request, domains)?;
         let response = self.status_service.call(request.map(|_| Body::empty()));
         response.await.map_err(|_| create_refusal())
     }

@@ -155,11 +155,9 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        let body = self
-            .collect_body(response.into_body())
-            .await
-            .unwrap_or_default();
-        Err(ClientError::from_response(status, &body))
+        let (head, body) = response.into_parts();
+        let body = self.collect_body(body).await.unwrap_or_default();
+        Err(ClientError::from_response(status, &head.headers, &body))
     }
 
     fn sign_request(&self, request: &Request) -> Result<http::Request<Full<Bytes>>, BoxError> {

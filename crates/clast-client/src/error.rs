@@ -1,6 +1,6 @@
 //! Errors of a request.
 
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 
 /// The reason that a request failed.
@@ -37,13 +37,26 @@ struct ErrorBody {
 }
 
 impl ClientError {
-    pub(crate) fn from_response(status: StatusCode, body: &[u8]) -> Self {
-        let ErrorBody { code, message } = serde_json::from_slice(body)
+    pub(crate) fn from_response(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> Self {
+        // The error of a HEAD request has no body.
+        let get_header = |name: &str| headers.get(name)?.to_str().ok();
+        let ErrorBody { code, mut message } = serde_json::from_slice(body)
             .or_else(|_| quick_xml::de::from_reader(body))
             .unwrap_or_else(|_| ErrorBody {
-                code: status.canonical_reason().unwrap_or_default().to_owned(),
-                message: String::from_utf8_lossy(body).trim().to_owned(),
+                code: get_header("x-amz-error-code")
+                    .or(status.canonical_reason())
+                    .unwrap_or_default()
+                    .to_owned(),
+                message: get_header("x-amz-error-message")
+                    .unwrap_or(String::from_utf8_lossy(body).trim())
+                    .to_owned(),
             });
+        if message.is_empty() {
+            message.push_str("the response names no cause");
+            if status == StatusCode::FORBIDDEN {
+                message.push_str("; check the credentials and this machine's time");
+            }
+        }
         Self::Status {
             status,
             code,

@@ -4,7 +4,7 @@ use clast_planner::{Volume, VolumeClass};
 use clast_rpc::FormatVersion;
 
 use crate::catalog::release::ChunkSet;
-use crate::{Manifest, Part, StoredCopy};
+use crate::{Manifest, ObjectAttributes, Part, StoredCopy};
 
 /// A value that only some format versions can store. Every command that carries one includes its
 /// version in [`crate::request::Command::get_required_format`].
@@ -32,6 +32,16 @@ impl Versioned for Volume {
     }
 }
 
+impl ObjectAttributes {
+    /// Returns the earliest format version in which every gateway can serve these attributes.
+    pub fn get_required_format(&self) -> FormatVersion {
+        match self.tags.is_empty() && self.headers.values().all(|value| value.is_ascii()) {
+            true => FormatVersion::V1,
+            false => FormatVersion::EXTENDED_ATTRIBUTES,
+        }
+    }
+}
+
 impl Versioned for Manifest {
     fn get_required_format(&self) -> FormatVersion {
         let revision_format = match self.revision {
@@ -39,6 +49,7 @@ impl Versioned for Manifest {
             _ => FormatVersion::V2,
         };
         revision_format
+            .max(self.attributes.get_required_format())
             .max(self.stripes.get_required_format())
             .max(get_address_format(self))
     }

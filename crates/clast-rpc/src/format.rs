@@ -49,12 +49,14 @@ impl FormatVersion {
     pub const SHARED_COPIES: Self = Self(10);
     /// Scrub requests with a scope, their cancellation, and partial passes.
     pub const SCRUB_SCOPES: Self = Self(11);
+    /// Objects and uploads with S3 tags, or with stored headers that are not ASCII.
+    pub const EXTENDED_ATTRIBUTES: Self = Self(12);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::SCRUB_SCOPES;
+    pub const LATEST: Self = Self::EXTENDED_ATTRIBUTES;
 }
 
 impl fmt::Display for FormatVersion {

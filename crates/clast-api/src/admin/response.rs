@@ -24,6 +24,9 @@ pub(crate) fn create_error_response(error: S3Error) -> HttpResponse {
     let status = error
         .status_code()
         .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    if status == StatusCode::INTERNAL_SERVER_ERROR {
+        tracing::error!(cause = report.message, "an admin request failed");
+    }
     let json = serde_json::to_string(&report).expect("an error report has only strings");
     create_response(status, JSON_CONTENT_TYPE, json)
 }

@@ -12,6 +12,7 @@ use super::path::ServicePath;
 use super::service::Service;
 use super::table::format_timestamp;
 use super::{TEXT_TYPE, create_response};
+use crate::request_id::RequestId;
 
 #[derive(Debug)]
 pub(super) struct FdsnError {
@@ -55,11 +56,12 @@ impl FdsnError {
         }
     }
 
-    pub(super) fn into_response(self, uri: &Uri) -> HttpResponse {
+    pub(super) fn into_response(self, uri: &Uri, request_id: RequestId) -> HttpResponse {
         let path = ServicePath::parse(uri.path());
         let service = path.get_service().unwrap_or(Service::Dataselect);
         let detail = format!(
-            "Error {}: {}\n\n{}\n\nUsage details are available from {}{}\n\nRequest:\n{uri}\n\n\
+            "Error {}: {}\n\n{}\nRequest ID: {request_id}\n\n\
+             Usage details are available from {}{}\n\nRequest:\n{uri}\n\n\
              Request Submitted:\n{}\n\nService version:\n{}\n",
             self.status.as_u16(),
             self.status.canonical_reason().unwrap_or_default(),

@@ -25,6 +25,7 @@ use self::path::ServicePath;
 use self::request::Query;
 use self::service::Service;
 pub use self::station::StationProxy;
+use crate::request_id::RequestId;
 
 pub(crate) const PATH_PREFIX: &str = "/fdsnws/";
 
@@ -55,7 +56,8 @@ impl FdsnServices {
     }
 
     /// Answers a request whose path starts with [`PATH_PREFIX`].
-    pub(crate) async fn handle_request(&self, request: HttpRequest) -> HttpResponse {
+    pub(crate) async fn handle_request(&self, mut request: HttpRequest) -> HttpResponse {
+        let request_id = RequestId::get_or_assign(&mut request);
         let uri = request.uri().clone();
         let path = ServicePath::parse(uri.path());
         let result = match (path.get_service(), &path.segments[..], &self.station_proxy) {
@@ -82,7 +84,7 @@ impl FdsnServices {
                 "this gateway has no such service",
             )),
         };
-        result.unwrap_or_else(|error| error.into_response(&uri))
+        result.unwrap_or_else(|error| error.into_response(&uri, request_id))
     }
 
     /// Answers a dataselect query whose S3 signature has identified `key`.

@@ -40,7 +40,18 @@ impl Domains {
             .map(|(bucket, key)| (bucket.to_owned(), key.to_owned()))
     }
 
-    pub(super) fn find_bucket(&self, host: &str) -> Option<String> {
+    /// Returns the bucket and key of any request. They may be empty or invalid.
+    pub(super) fn split_address(&self, headers: &HeaderMap, uri: &Uri) -> (String, String) {
+        let path = percent_decode_str(uri.path()).decode_utf8_lossy();
+        let path = path.strip_prefix('/').unwrap_or(&path);
+        if let Some(bucket) = get_header(headers, HOST).and_then(|host| self.find_bucket(host)) {
+            return (bucket, path.to_owned());
+        }
+        let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+        (bucket.to_owned(), key.to_owned())
+    }
+
+    fn find_bucket(&self, host: &str) -> Option<String> {
         let host = normalize_host(host);
         let prefixes = self
             .0

@@ -7,12 +7,13 @@ use clast_metadata::{Manifest, ObjectAttributes};
 use clast_planner::Timestamp;
 use http::header::{CONTENT_TYPE, ETAG, IntoHeaderName, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, Uri};
-use s3s::header::X_AMZ_MISSING_META;
+use s3s::header::{X_AMZ_MISSING_META, X_AMZ_TAGGING_COUNT};
 use s3s::{S3Result, dto, s3_error};
 
+use super::error_document::ErrorDetails;
 use crate::query::find_parameter;
 
-const STORED_HEADERS: [&str; 6] = [
+pub(super) const STORED_HEADERS: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
@@ -25,6 +26,8 @@ const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
 const MAX_USER_METADATA_LENGTH: usize = 2048;
 /// Python's `http.client` refuses a response with more header fields.
 const MAX_RESPONSE_FIELD_COUNT: usize = 99;
+/// The server adds `Date`, `Vary` and the request ID.
+const ADDED_FIELD_COUNT: usize = 3;
 /// Leaves room for the other fields of a response, and for those that a proxy adds.
 const MAX_USER_METADATA_COUNT: usize = 75;
 /// The limit of AWS on the headers of a PUT. Node.js refuses a response with twice as much.
@@ -43,7 +46,9 @@ pub(super) fn parse_attributes(
         return Err(s3_error!(
             MetadataTooLarge,
             "the user metadata takes {length} bytes; the limit is {MAX_USER_METADATA_LENGTH}"
-        ));
+        )
+        .with_field("Size", length)
+        .with_field("MaxSizeAllowed", MAX_USER_METADATA_LENGTH));
     }
     if user_metadata.len() > MAX_USER_METADATA_COUNT {
         return Err(s3_error!(
@@ -72,7 +77,7 @@ pub(super) fn parse_attributes(
     Ok(ObjectAttributes {
         headers,
         user_metadata,
-        checksum: None,
+        ..Default::default()
     })
 }
 
@@ -109,6 +114,9 @@ pub(super) fn build_object_headers(manifest: &Manifest, uri: &Uri) -> S3Result<H
             insert_header(&mut headers, name, value)?;
         }
     }
+    if !manifest.attributes.tags.is_empty() {
+        headers.insert(X_AMZ_TAGGING_COUNT, manifest.attributes.tags.len().into());
+    }
     Ok(headers)
 }
 
@@ -119,8 +127,7 @@ pub(super) fn build_object_headers(manifest: &Manifest, uri: &Uri) -> S3Result<H
 pub(super) fn select_user_metadata(manifest: &Manifest, headers: &mut HeaderMap) -> dto::Metadata {
     let entries = &manifest.attributes.user_metadata;
     let mut count = entries.len();
-    // The server adds `Date`.
-    if headers.len() + 1 + count > MAX_RESPONSE_FIELD_COUNT {
+    if headers.len() + ADDED_FIELD_COUNT + count > MAX_RESPONSE_FIELD_COUNT {
         count = count.min(MAX_USER_METADATA_COUNT);
         headers.insert(X_AMZ_MISSING_META, (entries.len() - count).into());
     }
@@ -132,7 +139,7 @@ pub(super) fn insert_header(
     name: impl IntoHeaderName,
     value: &str,
 ) -> S3Result<()> {
-    let value = HeaderValue::from_str(value)
+    let value = HeaderValue::from_bytes(value.as_bytes())
         .map_err(|_| s3_error!(InvalidArgument, "{value:?} is not a valid header value"))?;
     headers.insert(name, value);
     Ok(())

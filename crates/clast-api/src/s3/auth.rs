@@ -8,18 +8,20 @@ use clast_metadata::{AccessKey, KeyScope, Permission};
 use http::Method;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{Credentials, S3Auth, SecretKey};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Request, S3Result, dto, s3_error};
 
 use super::body::check_xml_length;
 use super::bucket::require_bucket;
 use super::error::MapS3Error;
 use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
+use super::utf8_headers::find_forwarded_credentials;
 
 /// What a bucket with anonymous reads offers. Unfinished uploads stay private.
-const ANONYMOUS_OPERATIONS: [&str; 7] = [
+const ANONYMOUS_OPERATIONS: [&str; 8] = [
     "GetBucketLocation",
     "GetObject",
     "GetObjectAttributes",
+    "GetObjectTagging",
     "HeadBucket",
     "HeadObject",
     "ListObjects",
@@ -102,7 +104,6 @@ async fn authorize_operation(
     Ok(())
 }
 
-#[derive(Clone)]
 pub(super) struct Authorizer {
     gateway: Arc<Gateway>,
 }
@@ -127,6 +128,8 @@ impl S3Auth for Authorizer {
 #[async_trait]
 impl S3Access for Authorizer {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let forwarded_credentials = find_forwarded_credentials(context.extensions_mut());
+        let credentials = context.credentials().or(forwarded_credentials.as_ref());
         let operation = context.s3_op().name();
         let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
         let requirement = match context.s3_path().get_bucket_name() {
@@ -137,7 +140,7 @@ impl S3Access for Authorizer {
             Some(bucket) if is_read => Requirement::Bucket(bucket, Permission::Read),
             Some(bucket) => Requirement::Bucket(bucket, Permission::ReadWrite),
         };
-        authorize_operation(&self.gateway, context.credentials(), operation, requirement).await?;
+        authorize_operation(&self.gateway, credentials, operation, requirement).await?;
         reject_unsupported_headers(context.headers())?;
         reject_unknown_parameters(operation, context.uri())?;
         check_xml_length(operation, context.headers())?;
@@ -146,6 +149,17 @@ impl S3Access for Authorizer {
         {
             require_bucket(&self.gateway, bucket).await?;
         }
+        Ok(())
+    }
+
+    /// s3s would refuse UTF-8 in these overrides. The handler takes them from the query string.
+    async fn get_object(&self, request: &mut S3Request<dto::GetObjectInput>) -> S3Result<()> {
+        let input = &mut request.input;
+        input.response_cache_control = None;
+        input.response_content_disposition = None;
+        input.response_content_encoding = None;
+        input.response_content_language = None;
+        input.response_content_type = None;
         Ok(())
     }
 }

@@ -95,7 +95,7 @@ impl ToErrorCode for BodyError {
     /// The stream error types of s3s are private, so their messages identify them.
     fn to_error_code(&self) -> S3ErrorCode {
         if self.0.ends_with("Sha256Mismatch") {
-            S3ErrorCode::BadDigest
+            S3ErrorCode::Custom("XAmzContentSHA256Mismatch".into())
         } else if self.0.ends_with("SignatureMismatch") {
             S3ErrorCode::SignatureDoesNotMatch
         } else {

@@ -2,17 +2,14 @@
 
 use std::time::SystemTime;
 
-use clast_gateway::{CreateBucketError, Gateway, check_bucket_name};
+use clast_gateway::Gateway;
 use clast_metadata::Permission;
-use http::Method;
-use http::header::HOST;
-use percent_encoding::percent_decode_str;
-use s3s::{HttpRequest, S3Error, S3Request, S3Result, dto, s3_error};
+use s3s::{S3Error, S3Request, S3Result, dto, s3_error};
 
 use super::auth::{Requirement, authorize_request};
 use super::error::MapS3Error;
+use super::error_document::ErrorDetails;
 use super::list::parse_page_size;
-use super::{Domains, get_header};
 
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
 
@@ -24,26 +21,7 @@ pub(crate) async fn require_bucket(gateway: &Gateway, name: &str) -> S3Result<()
 }
 
 pub(crate) fn describe_missing_bucket(name: &str) -> S3Error {
-    s3_error!(NoSuchBucket, "bucket {name:?} does not exist")
-}
-
-/// Names the broken rule if s3s would refuse the bucket name of a PUT, which it does without a
-/// message. No existing bucket has such a name.
-pub(super) fn explain_unparsable_name(request: &HttpRequest, domains: &Domains) -> S3Result<()> {
-    if request.method() != Method::PUT {
-        return Ok(());
-    }
-    let host = get_header(request.headers(), HOST).unwrap_or_default();
-    let name = domains.find_bucket(host).unwrap_or_else(|| {
-        let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
-        path.split('/').nth(1).unwrap_or_default().to_owned()
-    });
-    if name.is_empty() || s3s::path::check_bucket_name(&name) {
-        return Ok(());
-    }
-    check_bucket_name(&name)
-        .map_err(CreateBucketError::from)
-        .map_s3_error()
+    s3_error!(NoSuchBucket, "bucket {name:?} does not exist").with_field("BucketName", name)
 }
 
 pub(super) async fn create_bucket(

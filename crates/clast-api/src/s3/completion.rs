@@ -19,7 +19,7 @@ use super::auth::{Requirement, authorize_request};
 use super::body::{check_xml_length, receive_document};
 use super::bucket::require_bucket;
 use super::checksum;
-use super::conditions::{check_commit, check_write_preconditions};
+use super::conditions::{check_commit, check_write_preconditions, requires_absent_key};
 use super::error::MapS3Error;
 use super::multipart::parse_upload_ref;
 use super::unsupported::reject_unsupported_headers;
@@ -111,9 +111,12 @@ async fn commit_assembly(
         checksum,
         ..assembly.upload.attributes.clone()
     };
-    let commit = gateway
-        .objects()
-        .complete_upload(&assembly, etag, attributes);
+    let commit = gateway.objects().complete_upload(
+        &assembly,
+        etag,
+        attributes,
+        requires_absent_key(headers),
+    );
     check_commit(headers, commit.await)
 }
 
@@ -127,6 +130,9 @@ fn parse_part_list(document: &[u8]) -> DeResult<Vec<ListedPart>> {
         })
     })?;
     parser.expect_eof()?;
+    if parts.is_empty() {
+        return Err(DeError::MissingField);
+    }
     Ok(parts)
 }
 

@@ -12,6 +12,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::attributes::get_modification_time;
 use super::error::MapS3Error;
+use super::error_document::ErrorDetails;
 use super::get::require_manifest;
 use super::get_header;
 use super::xml_text::check_new_key;
@@ -20,12 +21,12 @@ use super::xml_text::check_new_key;
 pub(super) fn check_preconditions(headers: &HeaderMap, manifest: &Manifest) -> S3Result<()> {
     if let Some(list) = get_header(headers, IF_MATCH) {
         if !split_etags(list).any(|etag| matches_etag(etag, manifest)) {
-            return Err(create_precondition_error(IF_MATCH));
+            return Err(create_precondition_error("If-Match"));
         }
     } else if parse_date(headers, IF_UNMODIFIED_SINCE)
         .is_some_and(|date| get_modification_time(manifest.created_at) > date)
     {
-        return Err(create_precondition_error(IF_UNMODIFIED_SINCE));
+        return Err(create_precondition_error("If-Unmodified-Since"));
     }
     Ok(())
 }
@@ -96,14 +97,28 @@ pub(super) fn check_commit(
     headers: &HeaderMap,
     result: Result<Committed, ObjectError>,
 ) -> S3Result<Arc<Manifest>> {
-    let key_existed = matches!(
-        result,
-        Ok(Committed { created: false, .. }) | Err(ObjectError::Conflict)
-    );
-    if key_existed && headers.contains_key(IF_NONE_MATCH) {
-        return Err(create_precondition_error(IF_NONE_MATCH));
+    let committed = check_conflict(headers, result)?;
+    if !committed.created && requires_absent_key(headers) {
+        return Err(create_precondition_error("If-None-Match"));
     }
-    Ok(result.map_s3_error()?.manifest)
+    Ok(committed.manifest)
+}
+
+/// Converts the error of a write. With `If-None-Match: *`, a conflict is a failed precondition.
+pub(super) fn check_conflict<T>(
+    headers: &HeaderMap,
+    result: Result<T, ObjectError>,
+) -> S3Result<T> {
+    match result {
+        Err(ObjectError::Conflict) if requires_absent_key(headers) => {
+            Err(create_precondition_error("If-None-Match"))
+        }
+        result => result.map_s3_error(),
+    }
+}
+
+pub(super) fn requires_absent_key(headers: &HeaderMap) -> bool {
+    headers.contains_key(IF_NONE_MATCH)
 }
 
 fn split_etags(list: &str) -> impl Iterator<Item = &str> {
@@ -119,9 +134,10 @@ fn parse_date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
     httpdate::parse_http_date(get_header(headers, name)?).ok()
 }
 
-fn create_precondition_error(header: HeaderName) -> S3Error {
+fn create_precondition_error(header: &str) -> S3Error {
     s3_error!(
         PreconditionFailed,
         "the condition in the header {header} does not hold"
     )
+    .with_field("Condition", header)
 }

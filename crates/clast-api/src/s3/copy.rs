@@ -6,19 +6,23 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_metadata::{Checksum, Manifest};
-use http::HeaderMap;
-use s3s::dto::{CopySource, MetadataDirective};
-use s3s::header::X_AMZ_COPY_SOURCE;
+use http::{HeaderMap, HeaderName};
+use s3s::dto::CopySource;
+use s3s::header::{X_AMZ_COPY_SOURCE, X_AMZ_METADATA_DIRECTIVE, X_AMZ_TAGGING_DIRECTIVE};
 use s3s::{S3Request, S3Result, dto, s3_error};
 
 use super::attributes::{get_modification_time, parse_attributes};
 use super::auth::{Requirement, authorize_request};
 use super::bucket::require_bucket;
 use super::checksum::{Algorithm, ChecksumVerifier, build_checksum_fields, get_object_checksum};
-use super::conditions::{check_commit, check_source_preconditions, check_write_preconditions};
+use super::conditions::{
+    check_commit, check_conflict, check_source_preconditions, check_write_preconditions,
+    requires_absent_key,
+};
 use super::error::MapS3Error;
 use super::get::{check_version, require_manifest};
 use super::multipart::{PartTarget, parse_upload_ref};
+use super::tagging::parse_tags;
 use super::{get_access_key, get_header};
 
 pub(super) async fn copy_object(
@@ -27,19 +31,13 @@ pub(super) async fn copy_object(
 ) -> S3Result<dto::CopyObjectOutput> {
     let (input, headers) = (&request.input, &request.headers);
     let source = require_source(gateway, &request).await?;
-    let mut attributes = match input
-        .metadata_directive
-        .as_ref()
-        .map(MetadataDirective::as_str)
-    {
-        None | Some(MetadataDirective::COPY) => source.attributes.clone(),
-        Some(MetadataDirective::REPLACE) => parse_attributes(headers, input.metadata.clone())?,
-        Some(other) => {
-            return Err(s3_error!(
-                InvalidArgument,
-                "x-amz-metadata-directive is {other:?}; expected COPY or REPLACE"
-            ));
-        }
+    let mut attributes = match is_replaced(headers, X_AMZ_METADATA_DIRECTIVE)? {
+        true => parse_attributes(headers, input.metadata.clone())?,
+        false => source.attributes.clone(),
+    };
+    attributes.tags = match is_replaced(headers, X_AMZ_TAGGING_DIRECTIVE)? {
+        true => parse_tags(headers)?,
+        false => source.attributes.tags.clone(),
     };
     // The only purpose of such a copy is to change metadata, so a success would be false.
     if (&source.bucket, &source.key) == (&input.bucket, &input.key) {
@@ -49,6 +47,13 @@ pub(super) async fn copy_object(
         ));
     }
     check_write_preconditions(gateway, headers, &input.bucket, &input.key).await?;
+    let check = gateway.objects().check_copy_destination(
+        &source,
+        &input.bucket,
+        &input.key,
+        requires_absent_key(headers),
+    );
+    check_conflict(headers, check.await)?;
     attributes.checksum = match &input.checksum_algorithm {
         Some(name) => {
             compute_checksum(
@@ -117,6 +122,18 @@ pub(super) async fn copy_part(
         copy_part_result: Some(result),
         ..Default::default()
     })
+}
+
+/// Returns whether the header `directive` selects the request's values instead of the source's.
+fn is_replaced(headers: &HeaderMap, directive: HeaderName) -> S3Result<bool> {
+    match get_header(headers, &directive).unwrap_or_default() {
+        "" | "COPY" => Ok(false),
+        "REPLACE" => Ok(true),
+        other => Err(s3_error!(
+            InvalidArgument,
+            "{directive} is {other:?}; expected COPY or REPLACE"
+        )),
+    }
 }
 
 /// Returns the manifest of the source if the caller may read it and its conditions hold.

@@ -5,13 +5,15 @@
 
 use std::fmt::Display;
 
-use clast_gateway::object::ObjectError;
+use clast_gateway::object::{MIN_PART_SIZE, ObjectError};
 use clast_gateway::read::ReadError;
-use clast_gateway::write::{ReceiveError, WriteError};
+use clast_gateway::write::{MAX_CONTENT_SIZE, ReceiveError, WriteError};
 use clast_gateway::{AccessKeyError, CreateBucketError};
 use clast_metadata::MetadataError;
 use http::StatusCode;
-use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result};
+
+use super::error_document::ErrorDetails;
 
 /// S3 has no code for a write-once conflict.
 const OBJECT_ALREADY_EXISTS: &str = "ObjectAlreadyExists";
@@ -19,6 +21,11 @@ const OBJECT_ALREADY_EXISTS: &str = "ObjectAlreadyExists";
 /// An error that has an S3 error code.
 pub(crate) trait ToErrorCode: Display {
     fn to_error_code(&self) -> S3ErrorCode;
+
+    /// Adds the fields that AWS sends with that code to `error`.
+    fn add_fields(&self, error: S3Error) -> S3Error {
+        error
+    }
 }
 
 /// Converts the error of a result to an S3 error with the same message.
@@ -31,22 +38,23 @@ impl<T, E: ToErrorCode> MapS3Error<T> for Result<T, E> {
         self.map_err(|cause| {
             let mut error = S3Error::with_message(cause.to_error_code(), cause.to_string());
             match error.code() {
-                S3ErrorCode::InternalError => tracing::error!(%cause, "a request failed"),
                 code if code.as_str() == OBJECT_ALREADY_EXISTS => {
                     error.set_status_code(StatusCode::CONFLICT)
                 }
-                _ => tracing::debug!(%cause, "a request was refused"),
+                S3ErrorCode::Custom(_) => error.set_status_code(StatusCode::BAD_REQUEST),
+                _ => {}
             }
-            error
+            tracing::debug!(%cause, "a request was refused");
+            cause.add_fields(error)
         })
     }
 }
 
-pub(super) fn create_deletion_error(operation: &str) -> S3Error {
-    s3_error!(
-        MethodNotAllowed,
-        "{operation} is not allowed: Clast is a write-once archive and never deletes data"
-    )
+/// Creates an error whose code s3s does not know.
+pub(crate) fn create_custom_error(code: &str, status: StatusCode, message: String) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(status);
+    error
 }
 
 impl ToErrorCode for MetadataError {
@@ -66,6 +74,15 @@ impl ToErrorCode for AccessKeyError {
             }
             Self::Undecryptable(_) => S3ErrorCode::InternalError,
             Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+
+    fn add_fields(&self, error: S3Error) -> S3Error {
+        match self {
+            Self::NotFound(id) | Self::Suspended(id) | Self::Expired(id) => {
+                error.with_field("AWSAccessKeyId", id)
+            }
+            _ => error,
         }
     }
 }
@@ -110,6 +127,15 @@ where
             Self::Write(error) => error.to_error_code(),
         }
     }
+
+    fn add_fields(&self, error: S3Error) -> S3Error {
+        match self {
+            Self::TooLarge { size } => error
+                .with_field("ProposedSize", size)
+                .with_field("MaxSizeAllowed", MAX_CONTENT_SIZE),
+            _ => error,
+        }
+    }
 }
 
 impl ToErrorCode for ObjectError {
@@ -128,6 +154,21 @@ impl ToErrorCode for ObjectError {
             }
             Self::InvalidKey { .. } => S3ErrorCode::KeyTooLongError,
             Self::Unauthentic => S3ErrorCode::InternalError,
+        }
+    }
+
+    fn add_fields(&self, error: S3Error) -> S3Error {
+        match self {
+            Self::InvalidPartNumber { part_number } => error
+                .with_field("ArgumentName", "partNumber")
+                .with_field("ArgumentValue", part_number),
+            Self::InvalidPart { part_number } => error.with_field("PartNumber", part_number),
+            Self::PartTooSmall { part_number, size } => error
+                .with_field("PartNumber", part_number)
+                .with_field("ProposedSize", size)
+                .with_field("MinSizeAllowed", MIN_PART_SIZE),
+            Self::ObjectTooLarge { size } => error.with_field("ProposedSize", size),
+            _ => error,
         }
     }
 }

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use clast_gateway::Gateway;
 use clast_metadata::Manifest;
 use futures::TryStreamExt;
-use http::HeaderMap;
-use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE};
+use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE};
+use http::{HeaderMap, StatusCode};
 use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::attributes::{build_object_headers, insert_header, select_user_metadata};
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
-use super::error::MapS3Error;
+use super::error::{MapS3Error, create_custom_error};
+use super::error_document::ErrorDetails;
 use super::{get_access_key, get_header};
 use crate::query::find_parameter;
 
@@ -28,7 +29,10 @@ pub(crate) async fn require_manifest(
         .get_manifest(bucket, key)
         .await
         .map_s3_error()?;
-    manifest.ok_or_else(|| s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}"))
+    manifest.ok_or_else(|| {
+        s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}")
+            .with_field("Key", key)
+    })
 }
 
 pub(super) async fn get_object(
@@ -72,14 +76,8 @@ pub(super) async fn head_object(
     Ok(S3Response::with_headers(output, headers))
 }
 
-/// No object has tags. The AWS CLI asks for them before a multipart copy.
-pub(super) async fn get_object_tagging(
-    gateway: &Gateway,
-    input: dto::GetObjectTaggingInput,
-) -> S3Result<dto::GetObjectTaggingOutput> {
-    check_version(input.version_id.as_deref())?;
-    require_manifest(gateway, &input.bucket, &input.key).await?;
-    Ok(dto::GetObjectTaggingOutput::default())
+pub(super) fn is_multipart(manifest: &Manifest) -> bool {
+    manifest.etag.contains('-')
 }
 
 pub(super) fn check_version(version: Option<&str>) -> S3Result<()> {
@@ -116,7 +114,7 @@ fn prepare_response<T>(
     } else if get_header(&request.headers, X_AMZ_CHECKSUM_MODE) == Some("ENABLED") {
         insert_object_checksum(&mut headers, manifest)?;
     }
-    if part_number.is_some() && manifest.etag.contains('-') {
+    if part_number.is_some() && is_multipart(manifest) {
         headers.insert(X_AMZ_MP_PARTS_COUNT, manifest.part_sizes.len().into());
     }
     let range = selection.unwrap_or(0..manifest.size);
@@ -146,18 +144,28 @@ fn select_bytes(
     match selection {
         Some(range) if !range.is_empty() => Ok(Some(range)),
         Some(_) if size == 0 => Ok(None),
-        _ => {
-            let mut headers = HeaderMap::new();
-            insert_header(&mut headers, CONTENT_TYPE, "application/xml")?;
-            insert_header(&mut headers, CONTENT_RANGE, &format!("bytes */{size}"))?;
-            let mut error = s3_error!(
-                InvalidRange,
-                "Range or partNumber selects none of the object's {size} bytes"
-            );
-            error.set_headers(headers);
-            Err(error)
-        }
+        _ => Err(describe_empty_selection(manifest, part_number)),
     }
+}
+
+fn describe_empty_selection(manifest: &Manifest, part_number: Option<i32>) -> S3Error {
+    let (size, part_count) = (manifest.size, manifest.part_sizes.len());
+    let error = match part_number {
+        None => s3_error!(
+            InvalidRange,
+            "Range selects none of the object's {size} bytes"
+        )
+        .with_field("ActualObjectSize", size),
+        Some(number) => create_custom_error(
+            "InvalidPartNumber",
+            StatusCode::RANGE_NOT_SATISFIABLE,
+            format!("partNumber {number} selects no bytes of the object's {part_count} parts"),
+        )
+        .with_field("PartNumberRequested", number)
+        .with_field("ActualPartCount", part_count),
+    };
+    let content_range = format!("bytes */{size}").try_into();
+    error.with_header(CONTENT_RANGE, content_range.expect("the value is ASCII"))
 }
 
 fn find_part_range(part_sizes: &[u64], part_number: i32) -> Option<Range<u64>> {

@@ -5,11 +5,12 @@ use std::collections::HashSet;
 
 use clast_planner::Timestamp;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderMap, Method};
+use http::{HeaderMap, Method, Uri};
 use s3s::header::X_AMZ_CONTENT_SHA256;
 use s3s::{HttpRequest, S3Result, s3_error};
 
 use super::addressing::Domains;
+use super::error_document::ErrorDetails;
 use super::get_header;
 use super::header_parameters::{is_header_parameter, merge_header, parse_header_parameters};
 use crate::query::{find_parameter, parse_parameters};
@@ -18,6 +19,8 @@ const MAX_HEADER_SECTION_LENGTH: usize = 16 << 10;
 /// One week, as on AWS.
 const MAX_PRESIGNED_EXPIRY_SECONDS: u64 = 604_800;
 pub(super) const SIGNATURE_V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
+/// The parameters that hold the signature of a SigV2 and of a SigV4 URL.
+pub(crate) const SIGNATURE_PARAMETERS: [&str; 2] = ["Signature", "X-Amz-Signature"];
 const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
 
 /// Adds the headers that the query string carries to `request`, and checks the result.
@@ -46,7 +49,8 @@ fn check_header_length(headers: &HeaderMap) -> S3Result<()> {
         return Err(s3_error!(
             RequestHeaderSectionTooLarge,
             "the headers take {length} bytes; the limit is {MAX_HEADER_SECTION_LENGTH}"
-        ));
+        )
+        .with_field("MaxSizeAllowed", MAX_HEADER_SECTION_LENGTH));
     }
     Ok(())
 }
@@ -151,7 +155,7 @@ fn check_presigned_expiry(request: &HttpRequest) -> S3Result<()> {
 /// Whoever relays a request or holds a presigned URL could otherwise add `x-amz-*` headers.
 /// `query_headers` are signed as part of the query string.
 fn reject_unsigned_headers(request: &HttpRequest, query_headers: &HeaderMap) -> S3Result<()> {
-    let Some(signed_headers) = find_signed_headers(request) else {
+    let Some(signed_headers) = find_signed_headers(request.headers(), request.uri()) else {
         return Ok(());
     };
     for name in request.headers().keys().map(|name| name.as_str()) {
@@ -160,22 +164,25 @@ fn reject_unsigned_headers(request: &HttpRequest, query_headers: &HeaderMap) -> 
             && name != "x-amz-content-sha256"
             && !query_headers.contains_key(name);
         if must_be_signed && !signed_headers.split(';').any(|signed| signed == name) {
-            return Err(s3_error!(
-                AccessDenied,
-                "the header {name} is present but not signed"
-            ));
+            return Err(
+                s3_error!(AccessDenied, "the header {name} is present but not signed")
+                    .with_field("HeadersNotSigned", name),
+            );
         }
     }
     Ok(())
 }
 
 /// Returns the list of signed headers that s3s will verify, or `None` without SigV4.
-fn find_signed_headers(request: &HttpRequest) -> Option<Cow<'_, str>> {
-    if find_parameter(request.uri(), "X-Amz-Signature").is_some() {
-        return Some(find_parameter(request.uri(), "X-Amz-SignedHeaders").unwrap_or_default());
+pub(super) fn find_signed_headers<'a>(
+    headers: &'a HeaderMap,
+    uri: &'a Uri,
+) -> Option<Cow<'a, str>> {
+    if find_parameter(uri, "X-Amz-Signature").is_some() {
+        return Some(find_parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default());
     }
-    request.headers().get(AUTHORIZATION)?;
-    let authorization = get_header(request.headers(), AUTHORIZATION).unwrap_or_default();
+    headers.get(AUTHORIZATION)?;
+    let authorization = get_header(headers, AUTHORIZATION).unwrap_or_default();
     let list = match authorization.split(',').collect::<Vec<_>>()[..] {
         [_credential, list, _signature] => list.trim_start().strip_prefix("SignedHeaders="),
         _ => None,

@@ -13,6 +13,8 @@ use super::error::MapS3Error;
 use super::xml_text::restore_marker;
 
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
+/// Objects belong to the archive, and a public listing must not reveal access keys.
+const OWNER_NAME: &str = "clast";
 const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'/')
     .remove(b'-')
@@ -71,7 +73,7 @@ pub(super) async fn list_objects_v2(
         next_continuation_token: listing
             .next_marker
             .map(|key| BASE64_URL_SAFE_NO_PAD.encode(key)),
-        contents: Some(encoding.encode_objects(listing.items)),
+        contents: Some(encoding.encode_objects(listing.items, input.fetch_owner == Some(true))),
         common_prefixes: Some(encoding.encode_prefixes(listing.common_prefixes)),
         encoding_type: input.encoding_type,
         request_charged: None,
@@ -104,7 +106,7 @@ pub(super) async fn list_objects(
         max_keys: Some(limit as i32),
         is_truncated: Some(listing.next_marker.is_some()),
         next_marker: listing.next_marker.map(|key| encoding.encode(key)),
-        contents: Some(encoding.encode_objects(listing.items)),
+        contents: Some(encoding.encode_objects(listing.items, true)),
         common_prefixes: Some(encoding.encode_prefixes(listing.common_prefixes)),
         encoding_type: input.encoding_type,
         request_charged: None,
@@ -214,12 +216,16 @@ impl KeyEncoding {
         }
     }
 
-    fn encode_objects(self, objects: Vec<ObjectSummary>) -> Vec<dto::Object> {
+    fn encode_objects(self, objects: Vec<ObjectSummary>, includes_owner: bool) -> Vec<dto::Object> {
         let encode_object = |object: ObjectSummary| dto::Object {
             key: Some(self.encode(object.key)),
             size: Some(object.size as i64),
             e_tag: Some(dto::ETag::Strong(object.etag)),
             last_modified: Some(get_modification_time(object.created_at).into()),
+            owner: includes_owner.then(|| dto::Owner {
+                id: Some(OWNER_NAME.to_owned()),
+                display_name: Some(OWNER_NAME.to_owned()),
+            }),
             storage_class: Some(dto::ObjectStorageClass::from_static(
                 dto::ObjectStorageClass::STANDARD,
             )),

@@ -12,8 +12,11 @@ mod checksum;
 mod completion;
 mod conditions;
 mod copy;
+mod delete;
 pub(crate) mod error;
+mod error_document;
 pub(crate) mod get;
+mod get_attributes;
 pub(crate) mod guard;
 mod header_parameters;
 mod keep_alive;
@@ -22,7 +25,9 @@ mod multipart;
 mod operations;
 mod put;
 mod routes;
+mod tagging;
 mod unsupported;
+mod utf8_headers;
 mod xml_text;
 
 use std::sync::Arc;
@@ -34,10 +39,11 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::header::X_AMZ_COPY_SOURCE;
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{HttpRequest, HttpResponse, S3Error, S3ErrorCode, S3Result};
+use s3s::{HttpRequest, HttpResponse, S3Result, StdError, s3_error};
 
 pub(crate) use self::addressing::Domains;
 use self::auth::Authorizer;
+pub(crate) use self::error_document::ErrorContext;
 use self::operations::Operations;
 use self::routes::CustomRoutes;
 use crate::request_body::BodyMonitor;
@@ -61,19 +67,24 @@ impl SignedService {
     ) -> Self {
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BODY_LENGTH;
-        let authorizer = Authorizer::new(gateway.clone());
-        let mut builder = S3ServiceBuilder::new(Operations {
-            gateway: gateway.clone(),
-            region,
-        });
-        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-        builder.set_auth(authorizer.clone());
-        builder.set_access(authorizer);
-        builder.set_host(domains.clone());
+        let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        let create_builder = || {
+            let mut builder = S3ServiceBuilder::new(Operations {
+                gateway: gateway.clone(),
+                region: region.clone(),
+            });
+            builder.set_config(config.clone());
+            builder.set_auth(Authorizer::new(gateway.clone()));
+            builder.set_access(Authorizer::new(gateway.clone()));
+            builder.set_host(domains.clone());
+            builder
+        };
+        let mut builder = create_builder();
         builder.set_route(CustomRoutes {
-            gateway,
+            gateway: gateway.clone(),
             domains: domains.clone(),
             admin_route,
+            utf8_write_service: create_builder().build(),
         });
         Self {
             service: builder.build(),
@@ -83,7 +94,7 @@ impl SignedService {
 
     pub(crate) async fn handle_request(&self, mut request: HttpRequest) -> HttpResponse {
         if let Err(error) = guard::prepare_request(&mut request, &self.domains) {
-            return build_error_response(error);
+            return ErrorContext::new(&mut request, &self.domains).encode_result(Err(error));
         }
         // These operations may have to copy or compare a whole object.
         if completion::is_completion(request.method(), request.uri())
@@ -96,34 +107,30 @@ impl SignedService {
         self.build_response(request).await
     }
 
-    async fn build_response(&self, request: HttpRequest) -> HttpResponse {
-        let result = self.call_service(request).await;
-        result.unwrap_or_else(build_error_response)
+    async fn build_response(&self, mut request: HttpRequest) -> HttpResponse {
+        let context = ErrorContext::new(&mut request, &self.domains);
+        context.encode_result(self.run_operation(request).await)
     }
 
-    async fn call_service(&self, request: HttpRequest) -> S3Result<HttpResponse> {
-        bucket::explain_unparsable_name(&request, &self.domains)?;
+    async fn run_operation(&self, request: HttpRequest) -> S3Result<HttpResponse> {
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
-        let result = self.service.call(request).await;
+        let result = call_service(&self.service, request).await;
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {
             return Err(error);
         }
-        let mut response = result
-            .map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))?;
+        let mut response = result?;
         // s3s derives this status for GetObject but not for HeadObject.
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        xml_text::escape_document(&mut response);
+        get_attributes::unquote_etag(&mut response);
         Ok(response)
     }
 }
 
-fn build_error_response(error: S3Error) -> HttpResponse {
-    let response = error.to_http_response();
-    let mut response = response.expect("serializing an error to memory cannot fail");
-    xml_text::escape_document(&mut response);
-    response
+async fn call_service(service: &S3Service, request: HttpRequest) -> S3Result<HttpResponse> {
+    let result = service.call(request).await;
+    result.map_err(|error| s3_error!(InternalError, "{}", StdError::from(error)))
 }
 
 /// Returns the key whose share of the memory `request` uses. Anonymous requests have one share.

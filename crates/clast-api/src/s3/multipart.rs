@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use clast_gateway::Gateway;
 use clast_gateway::object::{ObjectError, validate_part_number};
 use clast_gateway::write::{Content, ContentTarget};
-use clast_metadata::{Part, UniqueId, Upload, UploadRef};
+use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
 use clast_planner::Timestamp;
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
@@ -14,6 +14,7 @@ use super::body::receive_body;
 use super::checksum::{self, Algorithm, BodyDigests};
 use super::error::MapS3Error;
 use super::list::{MAX_PAGE_SIZE, parse_page_size};
+use super::tagging::parse_tags;
 use super::xml_text::check_new_key;
 
 /// A valid part number of an open upload.
@@ -71,7 +72,10 @@ pub(super) async fn create_upload(
         key: input.key,
         id: UniqueId::generate(),
         created_at: Timestamp::now(),
-        attributes: parse_attributes(&request.headers, input.metadata)?,
+        attributes: ObjectAttributes {
+            tags: parse_tags(&request.headers)?,
+            ..parse_attributes(&request.headers, input.metadata)?
+        },
         checksum_algorithm: checksum_options.map(|(algorithm, _)| algorithm.name().to_owned()),
         checksum_type: checksum_options.map(|(_, checksum_type)| checksum_type.to_owned()),
     };

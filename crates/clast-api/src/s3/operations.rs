@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use clast_gateway::Gateway;
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
-use super::error::create_deletion_error;
-use super::{bucket, copy, get, list, multipart, put};
+use super::utf8_headers::restore_request;
+use super::{bucket, copy, delete, get, get_attributes, list, multipart, put, tagging};
 
 pub(super) struct Operations {
     pub(super) gateway: Arc<Gateway>,
@@ -53,7 +53,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::PutObjectInput>,
     ) -> S3Result<S3Response<dto::PutObjectOutput>> {
-        put::put_object(&self.gateway, request).await
+        put::put_object(&self.gateway, restore_request(request)).await
     }
 
     async fn get_object(
@@ -101,7 +101,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::CreateMultipartUploadInput>,
     ) -> S3Result<S3Response<dto::CreateMultipartUploadOutput>> {
-        multipart::create_upload(&self.gateway, request)
+        multipart::create_upload(&self.gateway, restore_request(request))
             .await
             .map(S3Response::new)
     }
@@ -110,14 +110,14 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::UploadPartInput>,
     ) -> S3Result<S3Response<dto::UploadPartOutput>> {
-        multipart::upload_part(&self.gateway, request).await
+        multipart::upload_part(&self.gateway, restore_request(request)).await
     }
 
     async fn copy_object(
         &self,
         request: S3Request<dto::CopyObjectInput>,
     ) -> S3Result<S3Response<dto::CopyObjectOutput>> {
-        copy::copy_object(&self.gateway, request)
+        copy::copy_object(&self.gateway, restore_request(request))
             .await
             .map(S3Response::new)
     }
@@ -126,16 +126,23 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::UploadPartCopyInput>,
     ) -> S3Result<S3Response<dto::UploadPartCopyOutput>> {
-        copy::copy_part(&self.gateway, request)
+        copy::copy_part(&self.gateway, restore_request(request))
             .await
             .map(S3Response::new)
+    }
+
+    async fn get_object_attributes(
+        &self,
+        request: S3Request<dto::GetObjectAttributesInput>,
+    ) -> S3Result<S3Response<dto::GetObjectAttributesOutput>> {
+        get_attributes::get_object_attributes(&self.gateway, request).await
     }
 
     async fn get_object_tagging(
         &self,
         request: S3Request<dto::GetObjectTaggingInput>,
     ) -> S3Result<S3Response<dto::GetObjectTaggingOutput>> {
-        get::get_object_tagging(&self.gateway, request.input)
+        tagging::get_object_tagging(&self.gateway, request.input)
             .await
             .map(S3Response::new)
     }
@@ -160,22 +167,26 @@ impl S3 for Operations {
 
     async fn delete_object(
         &self,
-        _: S3Request<dto::DeleteObjectInput>,
+        request: S3Request<dto::DeleteObjectInput>,
     ) -> S3Result<S3Response<dto::DeleteObjectOutput>> {
-        Err(create_deletion_error("DeleteObject"))
+        delete::delete_object(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
     }
 
     async fn delete_objects(
         &self,
-        _: S3Request<dto::DeleteObjectsInput>,
+        request: S3Request<dto::DeleteObjectsInput>,
     ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
-        Err(create_deletion_error("DeleteObjects"))
+        delete::delete_objects(&self.gateway, request.input)
+            .await
+            .map(S3Response::new)
     }
 
     async fn delete_bucket(
         &self,
         _: S3Request<dto::DeleteBucketInput>,
     ) -> S3Result<S3Response<dto::DeleteBucketOutput>> {
-        Err(create_deletion_error("DeleteBucket"))
+        Err(delete::create_deletion_error("a bucket"))
     }
 }

@@ -6,15 +6,18 @@ use async_trait::async_trait;
 use clast_gateway::Gateway;
 use http::{Extensions, HeaderMap, Method, Uri};
 use s3s::route::S3Route;
+use s3s::service::S3Service;
 use s3s::{Body, S3Request, S3Response, S3Result};
 
 use super::addressing::Domains;
 use super::completion::{complete_upload, is_completion};
+use super::utf8_headers::{forward_request, is_utf8_write};
 
 pub(super) struct CustomRoutes<R> {
     pub(super) gateway: Arc<Gateway>,
     pub(super) domains: Domains,
     pub(super) admin_route: R,
+    pub(super) utf8_write_service: S3Service,
 }
 
 impl<R: S3Route> CustomRoutes<R> {
@@ -34,14 +37,18 @@ impl<R: S3Route> S3Route for CustomRoutes<R> {
         headers: &HeaderMap,
         _: &mut Extensions,
     ) -> bool {
-        self.is_admin_request(method, uri, headers) || is_completion(method, uri)
+        self.is_admin_request(method, uri, headers)
+            || is_completion(method, uri)
+            || is_utf8_write(method, headers)
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         if self.is_admin_request(&request.method, &request.uri, &request.headers) {
             self.admin_route.call(request).await
-        } else {
+        } else if is_completion(&request.method, &request.uri) {
             complete_upload(&self.gateway, &self.domains, request).await
+        } else {
+            forward_request(&self.utf8_write_service, request).await
         }
     }
 }

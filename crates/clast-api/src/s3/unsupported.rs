@@ -3,17 +3,17 @@
 use http::{HeaderMap, Uri};
 use s3s::{S3Result, s3_error};
 
+use super::error_document::ErrorDetails;
 use super::guard::SIGNATURE_V2_PARAMETERS;
 use super::header_parameters::is_header_parameter;
 use crate::query::parse_parameters;
 
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 8] = [
+const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
     "x-amz-copy-source-server-side-encryption",
     "x-amz-grant-",
     "x-amz-object-lock-",
     "x-amz-rename-",
     "x-amz-server-side-encryption",
-    "x-amz-tagging",
     "x-amz-website-redirect-location",
     "x-amz-write-offset-bytes",
 ];
@@ -31,7 +31,8 @@ pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
             return Err(s3_error!(
                 NotImplemented,
                 "the feature that {name} requests is not supported"
-            ));
+            )
+            .with_field("Header", name));
         }
     }
     Ok(())

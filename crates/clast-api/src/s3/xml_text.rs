@@ -53,11 +53,14 @@ fn restore_character(character: char) -> char {
     substitution.map_or(character, |(excluded, _)| excluded)
 }
 
+/// Returns whether `character` is neither excluded from XML nor a substitute.
+pub(super) fn is_representable(character: char) -> bool {
+    !EXCLUDED_CHARACTERS.contains(&restore_character(character))
+}
+
 /// Fails if `key` does not exist and a listing could not show it exactly.
 pub(super) async fn check_new_key(gateway: &Gateway, bucket: &str, key: &str) -> S3Result<()> {
-    let is_refused =
-        |&character: &char| EXCLUDED_CHARACTERS.contains(&restore_character(character));
-    let Some(character) = key.chars().find(is_refused) else {
+    let Some(character) = key.chars().find(|&character| !is_representable(character)) else {
         return Ok(());
     };
     let manifest = gateway.objects().get_manifest(bucket, key).await;

@@ -22,6 +22,7 @@ impl Weighter<(String, String), Arc<Manifest>> for ManifestWeighter {
     fn weight(&self, (_, key): &(String, String), manifest: &Arc<Manifest>) -> u64 {
         let attributes = &manifest.attributes;
         let text_bytes: usize = (attributes.headers.iter().chain(&attributes.user_metadata))
+            .chain(&attributes.tags)
             .map(|(name, value)| name.len() + value.len() + 2 * size_of::<String>())
             .sum();
         let attachment_bytes: usize = (manifest.attachments.iter())

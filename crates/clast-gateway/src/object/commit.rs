@@ -55,6 +55,13 @@ pub(super) struct Draft<'name> {
     pub(super) index: StoredIndex,
 }
 
+/// The upload that a successful commit closes.
+pub(super) struct CompletionRequest {
+    pub(super) completed: CompletedParts,
+    /// Whether an existing key is a conflict even if it has the same bytes.
+    pub(super) requires_absent_key: bool,
+}
+
 /// A manifest that the catalog has not accepted yet.
 pub(super) struct Proposal {
     pub(super) manifest: Manifest,
@@ -89,12 +96,12 @@ impl Objects {
         self.commit_draft(draft, content.started_at, None).await
     }
 
-    /// The pending chunks of `draft` were written after `start_time`. `completed` is the upload that it closes.
+    /// The pending chunks of `draft` were written after `start_time`.
     pub(super) async fn commit_draft(
         &self,
         draft: Draft<'_>,
         start_time: Instant,
-        completed: Option<CompletedParts>,
+        completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
         let mut proposal = draft.into_proposal().await?;
         let written_chunks = HashSet::from_iter(
@@ -112,7 +119,7 @@ impl Objects {
                 // A client that disconnects now does not delay the publication or a restoration.
                 let commit = self
                     .clone()
-                    .commit_proposal(proposal, check_time, completed);
+                    .commit_proposal(proposal, check_time, completion);
                 return start_detached_task(commit).await;
             }
             evidence = Evidence::ConfirmedSince(check_time);
@@ -127,19 +134,20 @@ impl Objects {
         self,
         mut proposal: Proposal,
         check_time: Instant,
-        completed: Option<CompletedParts>,
+        completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
         self.context.confirm_history().await?;
         #[cfg(feature = "fault-injection")]
         super::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();
-        let state = self.reserve_key(&mut proposal, &completed).await?;
+        let completed = completion.as_ref().map(|completion| &completion.completed);
+        let state = self.reserve_key(&mut proposal, completed).await?;
         let created = state.manifest.write_id == proposal.manifest.write_id;
         let manifest = if created {
             let evidence = Evidence::ConfirmedSince(check_time);
             self.ensure_durability(state, evidence, None).await?
         } else {
-            self.repeat_write(state, proposal, check_time, completed)
+            self.repeat_write(state, proposal, check_time, completion)
                 .await?
         };
         Ok(Committed { manifest, created })
@@ -149,7 +157,7 @@ impl Objects {
     async fn reserve_key(
         &self,
         proposal: &mut Proposal,
-        completed: &Option<CompletedParts>,
+        completed: Option<&CompletedParts>,
     ) -> Result<KeyState, ObjectError> {
         let (metadata, name) = (&self.context.metadata, proposal.manifest.get_name());
         let shard = metadata.compute_shard(&name.bucket, &name.key);
@@ -158,7 +166,7 @@ impl Objects {
             proposal.manifest.recovery_epoch = recovery_epoch.load(Ordering::Relaxed);
             let insert = self.build_insert(proposal);
             let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
-            let result = metadata.reserve_key(insert, completed.clone()).await;
+            let result = metadata.reserve_key(insert, completed.cloned()).await;
             // Each of these answers is final, so no duplicate of the command can succeed either.
             let is_refused = match &result {
                 Ok(Reservation::Decided(state)) => state.manifest.write_id != write_id,
@@ -190,30 +198,36 @@ impl Objects {
         state: KeyState,
         mut proposal: Proposal,
         check_time: Instant,
-        completed: Option<CompletedParts>,
+        completion: Option<CompletionRequest>,
     ) -> Result<Arc<Manifest>, ObjectError> {
         // A conflict also tells the client that the key exists.
         let state = self.publish_state(state).await?;
         let (source, stored) = (&proposal.manifest, (&state.manifest).into());
-        let result = if self.has_same_content(source, &stored).await? {
-            // A repeated copy or a concurrent completion has just verified the chunks that it shares.
-            let confirmed_chunks = HashSet::from_iter(source.iter_chunks());
-            let evidence = Evidence::Partial(&confirmed_chunks, check_time);
-            let source = RepeatedWrite {
-                proposal: &mut proposal,
-                check_time,
-            };
-            let restoration = self.ensure_durability(state, evidence, Some(source));
-            Ok(restoration.await?)
-        } else {
-            Err(ObjectError::Conflict)
+        let requires_absent_key = completion
+            .as_ref()
+            .is_some_and(|request| request.requires_absent_key);
+        if requires_absent_key || !self.has_same_content(source, &stored).await? {
+            // The upload stays open, so that its client can abort it.
+            return Err(ObjectError::Conflict);
+        }
+        // A repeated copy or a concurrent completion has just verified the chunks that it shares.
+        let confirmed_chunks = HashSet::from_iter(source.iter_chunks());
+        let evidence = Evidence::Partial(&confirmed_chunks, check_time);
+        let source = RepeatedWrite {
+            proposal: &mut proposal,
+            check_time,
         };
-        if let Some(CompletedParts { upload, parts }) = completed {
+        let manifest = self
+            .ensure_durability(state, evidence, Some(source))
+            .await?;
+        if let Some(CompletionRequest { completed, .. }) = completion {
             // The key is taken, so this only closes the upload and releases its chunks.
             let (metadata, insert) = (&self.context.metadata, self.build_insert(&mut proposal));
-            metadata.complete_upload(&upload, parts, insert).await?;
+            metadata
+                .complete_upload(&completed.upload, completed.parts, insert)
+                .await?;
         }
-        result
+        Ok(manifest)
     }
 
     /// Signs `proposal` and takes its chunks. The catalog then decides which of them are released.

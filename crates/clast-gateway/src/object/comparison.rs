@@ -31,21 +31,47 @@ impl From<&Manifest> for Fingerprint {
     }
 }
 
+impl Fingerprint {
+    /// Returns whether `manifest` has these bytes, or `None` if only reading them can tell.
+    fn compare_content(&self, manifest: &Manifest) -> Option<bool> {
+        if manifest.content_hash == self.content_hash {
+            return Some(true);
+        }
+        let differs = manifest.size != self.part_sizes.iter().sum::<u64>()
+            || manifest.crc64 != self.crc64
+            || manifest.part_sizes == self.part_sizes;
+        differs.then_some(false)
+    }
+}
+
 impl Objects {
+    /// Fails with [`ObjectError::Conflict`] if the manifest of `key` alone shows that a write of
+    /// `proposed` will be refused. It reads no fragments.
+    pub(super) async fn check_destination(
+        &self,
+        bucket: &str,
+        key: &str,
+        proposed: &Fingerprint,
+        requires_absent_key: bool,
+    ) -> Result<(), ObjectError> {
+        match self.get_manifest(bucket, key).await? {
+            Some(stored)
+                if requires_absent_key || proposed.compare_content(&stored) == Some(false) =>
+            {
+                Err(ObjectError::Conflict)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether `manifest` has the bytes that `expected` describes.
     pub(super) async fn has_same_content(
         &self,
         manifest: &Manifest,
         expected: &Fingerprint,
     ) -> Result<bool, ObjectError> {
-        if manifest.content_hash == expected.content_hash {
-            return Ok(true);
-        }
-        if manifest.size != expected.part_sizes.iter().sum::<u64>()
-            || manifest.crc64 != expected.crc64
-            || manifest.part_sizes == expected.part_sizes
-        {
-            return Ok(false);
+        if let Some(is_same) = expected.compare_content(manifest) {
+            return Ok(is_same);
         }
         Ok(self.hash_as_parts(manifest, &expected.part_sizes).await? == expected.content_hash)
     }

@@ -20,6 +20,19 @@ use crate::waveform::read_directory;
 use crate::write::{Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError};
 
 impl Objects {
+    /// Fails with [`ObjectError::Conflict`] if `key` exists and either `requires_absent_key` is set or
+    /// its manifest shows other content than `source`. It reads no fragments.
+    pub async fn check_copy_destination(
+        &self,
+        source: &Manifest,
+        bucket: &str,
+        key: &str,
+        requires_absent_key: bool,
+    ) -> Result<(), ObjectError> {
+        self.check_destination(bucket, key, &source.into(), requires_absent_key)
+            .await
+    }
+
     /// Gives the content of `source` another name, under the rules of [`Self::commit_object`].
     ///
     /// No data moves, except for degraded chunks (P1).

@@ -76,6 +76,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         headers,
         user_metadata,
         checksum,
+        tags,
     } = attributes;
     let mut input = MacInput::new(mac_key, "manifest 1", bucket, key);
     input.add_numbers(&[*size, *crc64, created_at.0]);
@@ -90,8 +91,12 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     input.add_attachments(attachments);
     // With the defaults of these fields, a manifest has the MAC of format 1.
     let added_numbers = [*revision, *attachment_revision, u64::from(*recovery_epoch)];
-    if added_numbers != [0; 3] {
+    if added_numbers != [0; 3] || !tags.is_empty() {
         input.add_numbers(&added_numbers);
+    }
+    if !tags.is_empty() {
+        input.add_bytes("tags");
+        input.add_map(tags);
     }
     input.0.finalize()
 }
@@ -263,6 +268,7 @@ mod tests {
             |manifest| (manifest.bucket, manifest.key) = ("a".into(), "bc".into()),
             |manifest| manifest.size = 1,
             |manifest| manifest.stripes = StripeList::from_plain_chunks([2, 1].map(build_chunk)),
+            |manifest| manifest.attributes.tags = [("a".into(), "b".into())].into(),
             |manifest| manifest.attributes.headers = [("a".into(), "b".into())].into(),
         ];
         for alter_manifest in alterations {

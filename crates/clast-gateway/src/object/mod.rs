@@ -32,7 +32,7 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary};
+use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectAttributes, ObjectSummary};
 use clast_rpc::FormatVersion;
 use futures::Stream;
 use tokio::sync::Semaphore;
@@ -102,6 +102,12 @@ impl Objects {
     /// Fails in format 1, which is read-only because it has no reservations and no revisions.
     fn check_format(&self) -> Result<(), ObjectError> {
         Ok(self.context.metadata.require_format(FormatVersion::V2)?)
+    }
+
+    /// Fails unless the active format can store `attributes`, so that no body is received in vain.
+    pub fn check_attributes(&self, attributes: &ObjectAttributes) -> Result<(), ObjectError> {
+        let version = attributes.get_required_format();
+        Ok(self.context.metadata.require_format(version)?)
     }
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.

@@ -15,7 +15,7 @@ use clast_metadata::{
 use clast_planner::Timestamp;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
-use super::commit::Draft;
+use super::commit::{CompletionRequest, Draft};
 use super::comparison::Fingerprint;
 use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, mac, validate_key};
@@ -169,16 +169,26 @@ impl Objects {
     }
 
     /// Stores the parts of `assembly` as one object, under the rules of [`Self::commit_object`].
+    ///
+    /// With `requires_absent_key`, any existing key is a conflict. A conflict leaves the upload open.
     pub async fn complete_upload(
         &self,
         assembly: &Assembly,
         etag: String,
         attributes: ObjectAttributes,
+        requires_absent_key: bool,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts, size) = (&assembly.upload.to_ref(), &assembly.parts, assembly.size);
         if size > MAX_CHUNK_COUNT as u64 * self.context.profile.chunk_size() as u64 {
             return Err(ObjectError::ObjectTooLarge { size });
         }
+        let proposed = Fingerprint {
+            content_hash: hash_file(parts.iter().flat_map(Part::get_section_hashes)),
+            part_sizes: parts.iter().map(|part| part.size).collect(),
+            crc64: assembly.crc64,
+        };
+        self.check_destination(&upload.bucket, &upload.key, &proposed, requires_absent_key)
+            .await?;
         let start_time = Instant::now();
         let join_parts = async {
             let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
@@ -193,10 +203,10 @@ impl Objects {
             bucket: &upload.bucket,
             key: &upload.key,
             stripes,
-            content_hash: hash_file(parts.iter().flat_map(Part::get_section_hashes)),
+            content_hash: proposed.content_hash,
             pending_chunks,
-            part_sizes: parts.iter().map(|part| part.size).collect(),
-            crc64: assembly.crc64,
+            part_sizes: proposed.part_sizes,
+            crc64: proposed.crc64,
             etag,
             attributes,
             index: store_index(&self.writer, index, size).await?,
@@ -205,7 +215,11 @@ impl Objects {
             upload: upload.clone(),
             parts: parts.iter().map(|part| (part.number, part.id)).collect(),
         };
-        self.commit_draft(draft, start_time, Some(completed)).await
+        let completion = CompletionRequest {
+            completed,
+            requires_absent_key,
+        };
+        self.commit_draft(draft, start_time, Some(completion)).await
     }
 
     /// Returns `error` if `upload` is still open. Otherwise a concurrent request has closed it and

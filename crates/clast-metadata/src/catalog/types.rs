@@ -39,6 +39,9 @@ pub struct ObjectAttributes {
     pub user_metadata: BTreeMap<String, String>,
     /// The checksum that the client chose.
     pub checksum: Option<Checksum>,
+    /// The S3 object tags.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tags: BTreeMap<String, String>,
 }
 
 /// Derived data that is stored beside an object, such as a time index.

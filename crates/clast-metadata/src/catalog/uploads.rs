@@ -89,6 +89,10 @@ pub(crate) struct CreateUpload {
 impl Command for CreateUpload {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.upload.attributes.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let name = self.upload.to_ref();
         if !OPEN_UPLOADS.contains(transaction, &name)?

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use clap::Args;
-use clast_api::{ApiConfig, Endpoints, TlsFiles};
+use clap::{ArgAction, Args};
+use clast_api::{ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
@@ -57,6 +57,17 @@ pub struct GatewayArguments {
         default_value = "localhost,s3.localhost"
     )]
     domains: Vec<String>,
+    /// Origins of web pages that may send signed requests and use presigned URLs; `*` allows all
+    #[arg(
+        long,
+        env = "CLAST_CORS_ORIGINS",
+        value_name = "ORIGIN",
+        value_delimiter = ','
+    )]
+    cors_origins: Vec<CorsOrigin>,
+    /// Whether web pages of any origin may read public data
+    #[arg(long, env = "CLAST_CORS_PUBLIC_READS", default_value_t = true, action = ArgAction::Set)]
+    cors_public_reads: bool,
     /// Time for which a client may stay idle, or stall a request or response
     #[arg(long, env = "CLAST_CLIENT_TIMEOUT", value_name = "DURATION", default_value = "2m", value_parser = parse_timeout)]
     client_timeout: Duration,
@@ -150,6 +161,10 @@ impl GatewayArguments {
             region: self.region,
             station_proxy: self.station_url,
             domains: self.domains,
+            cors: CorsPolicy {
+                origins: self.cors_origins,
+                allows_public_reads: self.cors_public_reads,
+            },
             client_timeout: self.client_timeout.into(),
             max_connection_count: self.max_connections.get() as usize,
         };
