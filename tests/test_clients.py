@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 import requests
 import s3fs
+import xarray
+import zarr
 from botocore import UNSIGNED
 from botocore.config import Config
 
@@ -37,6 +39,17 @@ def cluster(request, start_small_cluster):
 def credentials(cluster, bucket):
     """A key for `bucket` alone, as a user who is not an administrator has."""
     return cluster.create_key("--read-write", bucket)
+
+
+@pytest.fixture
+def storage_options(cluster, credentials):
+    """The arguments of `S3FileSystem`."""
+    return {
+        "endpoint_url": cluster.endpoint,
+        "key": credentials["aws_access_key_id"],
+        "secret": credentials["aws_secret_access_key"],
+        "client_kwargs": {"verify": cluster.description.get("ca_bundle")},
+    }
 
 
 @pytest.fixture
@@ -110,13 +123,24 @@ def test_s5cmd(run_program, bucket, tmp_path):
         assert read_directory(tmp_path / "output" / prefix) == FILES
 
 
-def test_s3fs_and_h5py(cluster, credentials, bucket, tmp_path):
-    file_system = s3fs.S3FileSystem(
-        endpoint_url=cluster.endpoint,
-        key=credentials["aws_access_key_id"],
-        secret=credentials["aws_secret_access_key"],
-        client_kwargs={"verify": cluster.description.get("ca_bundle")},
-    )
+def test_zarr_and_xarray(storage_options, bucket, tmp_path):
+    strain = np.arange(100.0).reshape(10, 10)
+    # Zarr deletes the key of a chunk that has only the fill value.
+    strain[:5, :5] = 0
+    url, options = f"s3://{bucket}", {"storage_options": storage_options}
+    zarr.create_array(f"{url}/array", data=strain, chunks=(5, 5), attributes={"a": 1}, **options)
+    assert np.array_equal(zarr.open_array(f"{url}/array", **options)[:], strain)
+
+    dataset = xarray.Dataset({"strain": (("time", "channel"), strain)}, attrs={"cable": "north"})
+    with pytest.raises(OSError, match="ObjectAlreadyExists"):
+        dataset.to_zarr(f"{url}/direct", consolidated=False, **options)
+    dataset.to_zarr(tmp_path / "local", consolidated=False)
+    s3fs.S3FileSystem(**storage_options).put(f"{tmp_path}/local/", f"{url}/copy", recursive=True)
+    assert xarray.open_zarr(f"{url}/copy", consolidated=False, **options).identical(dataset)
+
+
+def test_s3fs_and_h5py(storage_options, bucket, tmp_path):
+    file_system = s3fs.S3FileSystem(**storage_options)
     strain = np.random.default_rng(0).random((1000, 3000), dtype=np.float32)
     with h5py.File(tmp_path / "das.h5", "w") as file:
         file.create_dataset("strain", data=strain, chunks=(100, 500))

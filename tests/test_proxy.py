@@ -41,8 +41,9 @@ def write_configuration(cluster, directory: Path, address: str, omitted_line: st
     assert "server 10." not in server
     modules = ["client_body", "fastcgi", "proxy", "scgi", "uwsgi"]
     paths = "".join(f"{module}_temp_path {directory / module};" for module in modules)
+    # Without a master process nginx keeps its user, but it looks up the default one.
     (directory / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {directory}/nginx.pid; events {{}}"
+        f"daemon off; master_process off; user root; pid {directory}/nginx.pid; events {{}}"
         f"http {{ access_log off; {paths}\n{server} }}"
     )
 

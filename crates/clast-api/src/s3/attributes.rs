@@ -7,7 +7,7 @@ use clast_metadata::{Manifest, ObjectAttributes};
 use clast_planner::Timestamp;
 use http::header::{CONTENT_TYPE, ETAG, IntoHeaderName, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, Uri};
-use s3s::header::{X_AMZ_MISSING_META, X_AMZ_TAGGING_COUNT};
+use s3s::header::X_AMZ_MISSING_META;
 use s3s::{S3Result, dto, s3_error};
 
 use super::error_document::ErrorDetails;
@@ -113,9 +113,6 @@ pub(super) fn build_object_headers(manifest: &Manifest, uri: &Uri) -> S3Result<H
         if let Some(value) = requested.as_deref().or(stored) {
             insert_header(&mut headers, name, value)?;
         }
-    }
-    if !manifest.attributes.tags.is_empty() {
-        headers.insert(X_AMZ_TAGGING_COUNT, manifest.attributes.tags.len().into());
     }
     Ok(headers)
 }

@@ -16,6 +16,7 @@ use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
 use super::error::{MapS3Error, create_custom_error};
 use super::error_document::ErrorDetails;
+use super::tagging::insert_tag_headers;
 use super::{get_access_key, get_header};
 use crate::query::find_parameter;
 
@@ -117,6 +118,7 @@ fn prepare_response<T>(
     if part_number.is_some() && is_multipart(manifest) {
         headers.insert(X_AMZ_MP_PARTS_COUNT, manifest.part_sizes.len().into());
     }
+    insert_tag_headers(&mut headers, &manifest.attributes.tags, &request.headers)?;
     let range = selection.unwrap_or(0..manifest.size);
     headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
     insert_header(&mut headers, ACCEPT_RANGES, "bytes")?;

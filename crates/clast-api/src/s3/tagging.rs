@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use clast_gateway::Gateway;
 use http::HeaderMap;
-use s3s::header::X_AMZ_TAGGING;
+use s3s::header::{X_AMZ_TAGGING, X_AMZ_TAGGING_COUNT, X_AMZ_TAGGING_DIRECTIVE};
 use s3s::{S3Result, dto, s3_error};
 
+use super::attributes::insert_header;
 use super::error_document::ErrorDetails;
 use super::get::{check_version, require_manifest};
 use super::get_header;
@@ -54,6 +55,24 @@ fn find_violation(tags: &BTreeMap<String, String>, key: &str, value: &str) -> Op
     } else {
         None
     }
+}
+
+/// Adds the number of `tags` to the response `headers` of a read. `mc` also asks for the tags
+/// themselves, with an extension of MinIO.
+pub(super) fn insert_tag_headers(
+    headers: &mut HeaderMap,
+    tags: &BTreeMap<String, String>,
+    request_headers: &HeaderMap,
+) -> S3Result<()> {
+    if tags.is_empty() {
+        return Ok(());
+    }
+    headers.insert(X_AMZ_TAGGING_COUNT, tags.len().into());
+    if get_header(request_headers, X_AMZ_TAGGING_DIRECTIVE) == Some("ACCESS") {
+        let mut encoder = form_urlencoded::Serializer::new(String::new());
+        insert_header(headers, X_AMZ_TAGGING, &encoder.extend_pairs(tags).finish())?;
+    }
+    Ok(())
 }
 
 pub(super) async fn get_object_tagging(
