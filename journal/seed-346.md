@@ -36,10 +36,16 @@ their rank was 3 of 4. Listing the damage would not have helped either seed, bec
 
 ## Seed 395
 
-Only the reopening of a volume logs "has 69632 of 70656 committed bytes". That the length is a multiple of 4096 suggested hole punching or
+Only the opening of a new write epoch logs "has 69632 of 70656 committed bytes". That the length is a multiple of 4096 suggested hole punching or
 direct I/O, but one in eight record boundaries is such a multiple. The logs were not kept, so the cause is inferred from the code, which had
 two paths from a kept tail and a shorter, later file to that message:
 
 - Another gateway reopened the volume between the command that kept the tail and the one that marked the file as damaged.
 - `volume release-unreferenced`, which the harness runs in each health check, released the tail before its repair. A release removes the
   damage, so the short file counted as intact. Only the restart check extended such a file. Reopening now does so too.
+
+Two schedules of `LostAllGroups` on the unfixed program later logged the same message, each for a file that lacked exactly the bytes that had been
+released a few seconds earlier (seeds 1029 and 1067). The second came during a recovery, which fences holders with the same request as a reopening.
+That request now tolerates a missing end that is released or listed as damage in both cases.
+
+With the audit and the change to reopening, seeds 346, 378 and 395 passed ten runs each. The failures depend on timing, and their rate before the fix was not measured.

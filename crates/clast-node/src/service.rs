@@ -273,7 +273,7 @@ impl StorageNode {
         slot.open_write_epoch(
             request.write_epoch,
             request.length,
-            request.released_tail_length,
+            request.optional_tail_length,
         )
         .await
     }

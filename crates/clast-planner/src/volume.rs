@@ -207,6 +207,15 @@ impl<M> Volume<M> {
         slot.damaged.difference(&self.unreferenced)
     }
 
+    /// Returns how many bytes at the end of the committed range the file of `slot` may lack (I2),
+    /// because they are released or listed as its damage.
+    pub fn get_optional_tail_length(&self, slot: &Slot) -> u64 {
+        let mut ranges = self.released.clone();
+        ranges.extend(slot.damaged.iter());
+        let last_required = ranges.find_gaps(0..self.committed_length).pop();
+        self.committed_length - last_required.map_or(0, |range| range.end)
+    }
+
     /// Names the current file of `slot`.
     ///
     /// # Panics

@@ -266,7 +266,7 @@ pub(super) async fn fence_holders(context: &Context, topology: &Topology, volume
             slot_file: volume.get_slot_file(index),
             write_epoch: volume.current_write_epoch(),
             length: volume.committed_length,
-            released_tail_length: 0,
+            optional_tail_length: volume.get_optional_tail_length(slot),
             history: context.get_history(),
         };
         let peer = get_peer(topology.get_node(slot.node)?);

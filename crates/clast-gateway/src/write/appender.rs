@@ -100,8 +100,6 @@ impl Appender {
             })
         });
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
-        let released_tail = volume.released.iter().find(|range| range.end == length);
-        let released_tail_length = released_tail.map_or(0, |range| length - range.start);
         let appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
             encoder: Encoder::new(context.profile, &volume.matrix),
@@ -110,11 +108,13 @@ impl Appender {
             key_id,
             tag_key,
         };
-        let build_request = |slot_file| OpenSlot {
+        let volume = &appender.volume;
+        let build_request = |slot_file: SlotFileId| OpenSlot {
             slot_file,
             write_epoch,
             length,
-            released_tail_length,
+            optional_tail_length: volume
+                .get_optional_tail_length(&volume.slots[slot_file.slot.as_usize()]),
             history: appender.context.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];

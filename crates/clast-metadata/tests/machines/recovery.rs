@@ -93,7 +93,7 @@ async fn unreconciled_volume_is_neither_reopened_nor_released() {
 }
 
 #[tokio::test]
-async fn volume_whose_kept_tail_is_damaged_cannot_be_reopened() {
+async fn damage_of_a_kept_tail_blocks_reopening_and_stays_optional_after_a_release() {
     let fixture = Fixture::start().await;
     let (client, open) = (&fixture.client, fixture.create_volume(2048).await);
     let sealed = (client
@@ -114,4 +114,12 @@ async fn volume_whose_kept_tail_is_damaged_cannot_be_reopened() {
         expect_rejection(fixture.reopen_volume(&kept).await),
         Rejection::Conflict
     );
+
+    let get_optional_lengths =
+        |volume: &Volume| [0, 1].map(|index| volume.get_optional_tail_length(&volume.slots[index]));
+    assert_eq!(get_optional_lengths(&kept), [0, 1024]);
+    let ranges = vec![(0, 512), (3584, 4096)].into();
+    client.release_ranges(&kept, ranges).await.unwrap();
+    let released = fixture.reload_volume(&kept).await;
+    assert_eq!(get_optional_lengths(&released), [512, 1024]);
 }

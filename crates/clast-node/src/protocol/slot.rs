@@ -113,10 +113,10 @@ pub struct OpenSlot {
     pub slot_file: SlotFileId,
     pub write_epoch: WriteEpoch,
     pub length: u64,
-    /// The length of the released range that ends at `length`. A file that ends within it is
-    /// extended with a hole, because a release also removes the range from the slot's damage.
+    /// How many bytes before `length` are released or listed as damage. A file that ends within
+    /// them is extended with a hole, and a shorter one is lost.
     #[serde(default)]
-    pub released_tail_length: u64,
+    pub optional_tail_length: u64,
     /// The history of the `cluster` group for which the sender acts.
     #[serde(default)]
     pub history: Option<BootstrapId>,

@@ -82,10 +82,10 @@ impl SlotFile {
         self: &Arc<Self>,
         write_epoch: WriteEpoch,
         length: u64,
-        released_tail_length: u64,
+        optional_tail_length: u64,
     ) -> Result<(), SlotError> {
         self.run_operation(None, move |slot| {
-            slot.enable_appends(write_epoch, length, released_tail_length)
+            slot.enable_appends(write_epoch, length, optional_tail_length)
         })
         .await?;
         // Fails the queued appends of older write epochs.
@@ -97,7 +97,7 @@ impl SlotFile {
         &self,
         write_epoch: WriteEpoch,
         length: u64,
-        released_tail_length: u64,
+        optional_tail_length: u64,
     ) -> Result<(), SlotError> {
         let mut writer = self.lock_writer()?;
         writer.check_not_stale(write_epoch)?;
@@ -109,7 +109,7 @@ impl SlotFile {
             _ if write_epoch == writer.write_epoch && length != self.length() => {
                 return Err(SlotError::NotOpen);
             }
-            _ => self.start_write_epoch(&mut writer, write_epoch, length, released_tail_length)?,
+            _ => self.start_write_epoch(&mut writer, write_epoch, length, optional_tail_length)?,
         }
         writer.mode = WriteMode::Appending;
         self.was_opened.store(true, Ordering::Relaxed);
@@ -121,11 +121,11 @@ impl SlotFile {
         writer: &mut Writer,
         write_epoch: WriteEpoch,
         length: u64,
-        released_tail_length: u64,
+        optional_tail_length: u64,
     ) -> Result<(), SlotError> {
         let file = self.open_file()?;
         let file_length = measure_length(&file).map_err(|error| self.handle_error(error))?;
-        if file_length < length.saturating_sub(released_tail_length) {
+        if file_length < length.saturating_sub(optional_tail_length) {
             self.mark_lost(&format_args!(
                 "it has {file_length} of {length} committed bytes"
             ));

@@ -270,7 +270,7 @@ impl TestNode {
             slot_file,
             write_epoch,
             length,
-            released_tail_length: 0,
+            optional_tail_length: 0,
         })
         .await
     }

@@ -221,7 +221,7 @@ async fn requests_of_a_gateway_that_was_paused_across_a_recovery_are_refused() {
         slot_file,
         write_epoch,
         length: 0,
-        released_tail_length: 0,
+        optional_tail_length: 0,
         history,
     };
     let deallocation = Deallocate {
