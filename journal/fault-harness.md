@@ -119,4 +119,4 @@ Seeds 250 to 449 on `40a1df3`: 192 passed. None of the eight failures has been r
 | 291, 376 | An orphaned staging volume; a race in the checker | [Changed](seeds-291-376.md) |
 | 346, 378 | A kept tail could not be decoded, and slots did not list the damage (I2) | [Fixed](seed-346.md) |
 | 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Two paths to it are [fixed](seed-346.md#seed-395). Its logs were not kept |
-| 366, 372 | A volume stays unreconciled after `LostAllGroups`, which blocks `release-unreferenced` | Open; not investigated |
+| 366, 372 | A volume stays unreconciled after `LostAllGroups`, which blocks `release-unreferenced` | [Changed](unreconciled-volumes.md#volumes-whose-holders-are-all-back) |

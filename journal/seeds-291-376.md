@@ -34,3 +34,17 @@ stayed open. The collector seals any staging volume after 3 minutes, which excee
 
 The staging pool now also seals orphaned volumes at each demand check, at least once a second. The
 same task opens the volumes, so the check cannot seal one whose creation it is still awaiting.
+
+## Review
+
+A model that wrote none of these changes reviewed them.
+
+| Change | Verdict |
+|---|---|
+| Seed 376 | Weaker: a repair that committed after a wrong verdict excused it. The report with that verdict must now count a repair itself. That counter covers all volumes, so two repairs around one request could still excuse it. A planted bug tests the check |
+| Seed 291 | Correct, but an archive volume could stay open in the same way. Both pools now seal theirs |
+| Seed 365 | Correct. No other task of a gateway takes a cancellation for a panic |
+| The set-up of `reads::recoded` | As strict. It restarts the gateway only before the first lie, and the limit of three lies is unchanged |
+
+`the_verdict_is_not_safe_while_a_shard_fails_one_query` asked to stop node-0. That is allowed if node-0 leads the failing shard, which explains its one
+failure, so it now names a follower. Reading the code also showed a wrong "safe": a failed query was forgotten when its repetition timed out.

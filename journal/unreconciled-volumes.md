@@ -20,3 +20,24 @@ from their volume tables and logs.
 | A retained file that its node does not list | It is no source where most other slots have a hole. One that is listed and fails its audit still is | Always ignoring it would release the records on disks that are only unmounted |
 | An uncommitted tail in an unreconciled entry | Every original file counts against it, and the run that finds it irrecoverable releases it | Leaving that to a gateway loses the evidence if a holder is wiped first, as in seed 532 |
 | Destroyed holders | `clast volume finalize` | After a recovery without survivors, the node table lacks the absent holders, so "every node is up" proves nothing. `clast cluster remove` cannot name such a node, and refuses a known one while a range needs it. A timeout would discard data that can return |
+
+## Volumes whose holders are all back
+
+Seeds 366 and 372 ended with an unreconciled volume after `LostAllGroups`. Their logs were not kept. Five repeats and 62 schedules with only
+that fault did not show it again, so it is unknown which of these causes they met. The list comes from the exits of `adopt_files`.
+
+| Cause | Decision | Rejected |
+|---|---|---|
+| A returned file has a superseded row. Its records counted as "may become decodable", so a tail waited forever, and so did a hole that got no mark | The wait ends when no slot can have another file and no node is absent. Marks and salvage then work as in any volume | Another special case for each kind of range |
+| A key has a lost index, or no readable revision | It waits only for absent nodes, or for a read that the volume table says can succeed | Waiting for other unreconciled volumes lets two wait for each other |
+| The files match the entry, but all have a hole. The scan failed each time, and so did `volume finalize` | A failed scan is repeated after an audit of every file | Always auditing reads 48 times as much |
+| The files were never created | The wait ends if more holders than the tolerance provably have their old disks | Deleting the entry is reversible, but the change feed can delete only staging volumes |
+| A file that a repair made kept the reserved write epoch if it had a hole, so the next recovery awaited another file | The reconciliation fences such files too | |
+| A volume without an entry got one, long after the recovery, when nodes with its empty files were wiped | A gateway adds no entry while nothing decodes and an original file is empty. The files stay | An empty entry would truncate them on an inference |
+| The retry delay doubles up to a week, also after a repair or a mark | Those reset it | |
+
+A holder that is down at the end of a reconciliation still keeps its reserved write epoch until the volume is reopened. A volume also waits while
+one of its keys has a pending change that cannot be published; the status then shows that error.
+
+The harness noticed an unreconciled volume only if some range was marked, finalized every empty one, and finalized all after a wipe. It now
+requires every volume to be reconciled after each round, and finalizes only those that had a file on a wiped node.

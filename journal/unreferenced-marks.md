@@ -41,3 +41,15 @@ disk. That weighed space against data. The release then needed three guards, and
 The code became longer, against our expectation. The analysis that found the missed releases is still needed, or every aborted
 upload of a lost history would be reported as unreadable data. Only the guards went, and the marks, their verification and the
 command are new. After a recovery with no survivor, every volume that ever had a release stays sealed until the operator's command.
+
+## Writes in flight
+
+The release first waited 5 s for writes that had checked their chunks before the mark. A gateway that stalled for longer could publish
+a key with freed chunks. The same stall before a revision would have superseded the readable chunks of an acknowledged file.
+
+| Option | Result |
+|---|---|
+| Check the writer's session | Shards do not know sessions, and a session outlives its lease |
+| Check the chunks again after the reservation | The key is already taken |
+| `FenceChunks`, which exists | It needs each address, and those in an undecodable range are unknown |
+| Fence ranges in every shard, and then search | Chosen. It needs a format version, and one row in each shard for each affected write epoch |

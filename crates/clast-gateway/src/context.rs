@@ -19,7 +19,7 @@ use crate::config::GatewayConfig;
 use crate::integrity::FindingCounters;
 use crate::keys::Keys;
 use crate::peers::PeerHealth;
-use crate::recovery::HistoryWatch;
+use crate::recovery::{HistoryWatch, WaitReasons};
 use crate::release::AbandonedChunks;
 use crate::security::AccessClock;
 use crate::status::NodeLatencies;
@@ -54,6 +54,7 @@ pub struct Context {
     pub(crate) access_clock: AccessClock,
     pub(crate) node_latencies: NodeLatencies,
     pub(crate) history_state: HistoryWatch,
+    pub(crate) wait_reasons: WaitReasons,
     /// Set before `shutdown` is cancelled if a recovery or a removal has ended the session.
     pub(crate) needs_restart: AtomicBool,
     pub(crate) damage_sender: mpsc::Sender<DamageReport>,

@@ -310,6 +310,7 @@ pub(crate) async fn join_cluster(
         access_clock: AccessClock::default(),
         node_latencies: Default::default(),
         history_state: Default::default(),
+        wait_reasons: Default::default(),
         needs_restart: AtomicBool::new(false),
         damage_sender,
     })

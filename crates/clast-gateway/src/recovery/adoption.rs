@@ -9,61 +9,105 @@ use std::sync::Arc;
 use clast_metadata::{
     ClusterView, FileName, MetadataError, OPEN_SHARD_EPOCH, Rejection, UpdateSecurity,
 };
-use clast_planner::{Membership, RangeSet, Topology, Volume};
+use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
 
 use super::catalog::Rebuild;
-use super::reconcile::{Evidence, Holes, Reconciled};
+use super::objects::are_decodable;
+use super::reconcile::{Evidence, Reconciled};
 use super::runs::list_committed_runs;
+use super::slot_files::{
+    Listing, audit_matching_files, collect_evidence, iter_live_nodes, list_slot_files,
+};
 use super::volumes::{HoleTable, derive_entry, fence_holders};
+use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
 use crate::context::Context;
 use crate::object::{ObjectError, Objects};
 use crate::read::Reader;
 use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 
-/// Makes the records in the files of `evidence` readable, with their keys.
+/// What the scan of a volume could not restore.
+#[derive(Default)]
+pub(super) struct Scan {
+    losses: Losses,
+    /// Whether a read failed outside the holes, where it may succeed next time.
+    pub has_unread_range: bool,
+    /// Whether that happened to a waveform index, which may be in another volume.
+    has_unread_index: bool,
+}
+
+/// Makes the records in the listed files of volume `id` readable, with their keys. Returns why the
+/// volume stays unreconciled, if it does.
 pub(super) async fn adopt_files(
     context: &Context,
     reader: &Reader,
     objects: &Objects,
-    evidence: &Evidence,
-) -> Result<(), ObjectError> {
-    let Some(reconciled) = commit_entry(context, evidence).await? else {
-        return Ok(());
+    view: &ClusterView,
+    id: VolumeId,
+    listing: &Listing<'_>,
+) -> Result<Option<WaitReason>, ObjectError> {
+    let evidence = &mut collect_evidence(context, view, id, listing).await;
+    let Some((reconciled, scan)) = commit_and_scan(context, reader, listing, evidence).await?
+    else {
+        return Ok(None);
     };
-    let losses = scan_entry(context, reader, &reconciled).await?;
-    if has_unread_range(&reconciled, &losses) {
-        return Ok(());
+    if scan.has_unread_range {
+        return Ok(Some(WaitReason::UnreadRange));
     }
-    if reconciled.is_provisional
-        || !losses.unindexed_objects.is_empty()
-        || !losses.unreadable_objects.is_empty()
-    {
-        let view = context.cluster.get_view();
-        let ranges = find_lost_releases(view.topology(), evidence, &reconciled, &losses);
-        let volume = &reconciled.volume;
+    let view = context.cluster.get_view();
+    let (topology, volume, losses) = (view.topology(), &reconciled.volume, &scan.losses);
+    // If their chunks return with another volume, its scan restores the index rows, and reads find
+    // the chunks of each revision by their hashes. So these keys wait only for nodes.
+    let lacks_chunks =
+        !losses.unindexed_objects.is_empty() || !losses.unreadable_objects.is_empty();
+    let reason = find_awaited_files(topology, evidence, &reconciled)
+        .or(scan.has_unread_index.then_some(WaitReason::UnreadIndex))
+        .or_else(|| find_absent_nodes(topology, evidence).filter(|_| lacks_chunks));
+    if reason.is_some() {
+        let ranges = find_lost_releases(topology, evidence, &reconciled, losses);
         let unmarked = ranges.difference(&volume.unreferenced);
-        let ranges = find_unreferenced_ranges(context, volume.id, unmarked).await?;
-        replace_manifest_copies(context, objects, volume.id, &ranges).await?;
-        return Ok(mark_ranges(context, volume, ranges).await?);
+        let ranges = find_unreferenced_ranges(context, id, unmarked).await?;
+        replace_manifest_copies(context, objects, id, &ranges).await?;
+        mark_ranges(context, volume, ranges).await?;
+    } else {
+        finish_reconciliation(context, volume).await?;
     }
-    Ok(finish_reconciliation(context, &reconciled.volume).await?)
+    Ok(reason)
+}
+
+/// Commits the entry that `evidence` gives, and restores its keys. Returns `None` if there is no entry.
+pub(super) async fn commit_and_scan(
+    context: &Context,
+    reader: &Reader,
+    listing: &Listing<'_>,
+    evidence: &mut Evidence,
+) -> Result<Option<(Reconciled, Scan)>, MetadataError> {
+    let mut is_audited = false;
+    while let Some(reconciled) = commit_entry(context, evidence).await? {
+        let scan = scan_entry(context, reader, &reconciled).await?;
+        if is_audited || !scan.has_unread_range {
+            return Ok(Some((reconciled, scan)));
+        }
+        // Files that match the entry can have a hole, such as that of a release in the lost history.
+        audit_matching_files(context, listing, evidence).await;
+        is_audited = true;
+    }
+    Ok(None)
 }
 
 /// Restores the keys and the tag key of a committed entry, and returns what is still missing.
-pub(super) async fn scan_entry(
+async fn scan_entry(
     context: &Context,
     reader: &Reader,
     reconciled: &Reconciled,
-) -> Result<Losses, MetadataError> {
+) -> Result<Scan, MetadataError> {
     let (id, view) = (reconciled.volume.id, context.cluster.refresh().await?);
     if !reconciled.is_decodable {
-        return Ok(Losses::default());
+        return Ok(Scan::default());
     }
-    let holes = reconciled.holes.clone();
-    let (losses, key_id) = restore_keys(context, reader, &reconciled.volume, holes).await?;
-    for name in &losses.conflicting_objects {
+    let (scan, key_id) = restore_keys(context, reader, reconciled).await?;
+    for name in &scan.losses.conflicting_objects {
         tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
     }
     // Unless the key is replaced, the volume would be reopened with the one in the table.
@@ -71,13 +115,7 @@ pub(super) async fn scan_entry(
         let rotation = UpdateSecurity::RotateTagKey(key_id);
         context.metadata.update_security(rotation).await?;
     }
-    Ok(losses)
-}
-
-/// Returns whether a read failed outside the holes, where it may succeed next time.
-pub(super) fn has_unread_range(reconciled: &Reconciled, losses: &Losses) -> bool {
-    let holes = &reconciled.holes.undecodable;
-    (losses.unreadable_ranges.iter()).any(|range| !holes.overlaps(&(range.start..range.end)))
+    Ok(scan)
 }
 
 /// Returns the holes that no returning file can fill. If every node has listed its files, it adds
@@ -107,9 +145,9 @@ fn find_lost_releases(
 async fn restore_keys(
     context: &Context,
     reader: &Reader,
-    volume: &Volume,
-    holes: Holes,
-) -> Result<(Losses, u32), MetadataError> {
+    reconciled: &Reconciled,
+) -> Result<(Scan, u32), MetadataError> {
+    let (volume, holes) = (&reconciled.volume, reconciled.holes.clone());
     let (metadata, id) = (&context.metadata, volume.id);
     let shards = (0..metadata.raft().get_catalog_shard_count()).map(GroupId::Catalog);
     let epochs = BTreeMap::from_iter(shards.map(|shard| (shard, OPEN_SHARD_EPOCH)));
@@ -130,19 +168,33 @@ async fn restore_keys(
         names = metadata.list_volume_files(id, last_name).await?;
     }
     rebuild.retry_unindexed_manifests().await?;
+    // The scan of a volume whose entry is committed after this refresh finds the keys inserted above.
+    context.cluster.refresh().await?;
+    let has_unread_index = (rebuild.unindexed.lock().values())
+        .any(|manifest| are_decodable(context, manifest.iter_attachment_chunks()));
     let key_id = rebuild.max_key_id.into_inner();
-    Ok((report.losses, key_id))
+    let (losses, holes) = (report.losses, &reconciled.holes.undecodable);
+    let scan = Scan {
+        has_unread_range: (losses.unreadable_ranges.iter())
+            .any(|range| !holes.overlaps(&(range.start..range.end))),
+        has_unread_index,
+        losses,
+    };
+    Ok((scan, key_id))
 }
 
 /// Commits the entry that `evidence` gives, still unreconciled.
-pub(super) async fn commit_entry(
+async fn commit_entry(
     context: &Context,
     evidence: &Evidence,
 ) -> Result<Option<Reconciled>, MetadataError> {
     loop {
         let view = context.cluster.refresh().await?;
         let current_evidence = Arc::new(update_evidence(evidence, &view));
-        let Some(mut reconciled) = derive_entry(context, &view, current_evidence).await else {
+        let reconciled = derive_entry(context, &view, current_evidence.clone()).await;
+        let Some(mut reconciled) =
+            reconciled.filter(|entry| !current_evidence.is_uncommitted(entry))
+        else {
             return Ok(None);
         };
         let entry = view.get_volume(evidence.id);
@@ -215,7 +267,27 @@ pub(super) async fn finish_reconciliation(
             result => break result?,
         }
     };
-    fence_holders(context, context.cluster.get_view().topology(), &volume).await;
+    fence_complete_files(context, volume.clone()).await;
     tracing::info!(volume = %volume.id, length = volume.committed_length, "reconciled a volume");
     Ok(())
+}
+
+/// Fences the holders, and also those of repaired files with holes. A file that kept the reserved write
+/// epoch would not show the volume's length to the next recovery, which would wait for another file.
+async fn fence_complete_files(context: &Context, mut volume: Volume) {
+    let (id, view) = (volume.id, context.cluster.get_view());
+    let holders = Vec::from_iter(iter_live_nodes(view.topology()).filter(|node| {
+        (volume.slots.iter()).any(|slot| slot.node == node.id && !slot.damaged.is_empty())
+    }));
+    let listing = list_slot_files(context, holders, &|other| other == id).await;
+    for (node, header) in listing.get_headers(id) {
+        if let Some(slot) = volume.slots.get_mut(header.slot_file.slot.as_usize())
+            && (slot.node, slot.generation) == (node.id, header.slot_file.generation)
+            && header.write_epoch.is_reserved()
+            && header.length == volume.committed_length
+        {
+            slot.damaged = RangeSet::default();
+        }
+    }
+    fence_holders(context, view.topology(), &volume).await;
 }

@@ -28,6 +28,14 @@ pub(super) struct SlotCoverage {
     pub has_confirmed_witness: bool,
 }
 
+impl SlotCoverage {
+    /// Returns whether an unreachable file may have records in `holes`, or beyond the known length.
+    pub(super) fn may_have_other_file(&self, holes: &RangeSet) -> bool {
+        let mut retained_ranges = self.retained.iter().chain(self.unlisted.iter());
+        self.witnessed_length.is_none() || retained_ranges.any(|range| holes.overlaps(&range))
+    }
+}
+
 /// The offsets of a volume, by what can be done with them.
 #[derive(Default)]
 pub(super) struct Coverage {

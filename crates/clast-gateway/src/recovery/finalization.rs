@@ -3,13 +3,11 @@
 //! No process can decide that: a recovery may not know the absent holders, and an unmounted disk
 //! looks like a replaced one.
 
-use std::sync::Arc;
-
 use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use serde::{Deserialize, Serialize};
 
-use super::adoption::{commit_entry, finish_reconciliation, has_unread_range, scan_entry};
+use super::adoption::{commit_and_scan, finish_reconciliation};
 use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
 use crate::Gateway;
 
@@ -61,16 +59,14 @@ impl Gateway {
             return Err(FinalizationError::Unconfirmed(id));
         }
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        let mut listing = list_slot_files(context, nodes.clone(), &|other| other == id).await;
+        let listing = list_slot_files(context, nodes.clone(), &|other| other == id).await;
         if let Some(node) = nodes.iter().find(|node| !listing.nodes.contains(&node.id)) {
             return Err(FinalizationError::UnlistedNode(node.name.clone()));
         }
-        let headers = listing.headers.remove(&id).unwrap_or_default();
-        let evidence =
-            collect_evidence(context, &view, id, &headers, &Arc::new(listing.nodes)).await;
-        if let Some(reconciled) = commit_entry(context, &evidence).await? {
-            let losses = scan_entry(context, &self.reader, &reconciled).await?;
-            if has_unread_range(&reconciled, &losses) {
+        let evidence = &mut collect_evidence(context, &view, id, &listing).await;
+        let adoption = commit_and_scan(context, &self.reader, &listing, evidence);
+        if let Some((reconciled, scan)) = adoption.await? {
+            if scan.has_unread_range {
                 return Err(FinalizationError::UnreadRange(id));
             }
             finish_reconciliation(context, &reconciled.volume).await?;

@@ -33,6 +33,7 @@ mod runs;
 mod slot_files;
 mod volumes;
 mod voters;
+mod wait_reasons;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,7 +48,7 @@ use clast_rpc::{Client, FormatVersion, GatewayKeys, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::finalization::{FinalizationError, FinalizationRequest};
-pub(crate) use self::reconciler::{describe_unreconciled_volumes, spawn_reconciler};
+pub(crate) use self::reconciler::spawn_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 use self::rollback::SlotFileSurvey;
 pub(crate) use self::rollback::{
@@ -55,6 +56,7 @@ pub(crate) use self::rollback::{
 };
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
+pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
 use crate::context::{Context, get_peer};
 use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
 use crate::waveform::marks::list_undecided_marks;

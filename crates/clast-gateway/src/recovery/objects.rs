@@ -79,13 +79,18 @@ async fn check_page(
 
 /// Returns whether the volume table shows every chunk of `manifest` as decodable.
 pub(super) fn is_readable(context: &Context, manifest: &Manifest) -> bool {
+    are_decodable(context, manifest.iter_chunks())
+}
+
+/// Returns whether the volume table shows each of `chunks` as decodable.
+pub(super) fn are_decodable(context: &Context, mut chunks: impl Iterator<Item = ChunkRef>) -> bool {
     let mut checker = ChunkChecker {
         profile: context.profile,
         view: &context.cluster.get_view(),
         holes: &mut HoleTable::new(),
         verdicts: HashMap::new(),
     };
-    (manifest.iter_chunks()).all(|chunk| checker.is_decodable(chunk.address))
+    chunks.all(|chunk| checker.is_decodable(chunk.address))
 }
 
 struct ChunkChecker<'a> {

@@ -51,6 +51,8 @@ pub(super) struct Evidence {
     pub listed_nodes: Arc<BTreeSet<NodeId>>,
     /// The files that they listed, including those whose audit failed.
     pub listed_files: BTreeSet<SlotFileId>,
+    /// The lowest generation of any file that each of them has, in any volume.
+    pub oldest_generations: Arc<BTreeMap<NodeId, Generation>>,
 }
 
 pub(super) struct Reconciled {
@@ -64,6 +66,8 @@ pub(super) struct Reconciled {
     pub is_decodable: bool,
     /// Whether unreachable files could make more records decodable.
     pub is_provisional: bool,
+    /// The slots that may have such a file.
+    pub awaited_slots: Vec<usize>,
 }
 
 /// The committed ranges of a volume that cannot be decoded.
@@ -100,11 +104,8 @@ impl Evidence {
         self.choose_files(&mut choices, &extents, |file| {
             matrix.row(file.id.slot.as_usize()) == file.row
         });
-        let coverage = Coverage::new(
-            self.profile,
-            &matrix,
-            &self.cover_slots(&matrix, &choices, &extents),
-        );
+        let slots = self.cover_slots(&matrix, &choices, &extents);
+        let coverage = Coverage::new(self.profile, &matrix, &slots);
 
         let get_end = |ranges: &RangeSet| ranges.iter().next_back().map_or(0, |range| range.end);
         let entry_length = get_end(&clip_runs(&entry_runs, &extents));
@@ -142,18 +143,30 @@ impl Evidence {
             let tail = RangeSet::from(vec![(length, u64::MAX)]);
             unexplained_holes.extend(coverage.unrefuted.intersection(&tail).iter());
         }
+        let open_holes = undecodable.difference(&unreferenced);
+        let is_awaited = |&index: &usize| slots[index].may_have_other_file(&open_holes);
         Some(Reconciled {
             volume,
+            awaited_slots: (0..slots.len()).filter(is_awaited).collect(),
             unexplained_holes,
             explained_holes: undecodable.intersection(&coverage.explained),
             is_decodable: !coverage.decodable.is_empty(),
-            is_provisional: coverage.possible_length > length || unreferenced != undecodable,
+            is_provisional: coverage.possible_length > length || !open_holes.is_empty(),
             holes: Holes {
                 undecodable,
                 unreferenced,
                 absences: BTreeMap::new(),
             },
         })
+    }
+
+    /// Returns whether the volume has no entry and no decodable record, and one of its files is empty,
+    /// as after an interrupted first append. Later losses of such files must not create an entry for it.
+    pub(super) fn is_uncommitted(&self, reconciled: &Reconciled) -> bool {
+        let is_empty = |file: &VerifiedFile| {
+            file.witnessed_length == Some(0) && self.is_of_first_generations(file)
+        };
+        self.entry.is_none() && !reconciled.is_decodable && self.files.iter().any(is_empty)
     }
 
     fn is_current_file(&self, file: &VerifiedFile) -> bool {

@@ -15,12 +15,12 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::adoption::adopt_files;
-use super::slot_files::{collect_evidence, get_witnessed_length, iter_live_nodes, list_slot_files};
+use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
+use super::wait_reasons::WaitReason;
 use crate::context::{Context, is_assigned};
 use crate::object::Objects;
 use crate::read::Reader;
-use crate::status::format_names;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have
@@ -48,17 +48,6 @@ pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader, objects: 
             }
         }
     });
-}
-
-/// Returns the status notice about unreconciled volumes, if there are any.
-pub(crate) fn describe_unreconciled_volumes(_: &Context, view: &ClusterView) -> Option<String> {
-    let volumes = view.volumes().filter(|volume| volume.is_unreconciled());
-    let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
-    Some(format!(
-        "Slot files that a recovery could not reach may hold more of these volumes: {ids}. Start \
-         any node that still has its disks from before the recovery. If none can return, run \
-         `clast volume finalize ID`."
-    ))
 }
 
 struct Reconciler {
@@ -95,10 +84,17 @@ impl Reconciler {
         }
         self.candidates
             .retain(|&id, _| is_candidate(context, &view, id));
+        (context.wait_reasons.lock()).retain(|id, _| self.candidates.contains_key(id));
         let mut has_reconciled_volume = false;
         for id in view.diff_volumes(&self.view) {
             if is_candidate(context, &view, id) {
-                self.candidates.entry(id).or_default();
+                let [before, after] = [&self.view, &view].map(|view| {
+                    (view.get_volume(id)).map(|volume| (&volume.slots, &volume.unreferenced))
+                });
+                let candidate = self.candidates.entry(id).or_default();
+                if before != after {
+                    candidate.reset_backoff();
+                }
             }
             let [was_marked, is_marked] = [&self.view, &view].map(|view| {
                 view.get_volume(id)
@@ -129,13 +125,18 @@ impl Reconciler {
         let listing = list_slot_files(&context, nodes.clone(), &is_selected).await;
         nodes.retain(|node| listing.nodes.contains(&node.id));
         (self.node_revisions).extend(nodes.iter().map(|node| (node.id, node.revision)));
-        // A node that returns without a file can decide a hole too.
+        // A node that returns without a file can end the wait too.
         for (&id, candidate) in self.candidates.iter_mut().filter(|_| !nodes.is_empty()) {
             let mut slots = view
                 .get_volume(id)
                 .into_iter()
                 .flat_map(|volume| &volume.slots);
-            if slots.any(|slot| !slot.damaged.is_empty()) {
+            let awaits_nodes = matches!(
+                context.wait_reasons.lock().get(&id),
+                Some(WaitReason::AbsentNodes(_))
+            );
+            let is_empty = (view.get_volume(id)).is_some_and(|volume| volume.committed_length == 0);
+            if awaits_nodes || is_empty || slots.any(|slot| !slot.damaged.is_empty()) {
                 candidate.retry = None;
             }
         }
@@ -165,17 +166,19 @@ impl Reconciler {
             return;
         }
         let nodes = iter_live_nodes(view.topology()).collect();
-        let mut listing = list_slot_files(context, nodes, &|id| due_ids.contains(&id)).await;
-        let (listed_nodes, mut attempts) = (&Arc::new(listing.nodes), Vec::new());
+        let listing = &list_slot_files(context, nodes, &|id| due_ids.contains(&id)).await;
+        let mut attempts = Vec::new();
         for (&id, candidate) in &mut self.candidates {
             if due_ids.contains(&id) {
-                let headers = listing.headers.remove(&id).unwrap_or_default();
                 let attempt = async move {
-                    candidate.add_files(&headers);
-                    let evidence =
-                        collect_evidence(context, view, id, &headers, listed_nodes).await;
-                    if let Err(error) = adopt_files(context, reader, objects, &evidence).await {
-                        tracing::warn!(volume = %id, %error, "reconciliation will be retried");
+                    candidate.add_files(listing.get_headers(id));
+                    let adoption = adopt_files(context, reader, objects, view, id, listing);
+                    let reason = adoption
+                        .await
+                        .unwrap_or_else(|error| Some(WaitReason::Failure(error.to_string())));
+                    if let Some(reason) = reason {
+                        tracing::warn!(volume = %id, %reason, "reconciliation will be retried");
+                        context.wait_reasons.lock().insert(id, reason);
                     }
                     candidate.schedule_retry();
                 };
@@ -197,6 +200,12 @@ impl Candidate {
                 self.retry = None;
             }
         }
+    }
+
+    /// A repair or a mark can end the wait, however long the delay has grown.
+    fn reset_backoff(&mut self) {
+        let max_time = Instant::now() + MIN_RETRY_DELAY;
+        self.retry = (self.retry).map(|(time, _)| (time.min(max_time), MIN_RETRY_DELAY));
     }
 
     fn schedule_retry(&mut self) {

@@ -44,3 +44,18 @@ pub(super) fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>
     }
     ranges
 }
+
+/// Returns the records that are in both `left` and `right`.
+pub(super) fn intersect_runs(left: &[Run], right: &[Run]) -> Vec<Run> {
+    let mut runs = Vec::new();
+    for (epoch, range) in left {
+        for (_, other) in right.iter().filter(|(other_epoch, _)| other_epoch == epoch) {
+            runs.push((
+                *epoch,
+                range.start.max(other.start)..range.end.min(other.end),
+            ));
+        }
+    }
+    runs.retain(|(_, range)| !range.is_empty());
+    runs
+}

@@ -13,14 +13,16 @@ use clast_metadata::ClusterView;
 use clast_node::protocol::{
     IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
-use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch};
+use clast_planner::{
+    Generation, Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch,
+};
 use clast_rpc::{CallError, Payload};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::RETRY_DELAY;
 use super::reconcile::{Evidence, VerifiedFile};
-use super::runs::list_committed_runs;
+use super::runs::{intersect_runs, list_committed_runs};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
 use crate::context::{Context, get_peer};
 
@@ -33,7 +35,15 @@ const MAX_SLOT_LENGTH: u64 = 1 << 42;
 pub(super) struct Listing<'a> {
     pub headers: BTreeMap<VolumeId, Vec<(&'a Node, SlotHeader)>>,
     /// The nodes that answered.
-    pub nodes: BTreeSet<NodeId>,
+    pub nodes: Arc<BTreeSet<NodeId>>,
+    /// The lowest generation among all files of each node, selected or not.
+    oldest_generations: Arc<BTreeMap<NodeId, Generation>>,
+}
+
+impl<'a> Listing<'a> {
+    pub(super) fn get_headers(&self, id: VolumeId) -> &[(&'a Node, SlotHeader)] {
+        self.headers.get(&id).map_or(&[], Vec::as_slice)
+    }
 }
 
 pub(super) fn iter_live_nodes(topology: &Topology) -> impl Iterator<Item = &Node> {
@@ -50,14 +60,16 @@ pub(super) async fn list_slot_files<'a>(
     for node in nodes {
         calls.push(async move {
             let mut headers = list_headers(context, node).await?;
+            let oldest = (headers.iter().map(|header| header.slot_file.generation)).min();
             headers.retain(|header| is_selected(header.slot_file.volume));
             headers.shrink_to_fit();
-            Some((node, headers))
+            Some((node, headers, oldest))
         });
     }
     let mut listing = Listing::default();
-    for (node, headers) in join_all(calls).await.into_iter().flatten() {
-        listing.nodes.insert(node.id);
+    for (node, headers, oldest) in join_all(calls).await.into_iter().flatten() {
+        Arc::make_mut(&mut listing.nodes).insert(node.id);
+        Arc::make_mut(&mut listing.oldest_generations).extend(Some(node.id).zip(oldest));
         for header in headers {
             let files = listing.headers.entry(header.slot_file.volume).or_default();
             files.push((node, header));
@@ -83,15 +95,14 @@ async fn list_headers(context: &Context, node: &Node) -> Option<Vec<SlotHeader>>
     }
 }
 
-/// Returns the entry of volume `id`, and its files among `headers` that match it or pass an audit.
+/// Returns the entry of volume `id`, and its files in `listing` that match it or pass an audit.
 pub(super) async fn collect_evidence(
     context: &Context,
     view: &ClusterView,
     id: VolumeId,
-    headers: &[(&Node, SlotHeader)],
-    listed_nodes: &Arc<BTreeSet<NodeId>>,
+    listing: &Listing<'_>,
 ) -> Evidence {
-    let entry = view.get_volume(id);
+    let (entry, headers) = (view.get_volume(id), listing.get_headers(id));
     let (mut files, mut audits) = (Vec::new(), Vec::new());
     for (node, header) in headers {
         match entry.and_then(|entry| match_entry(entry, node.id, header)) {
@@ -110,9 +121,32 @@ pub(super) async fn collect_evidence(
         entry: entry.cloned(),
         template_matrix: view.template_matrix().cloned(),
         files,
-        listed_nodes: listed_nodes.clone(),
+        listed_nodes: listing.nodes.clone(),
+        oldest_generations: listing.oldest_generations.clone(),
         listed_files: headers.iter().map(|(_, header)| header.slot_file).collect(),
     }
+}
+
+/// Audits the files that `evidence` took from the entry, which finds the holes that it does not list.
+pub(super) async fn audit_matching_files(
+    context: &Context,
+    listing: &Listing<'_>,
+    evidence: &mut Evidence,
+) {
+    let (headers, mut audits) = (listing.get_headers(evidence.id), Vec::new());
+    for file in &mut evidence.files {
+        let listed = (headers.iter())
+            .find(|(node, header)| (node.id, header.slot_file) == (file.node, file.id));
+        if let Some((node, header)) = listed.filter(|_| file.tag_key_id.is_none()) {
+            audits.push(async move {
+                if let Some(audited) = audit_file(context, node, header).await {
+                    // An audit can only take records away, so a node cannot add forged ones.
+                    file.runs = intersect_runs(&file.runs, &audited.runs);
+                }
+            });
+        }
+    }
+    join_all(audits).await;
 }
 
 pub(super) fn get_witnessed_length(header: &SlotHeader) -> Option<u64> {

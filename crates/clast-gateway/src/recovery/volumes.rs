@@ -41,16 +41,15 @@ pub(super) async fn restore_volumes(
         listing.headers.entry(volume.id).or_default();
     }
 
-    let listed_nodes = &Arc::new(listing.nodes);
+    let listing = &listing;
     let (mut holes, mut max_key_id) = (HoleTable::new(), u32::MAX);
-    let mut headers = Vec::from_iter(listing.headers);
-    headers.sort_by_key(|(id, _)| Reverse(id.get_sequence_number()));
-    stream::iter(headers)
-        .map(|(id, headers)| async move {
-            let evidence =
-                Arc::new(collect_evidence(context, view, id, &headers, listed_nodes).await);
+    let mut ids = Vec::from_iter(listing.headers.keys().copied());
+    ids.sort_by_key(|id| Reverse(id.get_sequence_number()));
+    stream::iter(ids)
+        .map(|id| async move {
+            let evidence = Arc::new(collect_evidence(context, view, id, listing).await);
             let reconciled = derive_entry(context, view, evidence.clone()).await;
-            (headers.len(), evidence, reconciled)
+            (listing.get_headers(id).len(), evidence, reconciled)
         })
         .buffered(MAX_CONCURRENT_VOLUME_COUNT)
         .map(|(file_count, evidence, reconciled)| {

@@ -1,5 +1,6 @@
 //! The loss of Raft groups under load, with the failures of holders and gateways that accompany it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use super::inject::{HealStep, exclude_names};
 use super::plan::FaultKind;
 use super::reports::{RaftGroup, Volume};
 use super::schedule::draw_duration;
+use super::shim::DISK_COUNT;
 use super::testbed::Testbed;
 use super::unfinished_work::DEFAULT_REPAIR_RATE;
 use super::write_methods::WriteMethod;
@@ -99,11 +101,11 @@ impl Testbed {
                 format!("{lost_names:?} were created again, so `cluster recover` refuses to run")
             })?;
         }
-        let are_holders_wiped = self.resume_service(&absent, gateway_steps, rng).await?;
+        let wiped_volumes = self.resume_service(&absent, gateway_steps, rng).await?;
         self.set_repair_rate(DEFAULT_REPAIR_RATE).await?;
         self.wait_for_absent_keys().await?;
-        if are_holders_wiped {
-            self.finalize_volumes().await?;
+        if !wiped_volumes.is_empty() {
+            self.finalize_volumes(&wiped_volumes).await?;
         }
         self.wait_until_healthy().await?;
         Ok(self.check_all_keys().await?)
@@ -247,13 +249,13 @@ impl Testbed {
     }
 
     /// Lets the recovered cluster run without `absent`, and then returns these nodes and the gateways.
-    /// Returns whether any node has lost its disks.
+    /// Returns the volumes that have lost a file with the disks of those nodes.
     async fn resume_service(
         &mut self,
         absent: &[String],
         mut gateway_steps: Vec<HealStep>,
         rng: &mut StdRng,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<BTreeSet<u64>> {
         // A paused gateway stays paused until new writes have used the recovered volumes.
         if let [HealStep::Start(_)] = gateway_steps[..] {
             self.heal_fault(std::mem::take(&mut gateway_steps), rng)
@@ -267,11 +269,33 @@ impl Testbed {
         }
         self.run_workload(draw_duration(6000, rng)).await?;
         self.heal_fault(gateway_steps, rng).await?;
-        let are_wiped = is_tolerated && rng.random() && !absent.is_empty();
-        if are_wiped {
+        let mut wiped_volumes = BTreeSet::new();
+        if is_tolerated && rng.random() && !absent.is_empty() {
+            self.kill_processes(absent);
+            wiped_volumes = self.list_stored_volumes(absent);
             self.wipe_nodes(absent)?;
         }
         self.start_with_variables(absent, &DEFAULT_BOOTSTRAP);
-        Ok(are_wiped)
+        Ok(wiped_volumes)
+    }
+
+    /// Returns the volumes that have a slot file on one of `nodes`.
+    fn list_stored_volumes(&self, nodes: &[String]) -> BTreeSet<u64> {
+        let mut ids = BTreeSet::new();
+        for machine in nodes.iter().map(|name| self.get_machine(name)) {
+            let directories = (0..DISK_COUNT).map(|disk| machine.get_disk_directory(disk));
+            let listings =
+                directories.flat_map(|directory| fs::read_dir(directory.join("volumes")));
+            ids.extend(listings.flatten().flatten().filter_map(|entry| {
+                entry
+                    .file_name()
+                    .to_str()?
+                    .split_once('-')?
+                    .0
+                    .parse::<u64>()
+                    .ok()
+            }));
+        }
+        ids
     }
 }

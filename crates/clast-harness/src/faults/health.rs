@@ -84,20 +84,25 @@ impl Testbed {
         if volumes.iter().all(|volume| volume.unreferenced.is_empty()) {
             return Ok(());
         }
-        let run_command = async |arguments: &[&str]| {
-            let output = self.run_command(arguments, RECOVERY_TIMEOUT).await?;
-            let message = String::from_utf8_lossy(&output.stderr);
-            ensure!(output.status.success(), "{arguments:?} failed: {message}");
-            Ok(())
-        };
-        // A volume whose slot files were never created stays unreconciled, which blocks the release.
-        for volume in &volumes {
-            if volume.is_unreconciled && volume.committed_length == 0 {
-                let id = volume.id.to_string();
-                run_command(&["volume", "finalize", &id, "--accept-data-loss"]).await?;
-            }
+        let arguments = ["volume", "release-unreferenced", "--all"];
+        let output = self.run_command(&arguments, RECOVERY_TIMEOUT).await?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{arguments:?} failed: {message}");
+        Ok(())
+    }
+
+    /// Fails with the notices of all gateways, because each explains only the volumes that it reconciles.
+    async fn require_reconciled_volumes(&self) -> anyhow::Result<()> {
+        let mut messages = BTreeSet::new();
+        for client in &self.workload.clients {
+            let mut notices = client.get_report::<Status>("status", &[]).await?.notices;
+            notices.retain(|notice| notice.kind == "unreconciled_volumes");
+            messages.extend(notices.into_iter().map(|notice| notice.message));
         }
-        run_command(&["volume", "release-unreferenced", "--all"]).await?;
+        ensure!(
+            messages.is_empty(),
+            "volumes are unreconciled: {messages:?}"
+        );
         Ok(())
     }
 
@@ -176,6 +181,7 @@ impl Testbed {
                 verdict.explanation
             );
         }
+        self.require_reconciled_volumes().await?;
         self.release_unreferenced_ranges().await?;
         for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
             volume

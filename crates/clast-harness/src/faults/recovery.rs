@@ -1,6 +1,6 @@
 //! The operator's procedure of docs/recovery.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -156,10 +156,13 @@ impl Testbed {
         Ok(())
     }
 
-    /// Finalizes the volumes that wait for holders which cannot return.
-    pub async fn finalize_volumes(&self) -> Result<(), Violation> {
+    /// Finalizes those of the volumes `ids` that are unreconciled.
+    pub async fn finalize_volumes(&self, ids: &BTreeSet<u64>) -> Result<(), Violation> {
         let volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
-        for volume in volumes.iter().filter(|volume| volume.is_unreconciled) {
+        for volume in volumes
+            .iter()
+            .filter(|volume| volume.is_unreconciled && ids.contains(&volume.id))
+        {
             let id = volume.id.to_string();
             (self.retry_command(&["volume", "finalize", &id, "--accept-data-loss"])).await?;
         }

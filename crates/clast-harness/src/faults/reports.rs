@@ -30,6 +30,13 @@ pub(super) struct Status {
     pub nodes: Vec<Member>,
     pub gateways: Vec<Member>,
     pub faulty_disks: Vec<FaultyDisk>,
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Notice {
+    pub kind: String,
+    pub message: String,
 }
 
 #[derive(Debug, Deserialize)]

@@ -1,9 +1,10 @@
 use clast_codec::{certify, draw_certified_matrix};
-use clast_planner::SlotIndex;
+use clast_planner::{Node, SiteId, SlotIndex, Topology};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::recovery::wait_reasons::{WaitReason, find_awaited_files};
 
 const PROFILE: Profile = Profile::SMALL;
 
@@ -35,6 +36,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
         files: files.collect(),
         listed_nodes: Arc::new(entry.iter_nodes().collect()),
         listed_files: BTreeSet::new(),
+        oldest_generations: Arc::default(),
         entry: Some(Arc::new(entry)),
     }
 }
@@ -195,6 +197,7 @@ fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
             files,
             listed_nodes: Arc::default(),
             listed_files: BTreeSet::new(),
+            oldest_generations: Arc::default(),
             ..complete
         };
         let Reconciled {
@@ -315,4 +318,74 @@ fn uncommitted_tail_of_an_earlier_run_is_unreferenced_once_every_file_is_reachab
     let reconciled = evidence.reconcile_volume().unwrap();
     assert!(!reconciled.is_provisional);
     assert_eq!(list_bounds(&reconciled.holes.unreferenced), [(100, 150)]);
+}
+
+/// Returns the reason in a cluster of the nine holders.
+fn find_wait_reason(evidence: &Evidence) -> Option<WaitReason> {
+    let mut topology = Topology::default();
+    for number in 1..=9 {
+        topology.insert_node(Node::new(
+            NodeId(number),
+            format!("node-{number}"),
+            SiteId(1),
+        ));
+    }
+    find_awaited_files(&topology, evidence, &evidence.reconcile_volume().unwrap())
+}
+
+#[test]
+fn records_with_a_superseded_row_are_not_awaited_once_every_file_has_returned() {
+    // Four files have a released range or an uncommitted tail, but the row of one has been replaced.
+    // It cannot become its slot again, because its node now holds slot 0 (I3).
+    for common_runs in [&[(1, 0..40), (1, 60..150)][..], &[(1, 0..100)]] {
+        let mut evidence = create_evidence(common_runs);
+        let mut superseded = evidence.files[6].clone();
+        (superseded.node, superseded.id.generation) = (NodeId(1), Generation(0));
+        superseded.row[0] ^= 1;
+        evidence.files.push(superseded);
+        for index in [0, 1, 3, 9] {
+            let start = if index == 9 { 20 } else { 0 };
+            evidence.files[index].runs = vec![(WriteEpoch(1), start..150)];
+            evidence.files[index].witnessed_length = Some(150);
+        }
+        assert!(evidence.reconcile_volume().unwrap().is_provisional);
+        assert_eq!(find_wait_reason(&evidence), None);
+
+        Arc::make_mut(&mut evidence.listed_nodes).remove(&NodeId(3));
+        let expected = WaitReason::AbsentNodes("node-3".to_owned());
+        assert_eq!(find_wait_reason(&evidence), Some(expected));
+        evidence.files.remove(2);
+        let expected = WaitReason::MissingFiles("2".to_owned());
+        assert_eq!(find_wait_reason(&evidence), Some(expected));
+    }
+}
+
+#[test]
+fn volume_without_files_is_awaited_unless_enough_holders_have_their_old_disks() {
+    let mut evidence = create_evidence(&[]);
+    evidence.files.clear();
+    for number in 1..=9 {
+        Arc::make_mut(&mut evidence.oldest_generations).insert(NodeId(number), Generation(1));
+        for length in [0, 100] {
+            Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = length;
+            assert_eq!(
+                find_wait_reason(&evidence).is_none(),
+                length == 0 && number as usize > PROFILE.tolerance()
+            );
+        }
+    }
+}
+
+#[test]
+fn interrupted_first_append_stays_uncommitted_when_empty_files_are_lost() {
+    let mut evidence = create_evidence(&[(1, 0..100)]);
+    evidence.entry = None;
+    let is_uncommitted =
+        |evidence: &Evidence| evidence.is_uncommitted(&evidence.reconcile_volume().unwrap());
+    evidence.files[4].runs.clear();
+    evidence.files[4].witnessed_length = Some(0);
+    for (file_count, expected) in [(9, false), (5, true), (4, false)] {
+        evidence.files.truncate(file_count);
+        assert_eq!(is_uncommitted(&evidence), expected, "{file_count} files");
+    }
 }

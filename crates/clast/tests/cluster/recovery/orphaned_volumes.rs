@@ -41,3 +41,14 @@ async fn idle_gateway_seals_its_orphaned_volumes() {
         tokio::time::timeout(SEAL_TIMEOUT, seal).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn volume_whose_files_were_never_created_is_reconciled() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let id = create_orphaned_volume(&cluster, VolumeClass::Archive).await;
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    // The client learns the active format from its first response.
+    let volume = metadata.get_volume(VolumeId(id)).await.unwrap();
+    metadata.mark_volume_unreconciled(volume.id).await.unwrap();
+    super::returning_holders::wait_until_adopted(&cluster, BUCKET, 0..4).await;
+}

@@ -3,8 +3,10 @@
 use std::os::unix::fs::FileExt;
 
 use clast_gateway::status::VolumeReport;
+use clast_node::protocol::ListSlotHeaders;
+use clast_rpc::Payload;
 
-use super::histories::{RaftBackup, lose_metadata};
+use super::histories::{RaftBackup, connect_as_gateway, lose_metadata};
 use super::*;
 use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 
@@ -20,7 +22,7 @@ pub async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value 
 
 async fn are_volumes_reconciled(cluster: &TestCluster) -> bool {
     let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
-    (volumes.iter()).all(|volume| !volume.is_unreconciled || volume.committed_length == 0)
+    (volumes.iter()).all(|volume| !volume.is_unreconciled)
 }
 
 /// Waits until `bucket` lists exactly the objects `indices` and every volume is whole again.
@@ -108,9 +110,86 @@ async fn recover_without_holders_of_released_range() -> (TestCluster, [String; 5
 #[tokio::test]
 async fn released_range_is_confirmed_by_holders_that_return_after_their_replacement() {
     let (cluster, absent) = recover_without_holders_of_released_range().await;
+    wait_until("the status names the missing files", async || {
+        let notices = cluster.get_report::<Value>("status", &[]).await["notices"].to_string();
+        notices.contains("these slots had before the recovery: 2, 5, 6")
+    })
+    .await;
     cluster.run_dev("start", &absent);
     wait_for_verdict(&cluster, "safe").await;
     verify_objects(&cluster, BUCKET, 0..5).await;
+    wait_until(
+        "each slot would show its length to another recovery",
+        async || !has_reserved_header(&cluster).await,
+    )
+    .await;
+}
+
+/// Returns whether the file of a slot with records has the write epoch of an unreconciled volume.
+async fn has_reserved_header(cluster: &TestCluster) -> bool {
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    let slots = volumes.iter().flat_map(|volume| &volume.slots);
+    let generations = BTreeSet::from_iter(slots.map(|slot| slot.generation));
+    let mut headers = Vec::new();
+    for node in list_running_nodes(cluster) {
+        let (rpc, peer, _) = connect_as_gateway(cluster, &node);
+        let timeout = std::time::Duration::from_secs(60);
+        match rpc
+            .call(&peer, &ListSlotHeaders, Payload::empty(), timeout)
+            .await
+        {
+            Ok((listed, _)) => headers.extend(listed),
+            Err(_) => return true,
+        }
+    }
+    headers.iter().any(|header| {
+        generations.contains(&header.slot_file.generation.0)
+            && header.length > 0
+            && header.write_epoch.is_reserved()
+    })
+}
+
+#[tokio::test]
+async fn volume_is_reconciled_although_an_unlisted_hole_has_destroyed_an_index() {
+    let cluster = start_cluster(&OPTIONS).await;
+    // The index of so many channels is stored in a chunk, and not in the manifest.
+    let records = (0..500).flat_map(|channel| build_miniseed_record(&format!("{channel:03}")));
+    let client = cluster.create_client(0);
+    client
+        .put_object(BUCKET, "day", records.collect())
+        .await
+        .unwrap();
+    cluster.run_dev("kill", &["gateway-0"]);
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    let manifest = metadata.get_manifest(BUCKET, "day").await.unwrap().unwrap();
+    let id = manifest
+        .iter_attachment_chunks()
+        .next()
+        .unwrap()
+        .address
+        .volume;
+    for node in list_running_nodes(&cluster) {
+        for entry in fs::read_dir(cluster.get_data_directory(&node).join("volumes")).unwrap() {
+            let entry = entry.unwrap();
+            let file = fs::File::options().write(true).open(entry.path()).unwrap();
+            for address in manifest.iter_chunks().map(|chunk| chunk.address) {
+                let prefix = format!("{}-", address.volume);
+                if entry.file_name().to_string_lossy().starts_with(&prefix) {
+                    let offset = SLOT_HEADER_LENGTH as u64 + address.offset;
+                    file.write_all_at(&[0; 512], offset).unwrap();
+                }
+            }
+        }
+    }
+    metadata.mark_volume_unreconciled(id).await.unwrap();
+
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_until("every volume is reconciled", async || {
+        are_volumes_reconciled(&cluster).await
+    })
+    .await;
+    wait_for_verdict(&cluster, "unreadable").await;
+    verify_objects(&cluster, BUCKET, 0..4).await;
 }
 
 #[tokio::test]
