@@ -261,7 +261,7 @@ mod tests {
         assert!(verify_manifest(&MAC_KEY, "ab", "other", &manifest).is_err());
         assert!(verify_manifest(&[8; 32], "ab", "c", &manifest).is_err());
 
-        let alterations: [fn(&mut Manifest); 7] = [
+        let alterations: [fn(&mut Manifest); 8] = [
             |manifest| manifest.recovery_epoch = 1,
             |manifest| manifest.revision = 1,
             |manifest| manifest.attachment_revision = 1,
