@@ -3,7 +3,8 @@
 //! A preamble (the format version and the directory's length, as 1 and 4 bytes, little-endian) is
 //! followed by the directory and one section per series, so that a query reads only the section
 //! that it needs. Both are MessagePack with positional fields. Blocks are stored as differences,
-//! which MessagePack encodes in few bytes.
+//! which MessagePack encodes in few bytes. Zeros may follow the directory, within its length, and
+//! the last section.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -100,6 +101,11 @@ impl Directory {
 impl FileIndex {
     /// Returns the stored form.
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_padded(0, 0)
+    }
+
+    /// Returns the stored form, with the given numbers of zeros before and after the sections.
+    pub fn encode_padded(&self, leading_length: usize, trailing_length: usize) -> Vec<u8> {
         let (mut entries, mut sections) = (Vec::new(), Vec::new());
         for (id, series) in &self.series {
             let section_start = sections.len();
@@ -112,6 +118,8 @@ impl FileIndex {
         }
         let mut directory = Vec::new();
         encode_value(&mut directory, &(&self.summary, entries));
+        directory.resize(directory.len() + leading_length, 0);
+        sections.resize(sections.len() + trailing_length, 0);
         let length = (directory.len() as u32).to_le_bytes();
         [&[self.version as u8][..], &length, &directory, &sections].concat()
     }

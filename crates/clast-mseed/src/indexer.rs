@@ -8,8 +8,9 @@ use crate::{
     Block, FileIndex, Header, IndexLimitError, IndexVersion, Record, SeriesId, SeriesIndex, Summary,
 };
 
-/// A block ends once it has this many bytes of its own series: half a default symbol.
-const TARGET_BLOCK_BYTES: u32 = 64 << 10;
+/// The bounds of [`Builder::target_block_bytes`]. The default is the greater: half a default symbol.
+const MIN_TARGET_BYTES: u32 = 16 << 10;
+const MAX_TARGET_BYTES: u32 = 64 << 10;
 /// A block ends before a longer run of other bytes, which a query then does not fetch.
 const MAX_BLOCK_GAP: u64 = 256 << 10;
 const MAX_BLOCK_LENGTH: u64 = 2 << 20;
@@ -31,6 +32,16 @@ impl Indexer {
         let mut indexer = Self::default();
         indexer.builder.version = version;
         indexer
+    }
+
+    /// Sets the size of blocks for a stream that is stored in symbols of `symbol_length` bytes, each
+    /// of which costs a query a disk read.
+    #[must_use]
+    pub fn with_symbol_length(mut self, symbol_length: usize) -> Self {
+        let target_bytes = (symbol_length / 2).try_into().unwrap_or(u32::MAX);
+        self.builder.target_block_bytes =
+            Some(target_bytes.clamp(MIN_TARGET_BYTES, MAX_TARGET_BYTES));
+        self
     }
 
     /// Processes the next `bytes` of the stream.
@@ -81,6 +92,8 @@ pub fn index_bytes(bytes: &[u8]) -> Result<FileIndex, IndexLimitError> {
 #[derive(Default)]
 struct Builder {
     version: IndexVersion,
+    /// A block ends once it has this many bytes of its own series.
+    target_block_bytes: Option<u32>,
     offset: u64,
     previous_length: usize,
     summary: Summary,
@@ -153,7 +166,11 @@ impl Builder {
             first_second: span.interval.start.to_seconds(),
             last_second: span.interval.end.to_seconds(),
         };
-        append_block(&mut series.blocks, block);
+        append_block(
+            &mut series.blocks,
+            block,
+            self.target_block_bytes.unwrap_or(MAX_TARGET_BYTES),
+        );
         self.entry_count += series.count_entries();
     }
 
@@ -185,10 +202,10 @@ impl Builder {
     }
 }
 
-fn append_block(blocks: &mut Vec<Block>, next: Block) {
+fn append_block(blocks: &mut Vec<Block>, next: Block, target_bytes: u32) {
     match blocks.last_mut() {
         Some(last)
-            if last.record_bytes < TARGET_BLOCK_BYTES
+            if last.record_bytes < target_bytes
                 && next.offset - last.get_range().end <= MAX_BLOCK_GAP
                 && next.get_range().end - last.offset <= MAX_BLOCK_LENGTH =>
         {

@@ -21,6 +21,8 @@ use crate::release::PendingChunk;
 use crate::write::{WriteError, Writer};
 
 const MAX_CONCURRENT_READS: usize = 16;
+/// An index that is not inline is padded to at most this fraction of its content.
+const CONTENT_BYTES_PER_INDEX_BYTE: u64 = 1024;
 
 /// A committed time index. It is empty for content in which nothing resembles miniSEED.
 #[derive(Debug, Default)]
@@ -50,7 +52,7 @@ pub(crate) async fn store_index(
     if index.summary == FileIndex::from_unrecognized(size).summary {
         return Ok(StoredIndex::default());
     }
-    let bytes = run_job(move || Bytes::from(index.encode())).await;
+    let bytes = run_job(move || Bytes::from(encode_index(&index, size))).await;
     let directory = Some(bytes.clone());
     let (inline, chunks) = match bytes.len() {
         ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
@@ -71,6 +73,19 @@ pub(crate) async fn store_index(
         directory,
         pending_chunks: chunks,
     })
+}
+
+/// A chunk of any length is split into the same number of symbols, on as many disks. Padding makes
+/// them longer, so that the sections are on fewer disks. A hash of the index chooses which.
+fn encode_index(index: &FileIndex, size: u64) -> Vec<u8> {
+    let bytes = index.encode();
+    let padding_length =
+        ((size / CONTENT_BYTES_PER_INDEX_BYTE) as usize).saturating_sub(bytes.len());
+    if bytes.len() <= MAX_INLINE_LENGTH || padding_length == 0 {
+        return bytes;
+    }
+    let leading_length = padding_length * usize::from(blake3::hash(&bytes).as_bytes()[0]) / 255;
+    index.encode_padded(leading_length, padding_length - leading_length)
 }
 
 /// Returns the index of `stripes`, which are the concatenation of `parts`.

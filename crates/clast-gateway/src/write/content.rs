@@ -177,7 +177,8 @@ impl Writer {
                 index_receiver,
                 (
                     Digest::new(CrcAlgorithm::Crc64Nvme),
-                    Indexer::new(get_index_version()),
+                    Indexer::new(get_index_version())
+                        .with_symbol_length(profile.symbol_length(size as usize)),
                     observer,
                 ),
             )
