@@ -75,6 +75,11 @@ impl Gateway {
         grant.is_some_and(|grant| grant == self.context.keys.compute_anonymous_grant(name))
     }
 
+    /// Lists the buckets of the local view, whatever its age.
+    pub fn list_known_buckets(&self) -> Vec<Bucket> {
+        self.context.cluster.get_view().buckets().cloned().collect()
+    }
+
     /// Lists all buckets in name order. The result is linearizable.
     pub async fn list_buckets(&self) -> Result<Vec<Bucket>, MetadataError> {
         let view = self.context.cluster.refresh().await?;

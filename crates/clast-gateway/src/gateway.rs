@@ -28,7 +28,7 @@ use crate::read::Reader;
 use crate::security::{self, AccessClock};
 use crate::session_lock::SessionLock;
 use crate::status::{ActivityLog, StartupMonitor, measure_node_latencies};
-use crate::waveform::{QueryAdmission, SectionCache};
+use crate::waveform::QueryResources;
 use crate::write::Writer;
 
 const DAMAGE_QUEUE_CAPACITY: usize = 1024;
@@ -87,8 +87,7 @@ pub struct Gateway {
     pub(crate) activity: ActivityLog,
     pub(crate) reader: Reader,
     pub(crate) objects: Objects,
-    pub(crate) index_sections: SectionCache,
-    pub(crate) query_admission: QueryAdmission,
+    pub(crate) queries: QueryResources,
     _session_lock: Option<SessionLock>,
 }
 
@@ -168,12 +167,11 @@ impl UnregisteredGateway {
         crate::recovery::spawn_reconciler(&context, reader.clone(), objects.clone());
         crate::repair::spawn_range_examiner(&context, objects.clone());
         Ok(Arc::new(Gateway {
+            queries: QueryResources::new(context.metadata.clone()),
             activity: ActivityLog::spawn(&context, reader.clone()),
             context,
             reader,
             objects,
-            index_sections: SectionCache::new(),
-            query_admission: QueryAdmission::default(),
             _session_lock: self.session_lock,
         }))
     }

@@ -30,7 +30,7 @@ pub use catalog::types::*;
 pub use catalog::volume_files::FileName;
 use clast_codec::Profile;
 use clast_raft::Machines;
-pub use client::{MetadataClient, Transport, encode_recovery_start};
+pub use client::{MetadataClient, SearchBatcher, Transport, encode_recovery_start};
 pub use cluster::access::SuspendedAccess;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;

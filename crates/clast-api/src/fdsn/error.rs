@@ -95,7 +95,7 @@ impl From<WaveformError> for FdsnError {
         match error {
             WaveformError::TooLarge { .. } => Self::from_too_large(error),
             WaveformError::Unconvertible { .. } => Self::from_invalid(error),
-            WaveformError::Overloaded { .. }
+            WaveformError::Overloaded
             | WaveformError::Unreadable { .. }
             | WaveformError::Unavailable(_) => Self::from_unavailable(error),
         }

@@ -14,6 +14,7 @@ mod table;
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
+use clast_gateway::waveform::Search;
 use clast_metadata::AccessKey;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
@@ -141,7 +142,6 @@ impl FdsnServices {
     ) -> Result<HttpResponse, FdsnError> {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
         let permit = self.gateway.admit_query(access_key)?;
-        let buckets = buckets::select_buckets(&self.gateway, key.as_ref(), bucket).await?;
         let http_version = request.version();
         let mut query = Query::receive(request).await?;
         let no_data_status = query.take_choice(
@@ -151,21 +151,26 @@ impl FdsnServices {
                 ("404", StatusCode::NOT_FOUND),
             ],
         )?;
-        let search = query.take_search(permit, buckets, operation == Operation::Records)?;
-        let response = match operation {
-            Operation::Records => {
-                dataselect::select_records(&self.gateway, &search, query, http_version).await?
-            }
-            _ => {
-                availability::list_availability(
-                    &self.gateway,
-                    &search,
-                    query,
-                    operation == Operation::Extents,
-                )
-                .await?
+        let search = query.take_search(permit, operation == Operation::Records)?;
+        let answer_query = |buckets| {
+            let (search, query) = (
+                Search {
+                    buckets,
+                    ..search.clone()
+                },
+                query.clone(),
+            );
+            async move {
+                if operation == Operation::Records {
+                    dataselect::select_records(&self.gateway, &search, query, http_version).await
+                } else {
+                    let is_extent = operation == Operation::Extents;
+                    availability::list_availability(&self.gateway, &search, query, is_extent).await
+                }
             }
         };
+        let response =
+            buckets::run_in_buckets(&self.gateway, key.as_ref(), bucket, answer_query).await?;
         response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
     }
 }

@@ -51,7 +51,7 @@ pub(super) async fn receive_body(request: HttpRequest) -> Result<Option<Bytes>, 
 }
 
 /// A request's input. A service takes the parameters that it knows, then calls [`Self::finish`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Query {
     parameters: BTreeMap<String, String>,
     /// The selection lines of a POST request, with their line numbers.
@@ -187,7 +187,6 @@ impl Query {
     pub(super) fn take_search(
         &mut self,
         permit: Arc<QueryPermit>,
-        buckets: Vec<String>,
         requires_times: bool,
     ) -> Result<Search, FdsnError> {
         let [codes @ .., best, any] = self.take_flags("quality", ["r", "d", "q", "m", "b", "*"])?;
@@ -196,14 +195,14 @@ impl Query {
             .chars()
             .zip(codes)
             .filter(|&(_, is_listed)| is_listed || accepts_all);
-        Ok(Search {
+        let selectors = self
+            .take_selectors(requires_times)
+            .map_err(FdsnError::from_invalid)?;
+        Ok(Search::new(
             permit,
-            buckets,
-            selectors: self
-                .take_selectors(requires_times)
-                .map_err(FdsnError::from_invalid)?,
-            quality_codes: quality_codes.map(|(code, _)| code).collect(),
-        })
+            selectors,
+            quality_codes.map(|(code, _)| code).collect(),
+        )?)
     }
 
     fn take_selectors(&mut self, requires_times: bool) -> Result<Vec<Selector>, String> {
@@ -233,7 +232,7 @@ impl Query {
             }
             _ => Err("expected NET STA LOC CHA START END, with -- for a blank code".to_owned()),
         };
-        let lines = self.lines.drain(..);
+        let lines = std::mem::take(&mut self.lines).into_iter();
         lines
             .map(|(number, line)| {
                 parse_line(&line).map_err(|error| format!("line {number}: {error}"))

@@ -1,152 +1,254 @@
 //! Bounds the number and the memory of the queries in progress, so that no caller can take all.
 //!
-//! A query learns its size while it searches, so it reserves memory in steps. It is refused instead
-//! of waiting, because queries that each hold a part of the budget would wait for each other.
+//! Small queries have a pool of their own, and large ones queue for theirs. A query learns its size
+//! while it is planned. If its reservation cannot grow at once, it releases all of it and queues for
+//! a larger one, because queries that each hold a part of the pool would wait for each other.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::WaveformError;
 use crate::Gateway;
+use crate::admission::{Admission, AdmissionLimits, Permit};
 
-const GATEWAY_LIMIT: Usage = Usage {
-    query_count: 512,
-    byte_count: 1536 << 20,
+/// Shorter than ObsPy's timeout of 120 s.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
+/// Nothing waits for this pool.
+const SMALL_POOL_LIMITS: AdmissionLimits = AdmissionLimits {
+    total_bytes: 1 << 30,
+    bytes_per_key: 512 << 20,
+    waiters_per_key: 0,
+    queue_timeout: Duration::ZERO,
 };
-/// Enough memory for the largest query.
-const KEY_LIMIT: Usage = Usage {
-    query_count: 128,
-    byte_count: 640 << 20,
+const LARGE_POOL_LIMITS: AdmissionLimits = AdmissionLimits {
+    total_bytes: 1536 << 20,
+    // Enough for the largest query.
+    bytes_per_key: 640 << 20,
+    waiters_per_key: SMALL_POOL_LIMITS.bytes_per_key / BASE_BYTES,
+    queue_timeout: QUEUE_TIMEOUT,
 };
-/// A query up to this size is never refused for the memory of others.
-const GUARANTEED_BYTES: usize = 1 << 20;
+/// Every query holds this much of the small pool, which limits their number.
+const BASE_BYTES: usize = 1 << 20;
+const MAX_SMALL_BYTES: usize = 8 << 20;
+/// Enough for a minute of 1,000 stations.
+const MIN_QUEUED_BYTES: usize = 16 << 20;
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Usage {
-    query_count: usize,
-    byte_count: usize,
+#[derive(Clone)]
+pub(super) struct QueryAdmission {
+    small_pool: Arc<Admission>,
+    large_pool: Arc<Admission>,
 }
 
-/// The usage of each access key.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct QueryAdmission(Arc<Mutex<HashMap<Arc<str>, Usage>>>);
-
 impl QueryAdmission {
-    fn admit_query(&self, access_key: &str) -> Result<QueryPermit, WaveformError> {
-        let mut usages = self.0.lock();
-        let total_count: usize = usages.values().map(|usage| usage.query_count).sum();
-        let key_count = usages.get(access_key).map_or(0, |usage| usage.query_count);
-        let (key_limit, gateway_limit) = (KEY_LIMIT.query_count, GATEWAY_LIMIT.query_count);
-        if key_count == key_limit || total_count == gateway_limit {
-            return Err(WaveformError::Overloaded {
-                key_limit,
-                gateway_limit,
-                unit: "queries",
-            });
+    pub fn new() -> Self {
+        Self {
+            small_pool: Arc::new(Admission::new(SMALL_POOL_LIMITS)),
+            large_pool: Arc::new(Admission::new(LARGE_POOL_LIMITS)),
         }
-        usages.entry(access_key.into()).or_default().query_count += 1;
-        Ok(QueryPermit {
+    }
+
+    fn admit_query(&self, access_key: &str) -> Result<QueryPermit, WaveformError> {
+        let permit = QueryPermit {
             admission: self.clone(),
             access_key: access_key.into(),
-            byte_count: AtomicUsize::new(0),
-        })
+            memory: Mutex::default(),
+        };
+        permit.reserve_request(BASE_BYTES).map(|()| permit)
     }
 }
 
 impl Gateway {
     /// Admits a waveform query of `access_key`.
     pub fn admit_query(&self, access_key: &str) -> Result<Arc<QueryPermit>, WaveformError> {
-        self.query_admission.admit_query(access_key).map(Arc::new)
+        self.queries.admission.admit_query(access_key).map(Arc::new)
     }
 }
 
 /// Counts as one query, with the memory that it has reserved, until it is dropped.
-#[derive(Debug)]
 pub struct QueryPermit {
     admission: QueryAdmission,
     pub(super) access_key: Arc<str>,
-    byte_count: AtomicUsize,
+    memory: Mutex<QueryMemory>,
+}
+
+#[derive(Default)]
+struct QueryMemory {
+    /// Held until the query ends, even while it is queued.
+    request_permits: Vec<Permit>,
+    /// Each with its remaining bytes. They cover `used_bytes` beyond [`BASE_BYTES`].
+    permits: Vec<(Permit, usize)>,
+    used_bytes: usize,
+}
+
+impl QueryMemory {
+    fn get_capacity(&self) -> usize {
+        BASE_BYTES
+            + self
+                .permits
+                .iter()
+                .map(|(_, byte_count)| byte_count)
+                .sum::<usize>()
+    }
 }
 
 impl QueryPermit {
-    /// Adds `byte_count` to the query's memory. The query must end if this fails.
+    /// Accounts for a parsed request of `byte_count` bytes.
+    pub(super) fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
+        let permit = self
+            .admission
+            .small_pool
+            .try_admit_request(&self.access_key, byte_count);
+        let permit = permit.ok_or(WaveformError::Overloaded)?;
+        self.memory.lock().request_permits.push(permit);
+        Ok(())
+    }
+
+    /// Runs `plan_query`, and again after queueing whenever [`Self::reserve_memory`] fails in it.
+    /// Unless the query `is_narrow`, it also queues before the first run.
+    pub(super) async fn run_with_memory<T, F: Future<Output = Result<T, WaveformError>>>(
+        &self,
+        is_narrow: bool,
+        plan_query: impl Fn() -> F,
+    ) -> Result<T, WaveformError> {
+        let max_bytes = LARGE_POOL_LIMITS.bytes_per_key;
+        let mut byte_count = if is_narrow { 0 } else { MIN_QUEUED_BYTES };
+        loop {
+            self.shrink_memory(0);
+            if byte_count > 0 {
+                let permit = self
+                    .admission
+                    .large_pool
+                    .admit_request(&self.access_key, byte_count);
+                let permit = permit.await.ok_or(WaveformError::Overloaded)?;
+                self.memory.lock().permits.push((permit, byte_count));
+            }
+            match plan_query().await {
+                Err(WaveformError::Overloaded) if byte_count < max_bytes => {}
+                result => return result,
+            }
+            let used_bytes = self.memory.lock().used_bytes;
+            byte_count = (2 * used_bytes.max(byte_count)).clamp(MIN_QUEUED_BYTES, max_bytes);
+        }
+    }
+
+    /// Adds `byte_count` to the query's memory, unless it would have to wait.
     pub(super) fn reserve_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
-        let query_bytes = self.byte_count.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
-        let mut usages = self.admission.0.lock();
-        let usage = usages
-            .get_mut(&self.access_key)
-            .expect("a permit keeps its entry");
-        usage.byte_count += byte_count;
-        if query_bytes > GUARANTEED_BYTES
-            && (usage.byte_count > KEY_LIMIT.byte_count
-                || usages.values().map(|usage| usage.byte_count).sum::<usize>()
-                    > GATEWAY_LIMIT.byte_count)
-        {
-            return Err(WaveformError::Overloaded {
-                key_limit: KEY_LIMIT.byte_count >> 20,
-                gateway_limit: GATEWAY_LIMIT.byte_count >> 20,
-                unit: "MiB of memory",
-            });
+        let mut memory = self.memory.lock();
+        memory.used_bytes += byte_count;
+        if let Some(missing_bytes @ 1..) = memory.used_bytes.checked_sub(memory.get_capacity()) {
+            let pool = match memory.used_bytes {
+                ..=MAX_SMALL_BYTES => &self.admission.small_pool,
+                _ => &self.admission.large_pool,
+            };
+            let byte_count = missing_bytes.next_multiple_of(BASE_BYTES);
+            let permit = pool.try_admit_request(&self.access_key, byte_count);
+            memory
+                .permits
+                .push((permit.ok_or(WaveformError::Overloaded)?, byte_count));
         }
         Ok(())
     }
 
+    /// Sets the query's memory to `byte_count`, unless it would have to wait.
+    pub(super) fn resize_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
+        self.shrink_memory(byte_count);
+        self.memory.lock().used_bytes = 0;
+        self.reserve_memory(byte_count)
+    }
+
     /// Releases all of the query's memory above `retained_bytes`.
     pub fn shrink_memory(&self, retained_bytes: usize) {
-        let previous_bytes = self.byte_count.fetch_min(retained_bytes, Ordering::Relaxed);
-        if let Some(usage) = self.admission.0.lock().get_mut(&self.access_key) {
-            usage.byte_count -= previous_bytes.saturating_sub(retained_bytes);
-        }
-    }
-}
-
-impl Drop for QueryPermit {
-    fn drop(&mut self) {
-        self.shrink_memory(0);
-        let mut usages = self.admission.0.lock();
-        if let Some((access_key, mut usage)) = usages.remove_entry(&self.access_key)
-            && usage.query_count > 1
-        {
-            usage.query_count -= 1;
-            usages.insert(access_key, usage);
-        }
+        let mut memory = self.memory.lock();
+        memory.used_bytes = memory.used_bytes.min(retained_bytes);
+        let mut excess_bytes = memory.get_capacity().saturating_sub(retained_bytes);
+        memory.permits.retain_mut(|(permit, byte_count)| {
+            let released_bytes = excess_bytes.min(*byte_count);
+            permit.release_bytes(released_bytes);
+            excess_bytes -= released_bytes;
+            *byte_count -= released_bytes;
+            *byte_count > 0
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use futures::future::try_join_all;
+    use futures::{FutureExt, poll};
+
     use super::*;
+
+    const KEY_LIMIT: usize = LARGE_POOL_LIMITS.bytes_per_key;
+
+    async fn start_query(
+        admission: &QueryAdmission,
+        byte_count: usize,
+    ) -> Result<QueryPermit, WaveformError> {
+        let permit = admission.admit_query("key")?;
+        permit
+            .run_with_memory(true, || async { permit.reserve_memory(byte_count) })
+            .await?;
+        Ok(permit)
+    }
 
     #[test]
     fn key_at_its_limit_is_refused_until_a_query_ends() {
-        let admission = QueryAdmission::default();
+        let admission = QueryAdmission::new();
         let mut permits = Vec::from_iter(std::iter::from_fn(|| admission.admit_query("busy").ok()));
-        assert_eq!(permits.len(), KEY_LIMIT.query_count);
+        assert_eq!(permits.len(), 512);
         assert!(admission.admit_query("other").is_ok());
         permits.pop();
         assert!(admission.admit_query("busy").is_ok());
     }
 
-    #[test]
-    fn exhausted_memory_refuses_only_large_queries_until_it_is_released() {
-        let admission = QueryAdmission::default();
-        let start_query = |access_key, byte_count| {
-            let permit = admission.admit_query(access_key).unwrap();
-            permit.reserve_memory(byte_count).map(|()| permit)
+    #[tokio::test(start_paused = true)]
+    async fn exhausted_memory_delays_only_large_queries() {
+        let admission = QueryAdmission::new();
+        let first = start_query(&admission, KEY_LIMIT).await.unwrap();
+        assert!(start_query(&admission, MAX_SMALL_BYTES + 1).await.is_err());
+        let mut second = Box::pin(start_query(&admission, MAX_SMALL_BYTES + 1));
+        assert!(poll!(&mut second).is_pending());
+        assert!(
+            start_query(&admission, MAX_SMALL_BYTES)
+                .now_or_never()
+                .unwrap()
+                .is_ok()
+        );
+        first.shrink_memory(KEY_LIMIT / 2);
+        assert!(second.await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_grow_together_all_finish_within_the_limit() {
+        const STEP_BYTES: usize = KEY_LIMIT / 10;
+        let (admission, total_bytes) = (QueryAdmission::new(), Cell::new(0));
+        let run_query = async || {
+            let permit = admission.admit_query("key")?;
+            let plan_query = || async {
+                let (mut byte_count, mut result) = (0, Ok(()));
+                for _ in 0..7 {
+                    result = permit.reserve_memory(STEP_BYTES);
+                    if result.is_err() {
+                        break;
+                    }
+                    byte_count += STEP_BYTES;
+                    total_bytes.set(total_bytes.get() + STEP_BYTES);
+                    assert!(total_bytes.get() <= KEY_LIMIT);
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                total_bytes.set(total_bytes.get() - byte_count);
+                result
+            };
+            permit.run_with_memory(false, plan_query).await
         };
-        let first = start_query("first", KEY_LIMIT.byte_count).unwrap();
-        assert!(start_query("first", GUARANTEED_BYTES + 1).is_err());
-        let second = start_query("second", KEY_LIMIT.byte_count).unwrap();
-        let remaining_bytes = GATEWAY_LIMIT.byte_count - 2 * KEY_LIMIT.byte_count;
-        let _third = start_query("third", remaining_bytes).unwrap();
-        assert!(start_query("fourth", GUARANTEED_BYTES + 1).is_err());
-        let _small = start_query("first", GUARANTEED_BYTES).unwrap();
-        second.shrink_memory(1);
-        assert!(start_query("fourth", GUARANTEED_BYTES + 1).is_ok());
-        drop(first);
-        assert!(start_query("first", KEY_LIMIT.byte_count - GUARANTEED_BYTES).is_ok());
+        try_join_all((0..300).map(|_| run_query())).await.unwrap();
+        assert_eq!(
+            admission.large_pool.get_free_bytes(),
+            LARGE_POOL_LIMITS.total_bytes
+        );
     }
 }

@@ -1,14 +1,11 @@
 //! Reads the attachment that holds a file's time index.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, Manifest, SecondaryRow, StripeList};
-use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality, SeriesIndex};
+use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality};
 use clast_rpc::encoding::encode;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::INTERNAL_ACCESS_KEY;
@@ -17,10 +14,6 @@ use crate::object::ObjectError;
 use crate::read::{ReadError, Reader};
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
-
-const CACHE_CAPACITY_BYTES: u64 = 64 << 20;
-/// An estimate of the fixed memory of a cache entry.
-const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 /// The value of a catalog row. The variant is the [`IndexVersion`].
 #[derive(Serialize, Deserialize)]
@@ -56,6 +49,15 @@ pub(super) async fn read_attachment(
     range: Range<u64>,
     access_key: &str,
 ) -> Result<Bytes, ReadError> {
+    let read_stripes = |stripes, range| reader.read_bytes(stripes, range, access_key);
+    read_attachment_with(attachment, range, read_stripes).await
+}
+
+pub(super) async fn read_attachment_with<F: Future<Output = Result<Bytes, ReadError>>>(
+    attachment: &Attachment,
+    range: Range<u64>,
+    read_stripes: impl FnOnce(StripeList, Range<u64>) -> F,
+) -> Result<Bytes, ReadError> {
     match attachment
         .inline
         .get(range.start as usize..range.end as usize)
@@ -63,7 +65,7 @@ pub(super) async fn read_attachment(
         Some(bytes) => Ok(attachment.inline.slice_ref(bytes)),
         None => {
             let stripes = StripeList::from_plain_chunks(attachment.chunks.iter().copied());
-            reader.read_bytes(stripes, range, access_key).await
+            read_stripes(stripes, range).await
         }
     }
 }
@@ -108,45 +110,4 @@ fn list_rows(directory: &Directory) -> Vec<SecondaryRow> {
         })
     });
     rows.collect()
-}
-
-/// A manifest's MAC and the offset of a section.
-type SectionKey = ([u8; 32], u64);
-
-#[derive(Clone)]
-struct SectionWeighter;
-
-impl Weighter<SectionKey, Arc<SeriesIndex>> for SectionWeighter {
-    fn weight(&self, _: &SectionKey, series: &Arc<SeriesIndex>) -> u64 {
-        CACHE_ENTRY_OVERHEAD_BYTES
-            + (size_of_val(&*series.blocks) + size_of_val(&*series.spans)) as u64
-    }
-}
-
-/// Decoded sections of stored indices, which are immutable.
-pub(crate) struct SectionCache(Cache<SectionKey, Arc<SeriesIndex>, SectionWeighter>);
-
-impl SectionCache {
-    pub(crate) fn new() -> Self {
-        Self(crate::object::create_cache(
-            CACHE_CAPACITY_BYTES,
-            SectionWeighter,
-        ))
-    }
-
-    pub(super) async fn load_section(
-        &self,
-        reader: &Reader,
-        manifest: &Manifest,
-        section: Range<u64>,
-        access_key: &str,
-    ) -> Result<Arc<SeriesIndex>, ObjectError> {
-        let key = (manifest.mac, section.start);
-        let load = async {
-            let attachment = find_index(&manifest.attachments).ok_or(ObjectError::Unauthentic)?;
-            let bytes = read_attachment(reader, attachment, section, access_key).await?;
-            Ok(Arc::new(SeriesIndex::decode(&bytes)?))
-        };
-        self.0.get_or_insert_async(&key, load).await
-    }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use clast_mseed::{Channel, Quality, Span};
 use clast_planner::Timestamp;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 
-use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT, Source};
+use super::search::MAX_SPAN_COUNT;
+use super::sections::ChannelSource;
 use super::{Search, WaveformError};
 use crate::Gateway;
 
@@ -32,56 +33,64 @@ impl Gateway {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let channels = self.find_channels(search).await?;
-        let loads = channels.iter().flat_map(|(channel, found)| {
-            found.sources.iter().map(move |source| async move {
-                let spans = self
-                    .load_spans(channel, found, source, &search.permit.access_key)
-                    .await?;
-                Ok::<_, WaveformError>((channel, source, spans))
-            })
-        });
-        let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
-        let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        while let Some((channel, source, spans)) = loads.try_next().await? {
-            span_count += spans.len() as u64;
-            WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
-            search.permit.reserve_memory(spans.len() * SPAN_BYTES)?;
-            let is_open = self.has_anonymous_grant(&source.bucket);
-            let spans = spans.into_iter().map(|span| AvailableSpan {
-                span,
-                quality: source.quality,
-                created_at: source.created_at,
-                is_open,
-            });
-            available.entry(channel.clone()).or_default().extend(spans);
-        }
-        Ok(available)
+        search
+            .permit
+            .run_with_memory(search.is_narrow(), || self.collect_spans(search))
+            .await
     }
 
-    async fn load_spans(
+    async fn collect_spans(
         &self,
-        channel: &Channel,
-        found: &ChannelMatch,
-        source: &Source,
-        access_key: &str,
-    ) -> Result<Vec<Span>, WaveformError> {
-        if let Some(sample_rate) = source.sample_rate {
-            return Ok(found
-                .clip_span(Span {
-                    interval: source.extent,
-                    sample_rate,
-                })
-                .collect());
+        search: &Search,
+    ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
+        let channels = self.find_channels(search).await?;
+        let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let mut add_spans = |entry: ChannelSource<'_>, spans: &[Span]| {
+            let ChannelSource {
+                channel,
+                found,
+                source,
+                ..
+            } = entry;
+            let is_open = self.has_anonymous_grant(&source.bucket);
+            let spans = spans
+                .iter()
+                .filter(|span| source.extent.intersect(span.interval).is_some())
+                .flat_map(|&span| found.clip_span(span))
+                .map(|span| AvailableSpan {
+                    span,
+                    quality: source.quality,
+                    created_at: source.created_at,
+                    is_open,
+                });
+            let output = available.entry(channel.clone()).or_default();
+            let previous_count = output.len();
+            output.extend(spans.take(MAX_SPAN_COUNT as usize + 1));
+            let added_count = output.len() - previous_count;
+            span_count += added_count as u64;
+            WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
+            search.permit.reserve_memory(added_count * SPAN_BYTES)
+        };
+        let mut sources_with_gaps = Vec::new();
+        for entry in ChannelSource::list_sources(&channels) {
+            let interval = entry.source.extent;
+            match entry.source.sample_rate {
+                Some(sample_rate) => add_spans(
+                    entry,
+                    &[Span {
+                        interval,
+                        sample_rate,
+                    }],
+                )?,
+                None => sources_with_gaps.push(entry),
+            }
         }
-        let (_, series) = self.load_series(channel, source, access_key).await?;
-        let spans = series
-            .spans
-            .iter()
-            .filter(|span| source.extent.intersect(span.interval).is_some());
-        Ok(spans
-            .flat_map(|&span| found.clip_span(span))
-            .take(MAX_SPAN_COUNT as usize + 1)
-            .collect())
+        let mut loads = self.load_sections(sources_with_gaps, &search.permit.access_key);
+        while let Some(loaded) = loads.try_next().await? {
+            for (entry, series) in loaded.sections {
+                add_spans(entry, &series.spans)?;
+            }
+        }
+        Ok(available)
     }
 }

@@ -10,17 +10,24 @@ use clast_mseed::Time;
 
 use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
 
-/// A batch ends once its blocks have this many bytes of their own records.
-const BATCH_RECORD_BYTES: u64 = 2 << 20;
+/// A batch ends once its blocks have this many bytes of their own records. From half of that, it
+/// ends with a station, whose channels may alternate in one file.
+pub(super) const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Reading this many unselected bytes costs about as much as a further read.
 pub(super) const MAX_READ_GAP: u64 = 32 << 10;
-const MAX_READ_LENGTH: u64 = 512 << 10;
+const MAX_READ_LENGTH: u64 = 2 << 20;
 
 pub(super) struct BlockRead {
     pub filter: Arc<RecordFilter>,
     pub planned: PlannedBlock,
     /// No later block of the channel has a record that starts before this. `None` for the last.
     pub next_start: Option<Time>,
+}
+
+impl BlockRead {
+    fn has_same_station(&self, other: &Self) -> bool {
+        self.filter.channel.get_codes()[..2] == other.filter.channel.get_codes()[..2]
+    }
 }
 
 /// A byte range of one file.
@@ -33,13 +40,17 @@ pub(super) struct RangeRead {
 
 /// Returns the reads of each batch. Batches and their indices are in the order of the answer.
 pub(super) fn list_batches(plans: Vec<ChannelPlan>) -> impl Iterator<Item = Vec<RangeRead>> {
-    let mut blocks = plans.into_iter().flat_map(list_blocks);
+    let mut blocks = plans.into_iter().flat_map(list_blocks).peekable();
     std::iter::from_fn(move || {
-        let (mut batch, mut record_bytes) = (Vec::new(), 0);
-        while record_bytes < BATCH_RECORD_BYTES
-            && let Some(read) = blocks.next()
-        {
-            record_bytes += u64::from(read.planned.block.record_bytes);
+        let (mut batch, mut record_bytes) = (Vec::<(usize, BlockRead)>::new(), 0);
+        while let Some(read) = blocks.next_if(|next| {
+            record_bytes < MAX_BATCH_BYTES / 2
+                || record_bytes < MAX_BATCH_BYTES
+                    && batch
+                        .last()
+                        .is_some_and(|(_, last)| last.has_same_station(next))
+        }) {
+            record_bytes += read.planned.block.record_bytes as usize;
             batch.push((batch.len(), read));
         }
         (!batch.is_empty()).then(|| combine_blocks(batch))

@@ -7,7 +7,9 @@
 //! | `admission` | Limits the number and the memory of queries |
 //! | `marks` | Sets and reports where each bucket is served |
 //! | `search` | Finds the files that a query touches |
-//! | `plan`, `batch`, `records` | Choose the blocks, combine them into reads, and merge their records |
+//! | `sections` | Loads their manifests and the indices of their channels |
+//! | `read_queue` | Limits the disk requests of large queries |
+//! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
 //! | `availability` | Lists the times that have samples |
 //!
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
@@ -19,18 +21,23 @@ mod availability;
 mod batch;
 pub(crate) mod ingest;
 pub(crate) mod marks;
+mod merge;
 mod plan;
 mod planned_file;
+mod read_queue;
 mod records;
 mod report;
 mod search;
+mod sections;
 
-use clast_metadata::{MetadataError, Rejection};
+use std::sync::Arc;
+
+use clast_metadata::{MetadataClient, MetadataError, Rejection, SearchBatcher};
 use clast_mseed::{Channel, ConversionError, Time};
+use tokio::sync::Semaphore;
 
-pub(crate) use self::admission::QueryAdmission;
 pub use self::admission::QueryPermit;
-pub(crate) use self::attachment::{SectionCache, derive_rows, read_directory};
+pub(crate) use self::attachment::{derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
 pub use self::plan::RecordOptions;
@@ -38,8 +45,29 @@ pub use self::records::RecordStream;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
 use crate::Gateway;
+use crate::admission::Admission;
 use crate::object::ObjectError;
-use crate::read::ReadError;
+
+/// What the queries of a gateway share.
+pub(crate) struct QueryResources {
+    admission: admission::QueryAdmission,
+    batcher: SearchBatcher,
+    sections: sections::SectionLoader,
+    read_queue: Arc<Admission>,
+    read_ahead_permits: Arc<Semaphore>,
+}
+
+impl QueryResources {
+    pub(crate) fn new(metadata: MetadataClient) -> Self {
+        Self {
+            admission: admission::QueryAdmission::new(),
+            batcher: SearchBatcher::start(metadata),
+            sections: sections::SectionLoader::new(),
+            read_queue: read_queue::create_read_queue(),
+            read_ahead_permits: Arc::new(Semaphore::new(records::SHARED_BATCH_COUNT)),
+        }
+    }
+}
 
 impl Gateway {
     /// Returns the key of digest authentication nonces, which is the same on all gateways.
@@ -61,16 +89,9 @@ pub enum WaveformError {
     },
     /// The queries in progress exceed a limit together. A retry may succeed.
     #[error(
-        "the queries in progress exceed {key_limit} {unit} per access key or {gateway_limit} per gateway; run fewer at once"
+        "the queries in progress use all the memory of this access key or gateway; run fewer at once"
     )]
-    Overloaded {
-        /// The limit of one access key.
-        key_limit: usize,
-        /// The limit of all access keys.
-        gateway_limit: usize,
-        /// What the limits count.
-        unit: &'static str,
-    },
+    Overloaded,
     /// A selected miniSEED 3 record has no version 2 form.
     #[error(
         "the miniSEED 3 record of {channel} at {start} cannot be converted to version 2: {cause}; \
@@ -132,11 +153,5 @@ impl From<MetadataError> for WaveformError {
             },
             error => Self::Unavailable(error.into()),
         }
-    }
-}
-
-impl From<ReadError> for WaveformError {
-    fn from(error: ReadError) -> Self {
-        Self::Unavailable(error.into())
     }
 }

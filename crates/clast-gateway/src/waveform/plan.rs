@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, Span, merge_spans};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 
 use super::batch::MAX_READ_GAP;
 use super::planned_file::PlannedFile;
-use super::search::{ChannelMatch, MAX_CONCURRENT_LOADS, MAX_SPAN_COUNT};
+use super::search::{ChannelMatch, MAX_SPAN_COUNT};
+use super::sections::{ChannelSource, LoadedSections};
 use super::{QueryPermit, Search, WaveformError};
 use crate::Gateway;
 
@@ -29,12 +30,14 @@ pub struct RecordOptions {
 }
 
 pub(super) struct PlannedBlock {
-    /// An index into the files of the plan.
+    /// A key of [`PlannedFiles`].
     pub file_index: usize,
     pub index_version: IndexVersion,
     pub quality: Quality,
     pub block: Block,
 }
+
+pub(super) type PlannedFiles = BTreeMap<usize, PlannedFile>;
 
 /// Decides which records of one channel are returned.
 pub(super) struct RecordFilter {
@@ -121,8 +124,13 @@ impl Candidates {
         };
         self.blocks
             .retain(|planned| filter.is_selected(planned.quality, planned.block.get_interval()));
-        self.blocks
-            .sort_by_key(|planned| planned.block.get_interval().start);
+        self.blocks.sort_by_key(|planned| {
+            (
+                planned.block.get_interval().start,
+                planned.file_index,
+                planned.quality,
+            )
+        });
         ChannelPlan {
             filter: Arc::new(filter),
             blocks: self.blocks,
@@ -135,7 +143,7 @@ impl Gateway {
         &self,
         search: &Search,
         options: RecordOptions,
-    ) -> Result<(Vec<ChannelPlan>, Vec<PlannedFile>), WaveformError> {
+    ) -> Result<(Vec<ChannelPlan>, PlannedFiles), WaveformError> {
         let mut channels = self.find_channels(search).await?;
         for found in channels.values_mut() {
             found
@@ -154,68 +162,57 @@ impl Gateway {
         &self,
         channels: &BTreeMap<Channel, ChannelMatch>,
         permit: &QueryPermit,
-    ) -> Result<(Vec<Candidates>, Vec<PlannedFile>), WaveformError> {
-        let mut sources = Vec::new();
-        for (index, (channel, found)) in channels.iter().enumerate() {
-            sources.extend(
-                found
-                    .sources
-                    .iter()
-                    .map(|source| (index, channel, &found.windows, source)),
-            );
-        }
-        // In file order, a manifest stays in the cache for as long as it is needed.
-        sources.sort_by_key(|(.., source)| source.get_series_key());
-        let loads = sources
-            .into_iter()
-            .map(|(index, channel, windows, source)| async move {
-                let loaded = self.load_series(channel, source, &permit.access_key).await;
-                loaded.map(|(manifest, series)| (index, windows, source, manifest, series))
-            });
-        let (mut files, mut previous_mac) = (Vec::new(), None);
-        let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS).boxed();
+    ) -> Result<(Vec<Candidates>, PlannedFiles), WaveformError> {
+        let mut loads =
+            self.load_sections(ChannelSource::list_sources(channels), &permit.access_key);
+        let mut files = PlannedFiles::new();
         let mut candidates = Vec::from_iter(channels.iter().map(|_| Candidates::default()));
         let (mut span_count, mut block_count, mut byte_count) = (0, 0, 0);
-        while let Some((index, windows, source, manifest, series)) = loads.try_next().await? {
-            let Candidates { blocks, spans } = &mut candidates[index];
-            if previous_mac.replace(manifest.mac) != Some(manifest.mac) {
-                files.push(PlannedFile::new(
-                    manifest.bucket.clone(),
-                    manifest.key.clone(),
-                ));
-            }
-            let (file_index, first_block_index) = (files.len() - 1, blocks.len());
-            let first_span_index = spans.len();
-            for &span in &series.spans {
-                if span.interval.intersect_all(windows).next().is_some() {
-                    span_count += 1;
-                    spans.push((source.quality, span));
+        while let Some(LoadedSections {
+            file_index,
+            manifest,
+            sections,
+        }) = loads.try_next().await?
+        {
+            let file = files
+                .entry(file_index)
+                .or_insert_with(|| PlannedFile::new(manifest.bucket.clone(), manifest.key.clone()));
+            for (entry, series) in sections {
+                let Candidates { blocks, spans } = &mut candidates[entry.channel_index];
+                let (source, windows) = (entry.source, &entry.found.windows);
+                let (first_block_index, first_span_index) = (blocks.len(), spans.len());
+                for &span in &series.spans {
+                    if span.interval.intersect_all(windows).next().is_some() {
+                        span_count += 1;
+                        spans.push((source.quality, span));
+                    }
                 }
+                for block in series.find_blocks(windows) {
+                    block_count += 1;
+                    byte_count += u64::from(block.record_bytes);
+                    blocks.push(PlannedBlock {
+                        file_index,
+                        index_version: source.index_version,
+                        quality: source.quality,
+                        block,
+                    });
+                }
+                // A read may continue through the gap after a block.
+                let ranges = blocks[first_block_index..]
+                    .iter()
+                    .map(|planned| planned.block.get_range());
+                file.add_stripes(
+                    &manifest.stripes,
+                    ranges.map(|range| range.start..range.end + MAX_READ_GAP),
+                );
+                WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
+                WaveformError::check_limit(block_count, MAX_BLOCK_COUNT, "byte ranges")?;
+                WaveformError::check_limit(byte_count, MAX_SELECTED_BYTES, "bytes")?;
+                permit.reserve_memory(
+                    size_of_val(&blocks[first_block_index..])
+                        + size_of_val(&spans[first_span_index..]),
+                )?;
             }
-            for block in series.find_blocks(windows) {
-                block_count += 1;
-                byte_count += u64::from(block.record_bytes);
-                blocks.push(PlannedBlock {
-                    file_index,
-                    index_version: source.index_version,
-                    quality: source.quality,
-                    block,
-                });
-            }
-            // A read may continue through the gap after a block.
-            let ranges = blocks[first_block_index..]
-                .iter()
-                .map(|planned| planned.block.get_range());
-            files[file_index].add_stripes(
-                &manifest.stripes,
-                ranges.map(|range| range.start..range.end + MAX_READ_GAP),
-            );
-            WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
-            WaveformError::check_limit(block_count, MAX_BLOCK_COUNT, "byte ranges")?;
-            WaveformError::check_limit(byte_count, MAX_SELECTED_BYTES, "bytes")?;
-            permit.reserve_memory(
-                size_of_val(&blocks[first_block_index..]) + size_of_val(&spans[first_span_index..]),
-            )?;
         }
         Ok((candidates, files))
     }

@@ -1,36 +1,39 @@
-//! Streams the records of a query by channel and start time, without duplicates.
-//!
-//! A channel's blocks are read in the order of their start times. A record is sent once no unread
-//! block can precede it, so only the records of blocks that overlap in time are in memory together.
+//! Streams the records of a query by channel and start time, and reads ahead of the client.
 
-use std::cmp::Ordering;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::iter::Peekable;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_mseed::{Record, Time, convert_record, parse_header, split_block, trim_record};
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use clast_mseed::{Record, parse_header, split_block, trim_record};
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesOrdered};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use tokio::sync::OwnedSemaphorePermit;
 
-use super::batch::{BlockRead, RangeRead, list_batches};
-use super::plan::{ChannelPlan, PlannedBlock};
+use super::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
+use super::merge::{BlockRecords, Merger, SelectedRecord};
+use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
 use super::planned_file::PlannedFile;
+use super::read_queue::ReadMode;
 use super::{QueryPermit, RecordOptions, Search, WaveformError};
 use crate::Gateway;
 use crate::compute::start_task;
 use crate::object::ObjectError;
 
-const MAX_CONCURRENT_BATCHES: usize = 2;
-const MAX_CONCURRENT_READS: usize = 16;
-const MAX_PENDING_BYTES: u64 = 256 << 20;
-/// A refusal would abort the response, so only records far out of time order need a reservation.
-const UNRESERVED_PENDING_BYTES: usize = 1 << 20;
+/// The batches in progress for which a query reserves memory.
+const RESERVED_BATCH_COUNT: usize = 2;
+/// The further batches that the queries of a gateway may read ahead together.
+pub(super) const SHARED_BATCH_COUNT: usize = 64;
+const MAX_CONCURRENT_BATCHES: usize = 32;
+/// The reads of one batch.
+const MAX_CONCURRENT_READS: usize = 32;
 /// The estimated memory of a planned channel or file, without its blocks.
 const PLAN_ENTRY_BYTES: usize = 768;
-const SEQUENCE_NUMBER_LENGTH: usize = 6;
 
 /// Nonempty runs of whole records. The answer is incomplete if an item is an error.
 pub type RecordStream = BoxStream<'static, Result<Bytes, WaveformError>>;
+
+type BatchResult = Result<Vec<BlockRecords>, WaveformError>;
 
 impl Gateway {
     /// Returns the records that overlap the windows of `search`.
@@ -39,53 +42,110 @@ impl Gateway {
         search: &Search,
         options: RecordOptions,
     ) -> Result<RecordStream, WaveformError> {
-        let (plans, files) = self.plan_reads(search, options).await?;
-        let plan_bytes = plans.iter().map(ChannelPlan::get_memory_size);
-        search.permit.shrink_memory(
-            plan_bytes.sum::<usize>() + (plans.len() + files.len()) * PLAN_ENTRY_BYTES,
-        );
-        let reader = Arc::new(BlockReader {
-            gateway: self.clone(),
-            permit: search.permit.clone(),
-            files,
-            options,
+        let permit = search.permit.clone();
+        let plan_query = || async {
+            let (plans, files) = self.plan_reads(search, options).await?;
+            permit.resize_memory(estimate_memory(&plans, &files))?;
+            Ok((plans, files))
+        };
+        let (plans, files) = permit
+            .run_with_memory(search.is_narrow(), plan_query)
+            .await?;
+        let mut batches = list_batches(plans);
+        let first_batches = Vec::from_iter(batches.by_ref().take(2));
+        // A read may be refused only while no part of the answer has been sent.
+        let mode = match &first_batches[..] {
+            [reads] if reads.len() <= MAX_CONCURRENT_READS => ReadMode::Immediate,
+            _ => ReadMode::Queued,
+        };
+        let read_ahead = ReadAhead {
+            reader: Arc::new(BlockReader {
+                gateway: self.clone(),
+                permit: permit.clone(),
+                files,
+                options,
+                mode,
+            }),
+            batches: first_batches.into_iter().chain(batches).peekable(),
+            pending: FuturesOrdered::new(),
+            shared_permits: Vec::new(),
+        };
+        let mut merger = Merger::default();
+        let records = stream::unfold(read_ahead, |mut read_ahead| async {
+            Some((read_ahead.receive_batch().await?, read_ahead))
         });
-        let (mut merger, permit) = (Merger::default(), search.permit.clone());
-        // Each batch is a task, so that it completes while a slow client does not poll the stream.
-        let start_batch =
-            move |(index, reads)| start_task(reader.clone().read_batch(reads, index == 0));
-        let records = stream::iter(list_batches(plans).enumerate())
-            .map(start_batch)
-            .buffered(MAX_CONCURRENT_BATCHES)
+        let records = records
             .and_then(move |blocks| future::ready(merger.merge_blocks(blocks, &permit)))
             .try_filter(|bytes| future::ready(!bytes.is_empty()));
         Ok(records.boxed())
     }
 }
 
-/// The selected records of one block.
-struct BlockRecords {
-    index: usize,
-    records: Vec<SelectedRecord>,
-    next_start: Option<Time>,
+/// Returns the memory of a plan, of its batches in progress and of the one that is being sent.
+fn estimate_memory(plans: &[ChannelPlan], files: &PlannedFiles) -> usize {
+    let blocks = plans.iter().flat_map(|plan| &plan.blocks);
+    let record_bytes: usize = blocks
+        .map(|planned| planned.block.record_bytes as usize)
+        .sum();
+    plans
+        .iter()
+        .map(ChannelPlan::get_memory_size)
+        .sum::<usize>()
+        + (plans.len() + files.len()) * PLAN_ENTRY_BYTES
+        + record_bytes.min((RESERVED_BATCH_COUNT + 1) * MAX_BATCH_BYTES)
+}
+
+struct ReadAhead<Batches: Iterator> {
+    reader: Arc<BlockReader>,
+    batches: Peekable<Batches>,
+    /// Each batch is a task, so that it completes while a slow client does not poll the stream.
+    pending: FuturesOrdered<BoxFuture<'static, BatchResult>>,
+    /// One for each pending batch beyond [`RESERVED_BATCH_COUNT`].
+    shared_permits: Vec<OwnedSemaphorePermit>,
+}
+
+impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
+    /// Reads far ahead only while the client waits for the disks, so a slow one holds little memory.
+    async fn receive_batch(&mut self) -> Option<BatchResult> {
+        self.start_batches(RESERVED_BATCH_COUNT);
+        let result = match self.pending.next().now_or_never() {
+            Some(result) => result,
+            None => {
+                self.start_batches(MAX_CONCURRENT_BATCHES);
+                self.pending.next().await
+            }
+        };
+        self.shared_permits.pop();
+        result
+    }
+
+    fn start_batches(&mut self, max_count: usize) {
+        while self.pending.len() < max_count && self.batches.peek().is_some() {
+            if self.pending.len() >= RESERVED_BATCH_COUNT {
+                let permits = self.reader.gateway.queries.read_ahead_permits.clone();
+                let Ok(permit) = permits.try_acquire_owned() else {
+                    return;
+                };
+                self.shared_permits.push(permit);
+            }
+            let start_batch = |reads| start_task(self.reader.clone().read_batch(reads)).boxed();
+            self.pending.extend(self.batches.next().map(start_batch));
+        }
+    }
 }
 
 /// What all reads of one query share.
 struct BlockReader {
     gateway: Arc<Gateway>,
     permit: Arc<QueryPermit>,
-    files: Vec<PlannedFile>,
+    files: PlannedFiles,
     options: RecordOptions,
+    mode: ReadMode,
 }
 
 impl BlockReader {
-    /// Only the first batch can be refused, because a later one would abort the response.
-    async fn read_batch(
-        self: Arc<Self>,
-        reads: Vec<RangeRead>,
-        is_first_batch: bool,
-    ) -> Result<Vec<BlockRecords>, WaveformError> {
-        let start_read = move |read| start_task(self.clone().read_blocks(read, is_first_batch));
+    async fn read_batch(self: Arc<Self>, reads: Vec<RangeRead>) -> BatchResult {
+        let start_read = move |read| start_task(self.clone().read_blocks(read));
         let results = stream::iter(reads).map(start_read);
         let mut blocks = results
             .buffer_unordered(MAX_CONCURRENT_READS)
@@ -95,19 +155,13 @@ impl BlockReader {
         Ok(blocks)
     }
 
-    async fn read_blocks(
-        self: Arc<Self>,
-        read: RangeRead,
-        is_first_batch: bool,
-    ) -> Result<Vec<BlockRecords>, WaveformError> {
-        let (file, start) = (&self.files[read.file_index], read.range.start);
+    async fn read_blocks(self: Arc<Self>, read: RangeRead) -> BatchResult {
+        let (file, start) = (&self.files[&read.file_index], read.range.start);
         let (stripes, range) = file.locate_range(read.range);
-        let (reader, access_key) = (self.gateway.reader(), &self.permit.access_key);
-        let bytes = if is_first_batch {
-            reader.read_bytes(stripes, range, access_key).await
-        } else {
-            reader.read_continuation(stripes, range, access_key).await
-        };
+        let bytes = self
+            .gateway
+            .read_for_query(stripes, range, &self.permit.access_key, self.mode)
+            .await;
         let channel = &read.blocks[0].1.filter.channel;
         let bytes = bytes.map_err(|cause| file.describe_failure(channel, cause.into()))?;
         let blocks = read.blocks.into_iter().map(|(index, read)| {
@@ -166,118 +220,5 @@ impl BlockRead {
             }
         }
         Ok(selected)
-    }
-}
-
-/// A record as it is sent. Records that differ only in their sequence number are equal.
-struct SelectedRecord {
-    start: Time,
-    bytes: Vec<u8>,
-}
-
-impl SelectedRecord {
-    fn new(
-        record @ Record { header, bytes }: Record<'_>,
-        options: RecordOptions,
-    ) -> Result<Self, WaveformError> {
-        let start = header.start;
-        if header.version == 2 || !options.converts_to_version2 {
-            return Ok(Self {
-                start,
-                bytes: bytes.to_vec(),
-            });
-        }
-        let bytes = convert_record(record).map_err(|cause| WaveformError::Unconvertible {
-            channel: header.get_channel().into(),
-            start,
-            cause: cause.into(),
-        })?;
-        Ok(Self { start, bytes })
-    }
-
-    /// In version 3, the CRC covers the omitted bytes.
-    fn get_sort_key(&self) -> (Time, &[u8]) {
-        (self.start, &self.bytes[SEQUENCE_NUMBER_LENGTH..])
-    }
-}
-
-impl Ord for SelectedRecord {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.get_sort_key().cmp(&other.get_sort_key())
-    }
-}
-
-impl PartialOrd for SelectedRecord {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for SelectedRecord {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for SelectedRecord {}
-
-#[derive(Default)]
-struct Merger {
-    /// With its arrival number, which keeps text records of one start time in their stored order.
-    pending: BTreeMap<SelectedRecord, u64>,
-    arrival_count: u64,
-    pending_bytes: usize,
-    reserved_bytes: usize,
-}
-
-impl Merger {
-    fn merge_blocks(
-        &mut self,
-        blocks: Vec<BlockRecords>,
-        permit: &QueryPermit,
-    ) -> Result<Bytes, WaveformError> {
-        let mut output = Vec::new();
-        for block in blocks {
-            self.merge_records(block.records, block.next_start, &mut output)?;
-        }
-        let required_bytes = self.pending_bytes.saturating_sub(UNRESERVED_PENDING_BYTES);
-        if required_bytes > self.reserved_bytes {
-            permit.reserve_memory(required_bytes - self.reserved_bytes)?;
-            self.reserved_bytes = required_bytes;
-        }
-        Ok(output.concat().into())
-    }
-
-    /// Adds `records`, and moves all that start before `next_start` to `output`.
-    fn merge_records(
-        &mut self,
-        records: Vec<SelectedRecord>,
-        next_start: Option<Time>,
-        output: &mut Vec<Vec<u8>>,
-    ) -> Result<(), WaveformError> {
-        for record in records {
-            if let Entry::Vacant(entry) = self.pending.entry(record) {
-                self.pending_bytes += entry.key().bytes.len();
-                self.arrival_count += 1;
-                entry.insert(self.arrival_count);
-            }
-        }
-        WaveformError::check_limit(
-            self.pending_bytes as u64,
-            MAX_PENDING_BYTES,
-            "bytes of records that are out of time order",
-        )?;
-        let mut ready = Vec::new();
-        while let Some(entry) = self.pending.first_entry()
-            && next_start.is_none_or(|start| entry.key().start < start)
-        {
-            ready.push(entry.remove_entry());
-        }
-        ready.sort_by_key(|(record, arrival_number)| (record.start, *arrival_number));
-        for (record, _) in ready {
-            self.pending_bytes -= record.bytes.len();
-            output.push(record.bytes);
-        }
-        Ok(())
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_metadata::{Manifest, ObjectRow, RowSelector};
-use clast_mseed::{Channel, IndexVersion, Interval, Quality, SeriesIndex, Span, Time};
+use clast_metadata::{ObjectRow, RowSelector};
+use clast_mseed::{Channel, IndexVersion, Interval, Quality, Span, Time};
 use clast_planner::Timestamp;
 use clast_rpc::encoding::decode;
 
@@ -19,11 +19,11 @@ const MAX_ROW_COUNT: usize = 200_000;
 const ROW_BYTES: usize = 768;
 /// The most spans that one query may hold in memory.
 pub(super) const MAX_SPAN_COUNT: u64 = 1_000_000;
-/// The index sections that one query loads at once.
-pub(super) const MAX_CONCURRENT_LOADS: usize = 16;
+/// A narrow search names at most this many stations, without wildcards.
+const MAX_NARROW_STATION_COUNT: usize = 16;
 
 /// Channels and a time window.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Selector {
     /// Upper-case patterns, with `*` and `?`, for the network, station, location and channel.
     pub patterns: [Vec<String>; 4],
@@ -32,16 +32,56 @@ pub struct Selector {
 }
 
 /// What a query selects, and on whose behalf.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Search {
     /// The query's share of the gateway.
     pub permit: Arc<QueryPermit>,
     /// The names of the buckets to search.
     pub buckets: Vec<String>,
     /// The query selects the union of these.
-    pub selectors: Vec<Selector>,
+    pub selectors: Arc<[Selector]>,
     /// The accepted quality codes, from `RDQM`.
     pub quality_codes: String,
+}
+
+impl Search {
+    /// Creates a search without buckets, and adds the memory of `selectors` to `permit`.
+    pub fn new(
+        permit: Arc<QueryPermit>,
+        mut selectors: Vec<Selector>,
+        quality_codes: String,
+    ) -> Result<Self, WaveformError> {
+        permit.reserve_request(compute_memory_size(&selectors))?;
+        // A shard needs fewer seeks in the order of its rows.
+        selectors.sort_unstable();
+        Ok(Self {
+            permit,
+            buckets: Vec::new(),
+            selectors: selectors.into(),
+            quality_codes,
+        })
+    }
+
+    /// Returns whether the search probably finds few rows.
+    pub(super) fn is_narrow(&self) -> bool {
+        let stations = self
+            .selectors
+            .iter()
+            .flat_map(|selector| &selector.patterns[1]);
+        stations
+            .enumerate()
+            .all(|(index, code)| index < MAX_NARROW_STATION_COUNT && !code.contains(['*', '?']))
+    }
+}
+
+fn compute_memory_size(selectors: &[Selector]) -> usize {
+    let codes = selectors
+        .iter()
+        .flat_map(|selector| selector.patterns.iter().flatten());
+    size_of_val(selectors)
+        + codes
+            .map(|code| size_of_val(code) + code.len())
+            .sum::<usize>()
 }
 
 /// One catalog row: a period of one series in one file.
@@ -132,27 +172,16 @@ impl Gateway {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
-        let codes = search
-            .selectors
-            .iter()
-            .flat_map(|selector| selector.patterns.iter().flatten());
-        let code_bytes: usize = codes.map(|code| size_of_val(code) + code.len()).sum();
         // The catalog's selectors are a second copy.
         search
             .permit
-            .reserve_memory(2 * (size_of_val(&search.selectors[..]) + code_bytes))?;
+            .reserve_memory(compute_memory_size(&search.selectors))?;
         let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
             patterns: selector.patterns.clone(),
             interval: selector.window.start.0..=selector.window.end.0,
         }));
-        let rows = self.context.metadata.find_secondary_rows(
-            &search.buckets,
-            &selectors,
-            MAX_ROW_COUNT,
-            |row_count| search.permit.reserve_memory(row_count * ROW_BYTES),
-        );
         let mut channels = BTreeMap::<_, ChannelMatch>::new();
-        for (selector_index, row) in rows.await? {
+        for (selector_index, row) in self.find_rows(search, &selectors).await? {
             let (channel, source) = Source::from_row(row)?;
             if search.quality_codes.contains(source.quality.to_code()) {
                 let found = channels.entry(channel).or_default();
@@ -171,41 +200,24 @@ impl Gateway {
         Ok(channels)
     }
 
-    pub(super) async fn load_series(
+    async fn find_rows(
         &self,
-        channel: &Channel,
-        source: &Source,
-        access_key: &str,
-    ) -> Result<(Arc<Manifest>, Arc<SeriesIndex>), WaveformError> {
-        let result = self.read_series(source, access_key).await;
-        result.map_err(|cause| {
-            WaveformError::from_failed_read(&source.bucket, &source.key, channel, cause)
-        })
-    }
-
-    async fn read_series(
-        &self,
-        source: &Source,
-        access_key: &str,
-    ) -> Result<(Arc<Manifest>, Arc<SeriesIndex>), ObjectError> {
-        let manifest = self
-            .objects()
-            .get_manifest(&source.bucket, &source.key)
-            .await?;
-        let mut manifest = manifest.ok_or(ObjectError::Unauthentic)?;
-        if manifest.attachment_revision != source.attachment_revision {
-            manifest = self.objects().reload_manifest(&manifest.get_name()).await?;
+        search: &Search,
+        selectors: &[RowSelector],
+    ) -> Result<Vec<(usize, ObjectRow)>, WaveformError> {
+        let admit_rows = |row_count| search.permit.reserve_memory(row_count * ROW_BYTES);
+        if search.is_narrow()
+            && let Some(rows) = self
+                .queries
+                .batcher
+                .find_rows(&search.buckets, selectors)
+                .await?
+        {
+            return admit_rows(rows.len()).map(|()| rows);
         }
-        if manifest.attachment_revision != source.attachment_revision {
-            return Err(ObjectError::Unavailable(format!(
-                "the time index of {:?} was rebuilt during the query",
-                source.key
-            )));
-        }
-        let series = self
-            .index_sections
-            .load_section(self.reader(), &manifest, source.section.clone(), access_key)
-            .await?;
-        Ok((manifest, series))
+        let metadata = &self.context.metadata;
+        metadata
+            .find_secondary_rows(&search.buckets, selectors, MAX_ROW_COUNT, admit_rows)
+            .await
     }
 }

@@ -239,10 +239,28 @@ impl<'a> Scan<'a> {
     }
 }
 
+/// The result of the latest seek. Sorted selectors often seek between the same two rows.
+struct SeekResult {
+    start: Vec<u8>,
+    /// The first key and row from `start` on.
+    entry: Option<(Vec<u8>, ObjectRow)>,
+}
+
+impl SeekResult {
+    /// Returns the first step of `scan` after a seek to `start`, if that would find the same row.
+    fn predict_step(&self, scan: &Scan<'_>, start: &[u8]) -> Option<Step> {
+        match &self.entry {
+            _ if *start < *self.start => None,
+            None => Some(Step::Seek(None)),
+            Some((key, row)) => (*start <= **key).then(|| scan.examine_row(row)),
+        }
+    }
+}
+
 /// Where a search continues.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    selector_index: usize,
+    pub selector_index: usize,
     key: Option<Bytes>,
 }
 
@@ -269,13 +287,27 @@ impl RowPage {
         view: &ReadView,
         scan: &Scan<'_>,
         cursor: Cursor,
+        last_seek: &mut Option<SeekResult>,
     ) -> Outcome<ControlFlow<Vec<u8>>> {
         let mut next_key = cursor
             .key
             .map(Vec::from)
             .or_else(|| scan.find_first_key(&[], None));
         while let Some(start) = next_key.take() {
-            for entry in SECONDARY_ROWS.scan_entries(view, &start[..])? {
+            if let Some(Step::Seek(key)) = last_seek
+                .as_ref()
+                .and_then(|seek| seek.predict_step(scan, &start))
+            {
+                next_key = key;
+                continue;
+            }
+            let mut entries = SECONDARY_ROWS.scan_entries(view, &start[..])?;
+            let entry = entries.next().transpose()?;
+            *last_seek = Some(SeekResult {
+                start: start.clone(),
+                entry: entry.clone(),
+            });
+            for entry in entry.map(Ok).into_iter().chain(entries) {
                 let (key, row) = entry?;
                 if self.examined_count == MAX_EXAMINED_ROW_COUNT {
                     return Ok(ControlFlow::Break(key));
@@ -302,6 +334,7 @@ impl Query for FindSecondaryRows {
 
     fn execute(mut self, view: &ReadView, _: &Identity) -> Outcome<RowPage> {
         let mut page = RowPage::default();
+        let mut last_seek = None;
         for (selector_index, selector) in self
             .selectors
             .iter()
@@ -312,9 +345,12 @@ impl Query for FindSecondaryRows {
                 selector_index,
                 key: self.cursor.key.take(),
             };
-            if let ControlFlow::Break(key) =
-                page.add_rows(view, &Scan::new(&self.buckets, selector), cursor)?
-            {
+            if let ControlFlow::Break(key) = page.add_rows(
+                view,
+                &Scan::new(&self.buckets, selector),
+                cursor,
+                &mut last_seek,
+            )? {
                 page.next_cursor = Some(Cursor {
                     selector_index,
                     key: Some(key.into()),

@@ -8,6 +8,7 @@ mod integrity;
 mod membership;
 mod publication;
 mod recovery;
+mod search_batch;
 mod secondary;
 mod staging;
 mod superseded;
@@ -22,8 +23,10 @@ use clast_raft::{GroupId, RaftClient, RaftError, Reply};
 use clast_rpc::{FormatVersion, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 pub use self::recovery::encode_recovery_start;
+pub use self::search_batch::SearchBatcher;
 use crate::request::{Command, check_format};
 use crate::{MetadataError, Rejection};
 
@@ -108,13 +111,17 @@ impl Transport for RaftClient {
 pub struct MetadataClient<T = RaftClient> {
     transport: T,
     renewal_count: Arc<AtomicU64>,
+    /// One for each page request of [`Self::find_secondary_rows`] in flight.
+    search_permits: Arc<Semaphore>,
     is_for_recovery: bool,
 }
 
 impl<T: Transport> MetadataClient<T> {
     /// Creates a client. A process uses clones of one client, which share its lease renewal count.
     pub fn new(transport: T) -> Self {
+        let permit_count = secondary::get_max_request_count(&transport);
         Self {
+            search_permits: Arc::new(Semaphore::new(permit_count)),
             transport,
             renewal_count: Arc::default(),
             is_for_recovery: false,

@@ -2,15 +2,24 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use clast_raft::GroupId;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{MetadataClient, Result, Transport};
-use crate::catalog::secondary::{Cursor, FindSecondaryRows, GetExclusion, SetExclusion};
+use super::{MetadataClient, Result, Transport, decode_response, encode_request};
+use crate::catalog::CatalogQuery;
+use crate::catalog::secondary::{Cursor, FindSecondaryRows, GetExclusion, RowPage, SetExclusion};
 use crate::{Exclusion, MetadataError, ObjectRow, Rejection, RowSelector};
 
 const SELECTORS_PER_REQUEST: usize = 500;
 /// Bounds the work of a search that examines many rows but selects few.
 const MAX_PAGE_COUNT_PER_SHARD: usize = 250;
+/// Large searches queue in the client beyond this, so that they leave a leader time for small ones.
+const MAX_REQUESTS_PER_SHARD: usize = 2;
+
+pub(super) fn get_max_request_count(transport: &impl Transport) -> usize {
+    MAX_REQUESTS_PER_SHARD * transport.get_catalog_shard_count() as usize
+}
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns every row that matches a pattern in `buckets` and one of `selectors`, with the index
@@ -23,46 +32,56 @@ impl<T: Transport> MetadataClient<T> {
         max_row_count: usize,
         admit_page: impl Fn(usize) -> std::result::Result<(), E>,
     ) -> std::result::Result<Vec<(usize, ObjectRow)>, E> {
-        let admit_page = &admit_page;
-        let row_count = &AtomicUsize::new(0);
-        let search_shard = |shard| async move {
-            let (mut rows, mut page_count) = (Vec::new(), 0);
-            for (batch_index, batch) in selectors.chunks(SELECTORS_PER_REQUEST).enumerate() {
-                let mut next_cursor = Some(Cursor::default());
-                while let Some(cursor) = next_cursor {
-                    let query = FindSecondaryRows {
-                        buckets: buckets.to_vec(),
-                        selectors: batch.to_vec(),
-                        cursor,
-                    };
-                    let page = self.query_shard(shard, query).await?;
-                    page_count += 1;
-                    if page_count > MAX_PAGE_COUNT_PER_SHARD
-                        || row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
-                            > max_row_count
-                    {
-                        return Err(
-                            MetadataError::from(Rejection::TooManyRows { max_row_count }).into(),
-                        );
-                    }
-                    admit_page(page.rows.len())?;
-                    let offset = batch_index * SELECTORS_PER_REQUEST;
-                    rows.extend(
-                        page.rows
-                            .into_iter()
-                            .map(|(index, row)| (offset + index, row)),
+        let shard_count = self.transport.get_catalog_shard_count();
+        let page_counts = &Vec::from_iter((0..shard_count).map(|_| AtomicUsize::new(0)));
+        let (admit_page, row_count) = (&admit_page, &AtomicUsize::new(0));
+        let encode_query = |offset: usize, cursor| {
+            let end = selectors.len().min(offset + SELECTORS_PER_REQUEST);
+            encode_request::<CatalogQuery>(FindSecondaryRows {
+                buckets: buckets.to_vec(),
+                selectors: selectors[offset..end].to_vec(),
+                cursor,
+            })
+        };
+        let search_shard = |(shard, offset, query): (u32, usize, Bytes)| async move {
+            let (mut rows, mut next_query) = (Vec::new(), Some(query));
+            while let Some(query) = next_query {
+                let _permit = self.search_permits.acquire().await;
+                let page = self.find_page(shard, query).await?;
+                if page_counts[shard as usize].fetch_add(1, Ordering::Relaxed)
+                    >= MAX_PAGE_COUNT_PER_SHARD
+                    || row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
+                        > max_row_count
+                {
+                    return Err(
+                        MetadataError::from(Rejection::TooManyRows { max_row_count }).into(),
                     );
-                    next_cursor = page.next_cursor;
                 }
+                admit_page(page.rows.len())?;
+                rows.extend(
+                    page.rows
+                        .into_iter()
+                        .map(|(index, row)| (offset + index, row)),
+                );
+                next_query = page.next_cursor.map(|cursor| encode_query(offset, cursor));
             }
             Ok::<_, E>(rows)
         };
-        let shards = 0..self.transport.get_catalog_shard_count();
-        Ok(try_join_all(shards.map(search_shard))
-            .await?
-            .into_iter()
-            .flatten()
-            .collect())
+        let mut requests = Vec::new();
+        for offset in (0..selectors.len()).step_by(SELECTORS_PER_REQUEST) {
+            let query = encode_query(offset, Cursor::default());
+            requests.extend((0..shard_count).map(|shard| (shard, offset, query.clone())));
+        }
+        let searches = stream::iter(requests).map(search_shard);
+        searches
+            .buffer_unordered(get_max_request_count(&self.transport))
+            .try_concat()
+            .await
+    }
+
+    /// Sends an encoded [`FindSecondaryRows`], which all shards share.
+    pub(super) async fn find_page(&self, shard: u32, query: Bytes) -> Result<RowPage> {
+        decode_response(&self.transport.query(GroupId::Catalog(shard), query).await?)
     }
 
     /// Returns whether the secondary rows of an object are hidden.

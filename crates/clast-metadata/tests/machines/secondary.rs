@@ -1,7 +1,8 @@
 //! Searches of secondary rows.
 
 use bytes::Bytes;
-use clast_metadata::{MetadataError, Rejection, RowSelector, SecondaryRow};
+use clast_metadata::{MetadataError, Rejection, RowSelector, SearchBatcher, SecondaryRow};
+use futures::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -82,6 +83,32 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
     actual.sort();
     assert!(expected.len() > 8000, "the search must take several pages");
     assert!(actual == expected);
+
+    let batcher = SearchBatcher::start(client.clone());
+    let buckets = [[BUCKET.to_owned()], ["another".to_owned()]];
+    let select_all = RowSelector {
+        patterns: [(); 4].map(|()| vec!["*".to_owned()]),
+        interval: i64::MIN..=i64::MAX,
+    };
+    let long_search = vec![select_all; 100];
+    let searches = (selectors.chunks(3).chain([&long_search[..]]).enumerate())
+        .map(|(index, selectors)| batcher.find_rows(&buckets[index % 2], selectors));
+    let mut results = try_join_all(searches).await.unwrap();
+    assert_eq!(results.pop(), Some(None), "the search must exceed a page");
+    assert!(results.iter().step_by(2).flatten().count() > 50);
+    for (search_index, rows) in results.into_iter().enumerate() {
+        let Some(rows) = rows else { continue };
+        let rows = rows
+            .into_iter()
+            .map(|(index, found)| (3 * search_index + index, found.row.value));
+        let mut actual = Vec::from_iter(rows);
+        actual.sort();
+        let own_rows = expected
+            .iter()
+            .filter(|(index, _)| index / 3 == search_index && search_index % 2 == 0);
+        assert!(actual.iter().eq(own_rows), "search {search_index}");
+    }
+
     assert_eq!(find_rows("another", 10).await, Ok(Vec::new()));
     let rejection = Rejection::TooManyRows { max_row_count: 10 };
     assert_eq!(

@@ -1,0 +1,213 @@
+//! Loads the index sections of a query's rows. Neighbouring sections of a file share one lookup of
+//! its manifest and one read.
+
+use std::sync::Arc;
+
+use clast_metadata::Manifest;
+use clast_mseed::{Channel, SeriesIndex};
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+
+use super::WaveformError;
+use super::attachment::{find_index, read_attachment_with};
+use super::batch::MAX_READ_GAP;
+use super::read_queue::ReadMode;
+use super::search::{ChannelMatch, Source};
+use crate::Gateway;
+use crate::object::{ObjectError, create_cache};
+
+/// The sections of 9,000 files of 50 MB.
+const CACHE_CAPACITY_BYTES: u64 = 256 << 20;
+/// An estimate of the fixed memory of a cache entry.
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 256;
+const MAX_READ_LENGTH: u64 = 256 << 10;
+/// A query with more loads than this uses [`ReadMode::Queued`].
+const MAX_IMMEDIATE_LOADS: usize = 8;
+/// The loads of one query, and the manifest lookups of all queued loads of a gateway.
+const MAX_CONCURRENT_LOADS: usize = 256;
+
+/// A manifest's MAC and the offset of a section.
+type SectionKey = ([u8; 32], u64);
+
+#[derive(Clone)]
+struct SectionWeighter;
+
+impl Weighter<SectionKey, Arc<SeriesIndex>> for SectionWeighter {
+    fn weight(&self, _: &SectionKey, series: &Arc<SeriesIndex>) -> u64 {
+        CACHE_ENTRY_OVERHEAD_BYTES
+            + (size_of_val(&*series.blocks) + size_of_val(&*series.spans)) as u64
+    }
+}
+
+pub(super) struct SectionLoader {
+    /// Decoded sections, which are immutable.
+    cache: Cache<SectionKey, Arc<SeriesIndex>, SectionWeighter>,
+    lookup_permits: Semaphore,
+}
+
+impl SectionLoader {
+    pub fn new() -> Self {
+        Self {
+            cache: create_cache(CACHE_CAPACITY_BYTES, SectionWeighter),
+            lookup_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
+        }
+    }
+}
+
+/// A row of a query, with its channel.
+#[derive(Clone, Copy)]
+pub(super) struct ChannelSource<'a> {
+    pub channel_index: usize,
+    pub channel: &'a Channel,
+    pub found: &'a ChannelMatch,
+    pub source: &'a Source,
+}
+
+impl<'a> ChannelSource<'a> {
+    pub fn list_sources(
+        channels: impl IntoIterator<Item = (&'a Channel, &'a ChannelMatch)>,
+    ) -> Vec<Self> {
+        let mut sources = Vec::new();
+        for (channel_index, (channel, found)) in channels.into_iter().enumerate() {
+            sources.extend(found.sources.iter().map(|source| Self {
+                channel_index,
+                channel,
+                found,
+                source,
+            }));
+        }
+        sources
+    }
+
+    fn get_file_key(&self) -> (&'a str, &'a str, u64) {
+        (
+            &self.source.bucket,
+            &self.source.key,
+            self.source.attachment_revision,
+        )
+    }
+}
+
+/// Some of the sections of one file.
+pub(super) struct LoadedSections<'a> {
+    /// The position of the file among those of the query, by bucket and key.
+    pub file_index: usize,
+    pub manifest: Arc<Manifest>,
+    pub sections: Vec<(ChannelSource<'a>, Arc<SeriesIndex>)>,
+}
+
+/// Returns the sources that are loaded together, by ascending offset, with the index of their file.
+fn group_sources(mut sources: Vec<ChannelSource<'_>>) -> Vec<(usize, Vec<ChannelSource<'_>>)> {
+    sources.sort_by_key(|entry| (entry.get_file_key(), entry.source.section.start));
+    let files = sources.chunk_by(|left, right| left.get_file_key() == right.get_file_key());
+    let mut groups = Vec::new();
+    for (file_index, sources) in files.enumerate() {
+        let neighbours = sources.chunk_by(|left, right| {
+            let (left, right) = (&left.source.section, &right.source.section);
+            right.start <= left.end.saturating_add(MAX_READ_GAP)
+                && left.start / MAX_READ_LENGTH == right.start / MAX_READ_LENGTH
+        });
+        groups.extend(neighbours.map(|group| (file_index, group.to_vec())));
+    }
+    groups
+}
+
+impl Gateway {
+    /// Yields the sections of `sources`, in any order.
+    pub(super) fn load_sections<'a>(
+        &'a self,
+        sources: Vec<ChannelSource<'a>>,
+        access_key: &'a Arc<str>,
+    ) -> BoxStream<'a, Result<LoadedSections<'a>, WaveformError>> {
+        let groups = group_sources(sources);
+        let mode = match groups.len() {
+            ..=MAX_IMMEDIATE_LOADS => ReadMode::Immediate,
+            _ => ReadMode::Queued,
+        };
+        let loads = stream::iter(groups).map(move |(file_index, group)| async move {
+            let ChannelSource {
+                channel, source, ..
+            } = group[0];
+            let describe_failure = |cause| {
+                WaveformError::from_failed_read(&source.bucket, &source.key, channel, cause)
+            };
+            let manifest = self
+                .load_manifest(source, mode)
+                .await
+                .map_err(describe_failure)?;
+            let sections = self.read_sections(&manifest, group, access_key, mode).await;
+            Ok(LoadedSections {
+                file_index,
+                manifest,
+                sections: sections.map_err(describe_failure)?,
+            })
+        });
+        loads.buffer_unordered(MAX_CONCURRENT_LOADS).boxed()
+    }
+
+    /// Returns a manifest with the index that `source` was derived from.
+    async fn load_manifest(
+        &self,
+        source: &Source,
+        mode: ReadMode,
+    ) -> Result<Arc<Manifest>, ObjectError> {
+        let _permit = match mode {
+            ReadMode::Immediate => None,
+            ReadMode::Queued => Some(self.queries.sections.lookup_permits.acquire().await),
+        };
+        let manifest = self
+            .objects()
+            .get_manifest(&source.bucket, &source.key)
+            .await?;
+        let mut manifest = manifest.ok_or(ObjectError::Unauthentic)?;
+        if manifest.attachment_revision != source.attachment_revision {
+            manifest = self.objects().reload_manifest(&manifest.get_name()).await?;
+        }
+        if manifest.attachment_revision != source.attachment_revision {
+            let message = "its time index was rebuilt during the query";
+            return Err(ObjectError::Unavailable(message.to_owned()));
+        }
+        Ok(manifest)
+    }
+
+    async fn read_sections<'a>(
+        &self,
+        manifest: &Manifest,
+        group: Vec<ChannelSource<'a>>,
+        access_key: &Arc<str>,
+        mode: ReadMode,
+    ) -> Result<Vec<(ChannelSource<'a>, Arc<SeriesIndex>)>, ObjectError> {
+        let cache = &self.queries.sections.cache;
+        let (mut sections, mut missing) = (Vec::new(), Vec::new());
+        let (mut start, mut end) = (u64::MAX, 0);
+        for entry in group {
+            let section = &entry.source.section;
+            if let Some(series) = cache.get(&(manifest.mac, section.start)) {
+                sections.push((entry, series));
+            } else {
+                (start, end) = (start.min(section.start), end.max(section.end));
+                missing.push(entry);
+            }
+        }
+        if missing.is_empty() {
+            return Ok(sections);
+        }
+        let attachment = find_index(&manifest.attachments)
+            .filter(|attachment| start < end && end <= attachment.get_size())
+            .ok_or(ObjectError::Unauthentic)?;
+        let read_stripes = |stripes, range| self.read_for_query(stripes, range, access_key, mode);
+        let bytes = read_attachment_with(attachment, start..end, read_stripes).await?;
+        for entry in missing {
+            let section = &entry.source.section;
+            let range =
+                (section.start - start) as usize..section.end.saturating_sub(start) as usize;
+            let series = Arc::new(SeriesIndex::decode(bytes.get(range).unwrap_or_default())?);
+            cache.insert((manifest.mac, section.start), series.clone());
+            sections.push((entry, series));
+        }
+        Ok(sections)
+    }
+}
