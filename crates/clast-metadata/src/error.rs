@@ -82,8 +82,8 @@ pub enum Rejection {
     /// A part reached the catalog after its staging volume had been selected for deletion.
     #[error("the staging volume of the part was closed before the part was recorded")]
     StagingVolumeFenced,
-    /// A part reached the catalog after an operator had begun to release one of its chunks.
-    #[error("a chunk of the part was released as unreferenced before the part was recorded")]
+    /// A part or a shared manifest copy reached the catalog after an operator had begun to release one of its chunks.
+    #[error("a chunk was released as unreferenced before the catalog recorded it")]
     RangeFenced,
     /// A part was uploaded again after the completion read it.
     #[error("part {part_number} is missing or was replaced")]

@@ -51,6 +51,8 @@ async fn fenced_manifest_copy_publishes_nothing() {
     fence_chunk(client, 1, 99).await;
     assert_eq!(publish_state(client, &state).await, state);
     assert_eq!(client.get_manifest(BUCKET, "key").await, Ok(None));
+    let result = client.record_shared_copy(0, build_chunks([99])[0], Vec::new());
+    assert_eq!(expect_rejection(result.await), Rejection::RangeFenced);
 }
 
 #[tokio::test]
