@@ -16,7 +16,7 @@ from botocore import UNSIGNED
 from botocore.config import Config
 
 from support.clients import run_client
-from support.cluster import COMMAND_TIMEOUT_SECONDS
+from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT
 from support.s3 import MIB, Upload, expect_error, generate_bytes, read_object
 
 FILES = {
@@ -98,7 +98,9 @@ def test_aws_crt(cluster, run_program, bucket, tmp_path):
     run_program(f"{copy} --recursive source s3://{bucket}")
     run_program(f"{copy} --recursive s3://{bucket} output")
     assert read_directory(tmp_path / "output") == FILES
-    assert run_program(f"{copy} s3://{bucket}/empty -") == ""
+    # Without the size that the CLI supplies, the CRT needs ActualObjectSize from a 416.
+    script = REPOSITORY_ROOT / "tests/support/crt_download.py"
+    assert run_program(f"python -I {script} /{bucket}/empty") == ""
 
 
 def test_rclone(run_program, bucket, tmp_path):
