@@ -1,5 +1,7 @@
 //! The status and `cluster ok-to-stop` while nodes are running but cannot do their work.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use clast_gateway::status::{Safety, StatusReport, StopFindingKind, StopReport};
 use clast_harness::{TestCluster, wait_until};
@@ -53,6 +55,17 @@ async fn wait_for_all_voters(cluster: &TestCluster) -> StatusReport {
     .await
 }
 
+/// Leaderships move until every group has a leader of its own.
+async fn wait_for_distinct_leaders(cluster: &TestCluster) -> StatusReport {
+    wait_for_all_voters(cluster).await;
+    wait_for_status(cluster, "no node leads two groups", |status| {
+        let groups = &status.raft_groups;
+        let leaders = BTreeSet::from_iter(groups.iter().filter_map(|group| group.leader.as_ref()));
+        leaders.len() == groups.len()
+    })
+    .await
+}
+
 fn restart_node_without(cluster: &TestCluster, name: &str, blocked_senders: &[&str]) {
     cluster.run_dev("kill", &[name]);
     cluster.set_fault(
@@ -66,18 +79,8 @@ fn restart_node_without(cluster: &TestCluster, name: &str, blocked_senders: &[&s
 #[tokio::test]
 async fn a_restarted_node_counts_only_after_its_restart_check_and_its_rejoin() {
     let cluster = start_cluster().await;
-    let (status, shard_index) = loop {
-        let status = wait_for_all_voters(&cluster).await;
-        let cluster_leader = status.raft_groups[0].leader.clone();
-        match status
-            .raft_groups
-            .iter()
-            .position(|group| group.leader != cluster_leader)
-        {
-            Some(index) => break (status, index),
-            None => restart_node_without(&cluster, &cluster_leader.unwrap(), &[]),
-        }
-    };
+    let status = wait_for_distinct_leaders(&cluster).await;
+    let shard_index = 1;
     let leaders = Vec::from_iter(
         status
             .raft_groups
