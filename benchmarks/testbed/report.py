@@ -86,6 +86,8 @@ TIMELINE_COLUMNS = {
     "machine_cpu_utilization": ("cpu", ".0%"),
     "steal_fraction": ("steal", ".1%"),
     "page_faults": ("faults", ".0f"),
+    "retransmitted_segments": ("retransmits", ".0f"),
+    "retransmission_timeouts": ("rtos", ".0f"),
 }
 
 

@@ -7,6 +7,7 @@ import re
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from itertools import count, pairwise
@@ -18,6 +19,10 @@ from testbed.emulators import Counters
 
 METRICS_TIMEOUT_SECONDS = 5
 READ_COUNTER_PATTERN = re.compile(r"^clast_read_(\w+)_total(\{.*\})? (\S+)", re.MULTILINE)
+TCP_COUNTERS = {
+    "retransmitted_segments": ("snmp", "RetransSegs"),
+    "retransmission_timeouts": ("netstat", "TCPTimeouts"),
+}
 
 
 def enter_site(site: str) -> None:
@@ -42,12 +47,21 @@ def fetch_read_counters(admin_endpoint: str) -> Counters:
     }
 
 
-def read_machine_counters(testbed: Testbed) -> Counters:
+def read_tcp_counter(pid: int, file_name: str, counter: str) -> float:
+    """Return `counter` of the network namespace of the process `pid`."""
+    lines = Path(f"/proc/{pid}/net", file_name).read_text().splitlines()
+    names, values = next(pair for pair in pairwise(map(str.split, lines)) if counter in pair[0])
+    return float(values[names.index(counter)])
+
+
+def read_machine_counters(testbed: Testbed, site_pids: Collection[int]) -> Counters:
     memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     counters = read_cpu_ticks() | {"page_faults": float(memory["pgfault"])}
     disks = testbed.disks.read_counters().values()
     for name in ["read_count", "write_count", "busy_seconds"]:
         counters[f"disk_{name}"] = sum(disk[name] for disk in disks)
+    for name, location in TCP_COUNTERS.items():
+        counters[name] = sum(read_tcp_counter(pid, *location) for pid in site_pids)
     return counters
 
 
@@ -55,6 +69,7 @@ def record_timeline(testbed: Testbed, stop: threading.Event) -> list[Figures]:
     """Sample once a second until `stop` is set, and return the increases of each second."""
     start_time = time.monotonic()
     gateways = testbed.load_cluster_file()["gateways"]
+    site_pids = {gateway["site"]: gateway["pid"] for gateway in gateways}.values()
     samples: list[tuple[Counters, list[Future[Counters]]]] = []
     with ExitStack() as stack:
         executors = {
@@ -68,7 +83,7 @@ def record_timeline(testbed: Testbed, stop: threading.Event) -> list[Figures]:
                 executors[gateway["site"]].submit(fetch_read_counters, gateway["admin_endpoint"])
                 for gateway in gateways
             ]
-            samples.append((read_machine_counters(testbed), requests))
+            samples.append((read_machine_counters(testbed, site_pids), requests))
     return [
         compute_machine_figures(start, end, testbed.config.node_count)
         | {"read_counters": sum_increases(start_requests, end_requests)}
@@ -79,11 +94,12 @@ def record_timeline(testbed: Testbed, stop: threading.Event) -> list[Figures]:
 def compute_machine_figures(start: Counters, end: Counters, disk_count: int) -> Figures:
     increases = {name: value - start[name] for name, value in end.items()}
     total_ticks = max(1, increases["total_ticks"])
+    count_names = ["page_faults", "disk_read_count", "disk_write_count", *TCP_COUNTERS]
     return {
         "machine_cpu_utilization": increases["busy_ticks"] / total_ticks,
         "steal_fraction": increases["steal_ticks"] / total_ticks,
         "mean_disk_utilization": increases["disk_busy_seconds"] / disk_count,
-    } | {name: increases[name] for name in ["page_faults", "disk_read_count", "disk_write_count"]}
+    } | {name: increases[name] for name in count_names}
 
 
 def sum_increases(starts: list[Future[Counters]], ends: list[Future[Counters]]) -> Counters:

@@ -157,8 +157,11 @@ impl Combiners for RecordSource<'_> {
         let open_request = |&slot| (slot, peer_health.open_request(self.get_holder_id(slot)));
         let open_requests = Vec::from_iter(request.sums.slots.iter().map(open_request));
         let call = (self.context.rpc).call(&peer, &combine, Payload::empty(), REQUEST_TIMEOUT);
+        let start_time = Instant::now();
         match call.await {
             Ok((results, bytes)) => {
+                tracing::trace!(node = combiner.name, length = bytes.len(),
+                    latency = ?start_time.elapsed(), ?results, "received sums");
                 self.count_response(combiner, bytes.len() as u64);
                 let omitted_slots = self.record_source_results(open_requests, results);
                 if bytes.len() == request.compute_length(self.window) {

@@ -151,12 +151,14 @@ impl Holders for RecordSource<'_> {
         } = self.context;
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
         let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
-        let open_request = peer_health.open_request(holder.id);
+        let (open_request, start_time) = (peer_health.open_request(holder.id), Instant::now());
         match rpc
             .call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT)
             .await
         {
             Ok((report, bytes)) if bytes.len() as u64 == request.length => {
+                tracing::trace!(node = holder.name, length = request.length,
+                    latency = ?start_time.elapsed(), ?report, "received a run");
                 open_request.record_report(report);
                 if report.service_time > MAX_SERVICE_TIME
                     && self.get_load(slot).service_time > MAX_SERVICE_TIME
