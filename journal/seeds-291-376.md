@@ -1,7 +1,7 @@
 # Fault schedules 291 and 376
 
 Both seeds failed on commit 40a1df3, and neither failure is a loss of data. The causes come from the
-logs and the code. Neither seed has been run again with its fix.
+logs and the code. Both seeds, and seed 365, passed once after the review below.
 
 ## Seed 376: a race in the checker
 

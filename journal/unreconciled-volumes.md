@@ -41,3 +41,5 @@ one of its keys has a pending change that cannot be published; the status then s
 
 The harness noticed an unreconciled volume only if some range was marked, finalized every empty one, and finalized all after a wipe. It now
 requires every volume to be reconciled after each round, and finalizes only those that had a file on a wiped node.
+
+With these changes, seeds 366 and 372 passed once each, and so did the 41 schedules of lost groups that finished in a 5-minute run on 32 cores.
