@@ -9,7 +9,7 @@ import statistics
 from scenarios import SETUPS, Result, Run
 
 # Scenarios that are compared with the uniform 4 MiB reads of a healthy MinIO.
-READ_VARIANTS = {"main", "site-down", "dense", "dense-avx2", "tls", "cold", "tls-cold"}
+READ_VARIANTS = {"main", "site-down", "dense", "dense-avx2", "cold", "depth-1", "depth-1-site-down"}
 # Scenarios that need a larger machine, and run only if they are named.
 LARGE_SCENARIOS = {"main-600"}
 
@@ -20,7 +20,7 @@ def print_summary(results: list[Result]) -> None:
         key = (result["system"], result["scenario"])
         throughputs.setdefault(key, []).append(result["mb_per_second"])
     for (system, name), values in throughputs.items():
-        line = f"{system} {name:15} {min(values):7.0f} to {max(values):7.0f} MB/s"
+        line = f"{system} {name:17} {min(values):7.0f} to {max(values):7.0f} MB/s"
         peer_values = throughputs.get(("minio", "read-4mib" if name in READ_VARIANTS else name))
         if system == "clast" and peer_values:
             line += f"  {statistics.median(values) / statistics.median(peer_values):.2f}x MinIO"

@@ -15,17 +15,20 @@ from systems import Clast, System, start_clast, start_minio, wait_until
 
 INGEST_MEGABYTES_PER_READ = 0.093
 SMALL_READS = "--read-size 64KiB --unaligned"
+CLOSED_LOOP = f"--concurrency {4 * len(os.sched_getaffinity(0))}"
 READ_SCENARIOS = {
-    "read-4mib": "",
-    "read-64kib": SMALL_READS,
+    "read-4mib": CLOSED_LOOP,
+    "read-64kib": f"{CLOSED_LOOP} {SMALL_READS}",
     "get-2gb": "--object-count 1 --object-size 2GB --read-size 2GB --concurrency 1",
 }
+TLS_SCENARIOS = {"tls": READ_SCENARIOS["read-4mib"], "tls-64kib": READ_SCENARIOS["read-64kib"]}
+TLS = "--encrypt-loopback --https"
 UNCACHED = "--cache-size 0 --repair-delay 1h --site-outage-delay 1h"
 SLOT_FILES = "data/*/volumes/*"
 # The default dataset is at least eight times the caches of all gateways.
 OUTAGE_CLUSTERS = {
     "main": "--nodes 180",
-    "main-600": "--nodes 600 --gateways 6 --cache-size 85MiB",
+    "main-600": f"--nodes 600 --gateways 6 --cache-size 85MiB {TLS}",
 }
 HELPER_COUNT = 7
 CACHE_LOAD_SECONDS = 8
@@ -112,13 +115,13 @@ def store_dataset(system: System) -> None:
     system.run_bench("--duration 1s --warmup 0s")
 
 
-def cache_dataset(system: System, options: str = "") -> None:
+def cache_dataset(system: System, options: str = CLOSED_LOOP) -> None:
     """Store the dataset of `options`, and read it until the page cache has it."""
     system.run_bench(f"{options} --duration {CACHE_LOAD_SECONDS}s --warmup 0s")
 
 
-def measure_warm_reads(run: Run, system: System) -> None:
-    for name, options in READ_SCENARIOS.items():
+def measure_warm_reads(run: Run, system: System, scenarios: dict[str, str]) -> None:
+    for name, options in scenarios.items():
         if name in run.selected_names:
             cache_dataset(system, options.replace(SMALL_READS, ""))
             run.measure_load(system, name, options)
@@ -126,7 +129,7 @@ def measure_warm_reads(run: Run, system: System) -> None:
 
 def run_minio_reads(run: Run) -> None:
     with start_minio() as minio:
-        measure_warm_reads(run, minio)
+        measure_warm_reads(run, minio, READ_SCENARIOS)
         if "refill" in run.selected_names:
             store_dataset(minio)
             drive = minio.directory / "drive-0"
@@ -140,13 +143,24 @@ def run_minio_reads(run: Run) -> None:
 
 def run_clast_reads(run: Run) -> None:
     with start_clast(UNCACHED) as clast:
-        measure_warm_reads(run, clast)
+        measure_warm_reads(run, clast, READ_SCENARIOS)
         measure_cold_reads(run, clast, "cold")
-        if "site-down" in run.selected_names:
-            cache_dataset(clast)
-            nodes = clast.load_cluster_file()["nodes"]
-            clast.run_dev("kill", *(node["name"] for node in nodes if node["site"] == "site-0"))
-            run.measure_load(clast, "site-down", "--warmup 8s")
+        measure_site_outage(run, clast, "site-down")
+
+
+def run_clast_depth_1(run: Run) -> None:
+    with start_clast(UNCACHED) as clast:
+        clast.run_command("cluster", "set", "--max-stripe-depth", "1")
+        measure_warm_reads(run, clast, {"depth-1": CLOSED_LOOP})
+        measure_site_outage(run, clast, "depth-1-site-down")
+
+
+def measure_site_outage(run: Run, clast: Clast, name: str) -> None:
+    if name in run.selected_names:
+        cache_dataset(clast)
+        nodes = clast.load_cluster_file()["nodes"]
+        clast.run_dev("kill", *(node["name"] for node in nodes if node["site"] == "site-0"))
+        run.measure_load(clast, name, f"{CLOSED_LOOP} --warmup 8s")
 
 
 def run_clast_crowd(run: Run) -> None:
@@ -155,10 +169,14 @@ def run_clast_crowd(run: Run) -> None:
         run.measure_load(clast, "crowd", "--object-count 2 --concurrency 300", False)
 
 
+def run_minio_tls(run: Run) -> None:
+    with start_minio(uses_tls=True) as minio:
+        measure_warm_reads(run, minio, TLS_SCENARIOS)
+
+
 def run_clast_tls(run: Run) -> None:
-    with start_clast(f"{UNCACHED} --encrypt-loopback --https") as clast:
-        cache_dataset(clast)
-        run.measure_load(clast, "tls", "")
+    with start_clast(f"{UNCACHED} {TLS}") as clast:
+        measure_warm_reads(run, clast, TLS_SCENARIOS)
         measure_cold_reads(run, clast, "tls-cold")
 
 
@@ -167,7 +185,7 @@ def run_clast_many_nodes(run: Run) -> None:
         if (name := f"nodes-{node_count}") in run.selected_names:
             with start_clast(f"{UNCACHED} --nodes {node_count}") as clast:
                 cache_dataset(clast)
-                run.measure_load(clast, name, "")
+                run.measure_load(clast, name, CLOSED_LOOP)
 
 
 def run_clast_main(run: Run) -> None:
@@ -225,12 +243,12 @@ def run_clast_dense(run: Run) -> None:
             wait_until_repaired(clast)
             wait_until("the dead voters are replaced", lambda: has_live_voters(clast))
         cache_dataset(clast)
-        run.measure_load(clast, "dense", "")
+        run.measure_load(clast, "dense", CLOSED_LOOP)
         gateways = [gateway["name"] for gateway in clast.load_cluster_file()["gateways"]]
         clast.environment["CLAST_KERNEL"] = "avx2"
         clast.run_dev("kill", *gateways)
         clast.run_dev("start", *gateways)
-        run.measure_load(clast, "dense-avx2", "")
+        run.measure_load(clast, "dense-avx2", CLOSED_LOOP)
 
 
 def has_live_voters(clast: Clast) -> bool:
@@ -353,10 +371,12 @@ def set_delays(clast: Clast, slow_nodes: list[str]) -> None:
 SETUPS: list[tuple[str, Callable[[Run], None], set[str]]] = [
     ("minio", run_minio_reads, {*READ_SCENARIOS, "refill", "main"}),
     ("clast", run_clast_reads, {*READ_SCENARIOS, "cold", "site-down"}),
+    ("clast", run_clast_depth_1, {"depth-1", "depth-1-site-down"}),
     ("clast", run_clast_crowd, {"crowd"}),
     ("clast", run_clast_main, {*OUTAGE_CLUSTERS}),
     ("clast", run_clast_refill, {"refill"}),
-    ("clast", run_clast_tls, {"tls", "tls-cold"}),
+    ("minio", run_minio_tls, {*TLS_SCENARIOS}),
+    ("clast", run_clast_tls, {*TLS_SCENARIOS, "tls-cold"}),
     ("clast", run_clast_many_nodes, {"nodes-600", "nodes-1000"}),
     ("clast", run_clast_dense, {"dense", "dense-avx2"}),
     ("clast", run_clast_wan, {"wan-64kib", "wan-get-2gb", "wan-slow-nodes"}),

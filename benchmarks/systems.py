@@ -119,16 +119,28 @@ def start_clast(options: str = "", program: str = PROGRAM) -> Iterator[Clast]:
             cluster.run_dev("kill", "--all")
 
 
-def is_minio_healthy(endpoint: str) -> bool:
+def is_minio_healthy(endpoint: str, ca_bundle: str | None) -> bool:
     try:
-        fetch_text(f"{endpoint}/minio/health/cluster")
+        fetch_text(f"{endpoint}/minio/health/cluster", ca_bundle)
     except OSError:
         return False
     return True
 
 
+def create_minio_certificate(directory: Path) -> str:
+    """Write a self-signed certificate for 127.0.0.1 where MinIO expects it, and return its path."""
+    (directory / "CAs").mkdir(parents=True)
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=minio "
+        "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE "
+        "-keyout private.key -out public.crt"
+    )
+    subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+    return str(shutil.copy(directory / "public.crt", directory / "CAs"))
+
+
 @contextmanager
-def start_minio() -> Iterator[System]:
+def start_minio(uses_tls: bool = False) -> Iterator[System]:
     """Start 12 MinIO processes with one drive each, as one 8+4 erasure set."""
     program = shutil.which("minio")
     if program is None:
@@ -137,7 +149,8 @@ def start_minio() -> Iterator[System]:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="minio-")))
         access_key, secret_key = secrets.token_hex(8), secrets.token_hex(16)
         addresses = [f"127.0.0.1:{MINIO_BASE_PORT + index}" for index in range(MINIO_NODE_COUNT)]
-        endpoints = [f"http://{address}" for address in addresses]
+        ca_bundle = create_minio_certificate(directory / "certs") if uses_tls else None
+        endpoints = [f"{'https' if uses_tls else 'http'}://{address}" for address in addresses]
         drives = [f"{url}{directory}/drive-{index}" for index, url in enumerate(endpoints)]
         settings = os.environ | {
             "MINIO_ROOT_USER": access_key,
@@ -161,11 +174,14 @@ def start_minio() -> Iterator[System]:
             stack.enter_context(process)
             stack.callback(process.kill)
             pids.append(process.pid)
-        wait_until("MinIO is healthy", lambda: all(map(is_minio_healthy, endpoints)))
+        wait_until(
+            "MinIO is healthy", lambda: all(is_minio_healthy(url, ca_bundle) for url in endpoints)
+        )
         time.sleep(MINIO_RECONNECT_SECONDS)
         yield System(
             directory,
-            {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key},
+            {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key}
+            | ({"AWS_CA_BUNDLE": ca_bundle} if ca_bundle else {}),
             ["--endpoint", ",".join(endpoints), "--server-pids", ",".join(map(str, pids))],
             pids,
         )
