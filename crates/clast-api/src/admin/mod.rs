@@ -38,7 +38,7 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     match (request.method(), &request.split_path()[..]) {
         ("GET", ["fragment"]) => fragments::export_fragment(request).await,
         ("GET", ["inspection"]) => objects::inspect_object(request).await,
-        ("POST", ["inspection"]) => objects::find_durable_keys(request).await,
+        ("POST", ["inspection"]) => objects::inspect_batch(request).await,
         ("POST", ["restoration"]) => objects::restore_page(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
         ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn, None).await,

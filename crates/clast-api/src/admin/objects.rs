@@ -28,13 +28,13 @@ pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpR
     encode_report(&report.map_s3_error()?)
 }
 
-/// Has the holders verify several small objects, and lists the keys of the durable ones.
-pub(super) async fn find_durable_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+/// Has the holders verify several small objects, and describes the durable ones.
+pub(super) async fn inspect_batch(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let batch: BatchInspectionRequest = request.parse_command()?;
     request
         .authorize_bucket(&batch.bucket, Permission::Read)
         .await?;
-    let keys = request.gateway.objects().find_durable_keys(batch).await;
+    let keys = request.gateway.objects().inspect_batch(batch).await;
     encode_report(&keys.map_s3_error()?)
 }
 

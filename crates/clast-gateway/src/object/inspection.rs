@@ -1,9 +1,10 @@
 //! Tells `clast put` and `clast verify` whether a stored file is readable and satisfies P1.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_codec::{Hash, Profile};
 use clast_metadata::{ChunkRef, FileName, KeyState, Stripe, StripeList};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,28 @@ impl BatchInspectionRequest {
     pub const MAX_KEY_COUNT: usize = 128;
     /// A key with more chunks, including those of its time index and manifest copy, is not inspected.
     const MAX_CHUNKS_PER_KEY: usize = 8;
+}
+
+/// The answer to a [`BatchInspectionRequest`]. It omits degraded keys and those that were not inspected.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BatchInspectionReport {
+    /// The keys that do not exist.
+    pub absent: HashSet<String>,
+    /// The keys that satisfy P1.
+    pub durable: HashMap<String, DurableFile>,
+}
+
+/// What a client needs to compare a stored file with its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DurableFile {
+    /// The hash of the file's sections.
+    pub content_hash: Hash,
+    /// Each part starts a new section.
+    pub part_sizes: Vec<u64>,
+    /// Determines the length and the hash of a section.
+    pub profile: Profile,
+    /// A file without a time index has no miniSEED records.
+    pub has_time_index: bool,
 }
 
 /// The condition of consecutive chunks of a file, its time index and its manifest copy.
@@ -76,12 +99,12 @@ impl Objects {
         })
     }
 
-    /// Returns those keys of `request` that it has inspected and found durable. The records of files that were
+    /// Has the holders verify the keys of `request`. The records of files that were
     /// uploaded together are close to each other, so one request per holder covers many of them.
-    pub async fn find_durable_keys(
+    pub async fn inspect_batch(
         &self,
         mut request: BatchInspectionRequest,
-    ) -> Result<Vec<String>, ObjectError> {
+    ) -> Result<BatchInspectionReport, ObjectError> {
         self.check_format()?;
         request.keys.truncate(BatchInspectionRequest::MAX_KEY_COUNT);
         let names = Vec::from_iter(
@@ -93,13 +116,15 @@ impl Objects {
         let mut lookups = stream::iter(names)
             .map(|name| async move {
                 let state = self.context.metadata.get_key_state(name.clone()).await?;
-                state
-                    .map(|state| self.authenticate_state(&name, state))
-                    .transpose()
+                let state = state.map(|state| self.authenticate_state(&name, state));
+                state.transpose().map(|state| (name.key, state))
             })
             .buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
-        let mut states = Vec::new();
-        while let Some(state) = lookups.try_next().await? {
+        let (mut report, mut states) = (BatchInspectionReport::default(), Vec::new());
+        while let Some((key, state)) = lookups.try_next().await? {
+            if state.is_none() {
+                report.absent.insert(key);
+            }
             // Only a published state has a copy.
             states.extend(state.filter(|state| {
                 !state.copy_chunks.is_empty()
@@ -113,7 +138,16 @@ impl Objects {
                 .iter_chunks()
                 .all(|chunk| !degraded.contains(&chunk.address))
         });
-        Ok(states.into_iter().map(|state| state.manifest.key).collect())
+        for KeyState { manifest, .. } in states {
+            let file = DurableFile {
+                content_hash: manifest.content_hash,
+                part_sizes: manifest.part_sizes,
+                profile: self.context.profile,
+                has_time_index: !manifest.attachments.is_empty(),
+            };
+            report.durable.insert(manifest.key, file);
+        }
+        Ok(report)
     }
 
     /// Reads `chunks` without the cache, and returns the cause if one is unreadable. Those that form

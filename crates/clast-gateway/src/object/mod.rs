@@ -42,7 +42,9 @@ use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;
 pub use self::error::ObjectError;
-pub use self::inspection::{BatchInspectionRequest, InspectionReport};
+pub use self::inspection::{
+    BatchInspectionReport, BatchInspectionRequest, DurableFile, InspectionReport,
+};
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{
     Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,

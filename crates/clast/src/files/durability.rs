@@ -1,9 +1,11 @@
 //! Establishes P1 for stored files without an upload. One request checks many small ones.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use clast_client::Client;
-use clast_gateway::object::{BatchInspectionRequest, RestorationReport, RestorationRequest};
+use clast_gateway::object::{
+    BatchInspectionReport, BatchInspectionRequest, RestorationReport, RestorationRequest,
+};
 use tokio::sync::OnceCell;
 
 use super::ObjectUrl;
@@ -12,13 +14,12 @@ use super::transfer::{FileTransfer, Outcome};
 const MAX_BATCHED_FILE_SIZE: u64 = 1 << 20;
 
 /// Inspects a batch when the first of its files is checked.
-pub(super) struct DurabilityChecker {
+pub(super) struct BatchInspector {
     batch_indices: HashMap<String, usize>,
-    /// Each request, and the durable keys among its own.
-    batches: Vec<(BatchInspectionRequest, OnceCell<HashSet<String>>)>,
+    batches: Vec<(BatchInspectionRequest, OnceCell<BatchInspectionReport>)>,
 }
 
-impl DurabilityChecker {
+impl BatchInspector {
     pub fn new<'a>(bucket: &str, files: impl Iterator<Item = &'a FileTransfer>) -> Self {
         let small_files = files.filter(|file| file.size() <= MAX_BATCHED_FILE_SIZE);
         let keys = Vec::from_iter(small_files.map(|file| file.url.key.clone()));
@@ -37,35 +38,30 @@ impl DurabilityChecker {
         }
     }
 
-    /// Returns `None` if only an upload can restore the file at `url`.
-    pub async fn ensure_durability(
-        &self,
-        client: &Client,
-        url: &ObjectUrl,
-    ) -> anyhow::Result<Option<Outcome>> {
-        if let Some(&index) = self.batch_indices.get(&url.key) {
-            let (request, durable_keys) = &self.batches[index];
-            let inspect_batch = async || {
-                client
-                    .post_command("inspection", request)
-                    .await
-                    .unwrap_or_default()
-            };
-            if durable_keys
-                .get_or_init(inspect_batch)
+    /// Returns the report on the batch of `key`, if it is in one. A failed request yields an empty report.
+    pub async fn fetch_report(&self, client: &Client, key: &str) -> Option<&BatchInspectionReport> {
+        let (request, report) = &self.batches[*self.batch_indices.get(key)?];
+        let inspect_batch = async || {
+            client
+                .post_command("inspection", request)
                 .await
-                .contains(&url.key)
-            {
-                return Ok(Some(Outcome::Skipped));
-            }
-        }
-        if let Some(outcome) = restore_file(client, url).await {
-            return Ok(Some(outcome));
-        }
-        // An inspection needs no write permission, and fails if the holders are merely busy.
-        let inspection = url.inspect_chunks(client).await?;
-        Ok(inspection.durable.then_some(Outcome::Skipped))
+                .unwrap_or_default()
+        };
+        Some(report.get_or_init(inspect_batch).await)
     }
+}
+
+/// Returns `None` if only an upload can restore the file at `url`.
+pub(super) async fn ensure_durability(
+    client: &Client,
+    url: &ObjectUrl,
+) -> anyhow::Result<Option<Outcome>> {
+    if let Some(outcome) = restore_file(client, url).await {
+        return Ok(Some(outcome));
+    }
+    // An inspection needs no write permission, and fails if the holders are merely busy.
+    let inspection = url.inspect_chunks(client).await?;
+    Ok(inspection.durable.then_some(Outcome::Skipped))
 }
 
 /// Has a gateway write the degraded stripes of the file at `url` again. Returns `None` if that fails.

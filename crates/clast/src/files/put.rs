@@ -10,18 +10,20 @@ use std::time::SystemTime;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
+use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use walkdir::{DirEntry, WalkDir};
 
 use super::ObjectUrl;
-use super::durability::DurabilityChecker;
+use super::durability::{BatchInspector, ensure_durability};
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
-use super::verify::has_same_content;
+use super::verify::{has_content_hash, has_same_content};
 use crate::waveform_service::UnservedDetector;
 
 const MAX_PART_COUNT: u64 = 10_000;
 /// A full stripe of the default profile. A gateway writes shorter parts twice.
 const MIN_PART_SIZE: u64 = 32 << 20;
+const CONFLICT_MESSAGE: &str = "the key holds other content, and keys are write-once";
 
 #[derive(Args)]
 pub struct PutArguments {
@@ -51,9 +53,29 @@ impl PutArguments {
             }
         }
         let detector = UnservedDetector::default();
-        let checker = DurabilityChecker::new(&self.destination.bucket, entries.iter().flatten());
+        let inspector = BatchInspector::new(&self.destination.bucket, entries.iter().flatten());
         let store_file = async |context: &TransferContext, file: &FileTransfer| {
-            let outcome = upload_file(context, &checker, file).await?;
+            let key = &file.url.key;
+            let report = inspector.fetch_report(&context.client, key).await;
+            let outcome = if let Some(stored) = report.and_then(|report| report.durable.get(key)) {
+                let comparison = has_content_hash(
+                    &file.path,
+                    stored.profile,
+                    &stored.part_sizes,
+                    stored.content_hash,
+                );
+                ensure!(comparison.await?, CONFLICT_MESSAGE);
+                if !stored.has_time_index {
+                    return Ok(Outcome::Skipped);
+                }
+                Outcome::Skipped
+            } else if report.is_none_or(|report| !report.absent.contains(key))
+                && let Some(outcome) = check_stored_file(&context.client, file).await?
+            {
+                outcome
+            } else {
+                upload_file(context, file).await?
+            };
             detector.examine_file(&context.client, &file.url).await;
             Ok(outcome)
         };
@@ -114,24 +136,30 @@ impl SourceFile {
     }
 }
 
+/// Returns `None` if the file must be uploaded.
+async fn check_stored_file(
+    client: &Client,
+    transfer: &FileTransfer,
+) -> anyhow::Result<Option<Outcome>> {
+    let ObjectUrl { bucket, key } = &transfer.url;
+    if client.get_object_size(bucket, key).await?.is_none() {
+        return Ok(None);
+    }
+    let stat = transfer.url.fetch_stat(client).await?;
+    ensure!(
+        has_same_content(&transfer.path, &stat).await?,
+        CONFLICT_MESSAGE
+    );
+    // A skip tells the user that the file is saved, so it needs P1 as an upload does.
+    ensure_durability(client, &transfer.url).await
+}
+
 async fn upload_file(
     context: &TransferContext,
-    checker: &DurabilityChecker,
     transfer: &FileTransfer,
 ) -> anyhow::Result<Outcome> {
     let client = &context.client;
     let ObjectUrl { bucket, key } = &transfer.url;
-    if client.get_object_size(bucket, key).await?.is_some() {
-        let stat = transfer.url.fetch_stat(client).await?;
-        ensure!(
-            has_same_content(&transfer.path, &stat).await?,
-            "the key holds other content, and keys are write-once"
-        );
-        // A skip tells the user that the file is saved, so it needs P1 as an upload does.
-        if let Some(outcome) = checker.ensure_durability(client, &transfer.url).await? {
-            return Ok(outcome);
-        }
-    }
     let file =
         File::open(&transfer.path).with_context(|| format!("cannot open {:?}", transfer.path))?;
     let source = Arc::new(SourceFile {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use clast_codec::{Hash, hash_chunk_bytes, hash_file};
+use clast_codec::{Hash, Profile, hash_chunk_bytes, hash_file};
 use clast_gateway::status::StatReport;
 use clast_planner::split_range;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -89,11 +89,21 @@ impl VerifyArguments {
 
 /// Returns whether the file at `path` has the size and content hash in `stat`.
 pub async fn has_same_content(path: &Path, stat: &StatReport) -> anyhow::Result<bool> {
+    has_content_hash(path, stat.profile, &stat.part_sizes, stat.content_hash).await
+}
+
+/// Returns whether the file at `path` consists of `part_sizes`, and has the hash `expected` with them.
+pub async fn has_content_hash(
+    path: &Path,
+    profile: Profile,
+    part_sizes: &[u64],
+    expected: Hash,
+) -> anyhow::Result<bool> {
     let compare_file = async {
         let file = File::open(path)?;
         io::Result::Ok(
-            file.metadata()?.len() == stat.size
-                && compute_content_hash(Arc::new(file), stat).await? == stat.content_hash,
+            file.metadata()?.len() == part_sizes.iter().sum::<u64>()
+                && compute_content_hash(Arc::new(file), profile, part_sizes).await? == expected,
         )
     };
     compare_file
@@ -102,9 +112,13 @@ pub async fn has_same_content(path: &Path, stat: &StatReport) -> anyhow::Result<
 }
 
 /// Hashes `file` with the section boundaries of the stored file: each part starts a new section.
-async fn compute_content_hash(file: Arc<File>, stat: &StatReport) -> io::Result<Hash> {
-    let (profile, mut part_end) = (stat.profile, 0);
-    let ranges = stat.part_sizes.iter().flat_map(|&size| {
+async fn compute_content_hash(
+    file: Arc<File>,
+    profile: Profile,
+    part_sizes: &[u64],
+) -> io::Result<Hash> {
+    let mut part_end = 0;
+    let ranges = part_sizes.iter().flat_map(|&size| {
         part_end += size;
         split_range(part_end - size..part_end, profile.chunk_size() as u64)
     });
