@@ -80,6 +80,11 @@ class FixtureTests:
                 "origin": "fixture"
             }
 
+    def test_du_includes_the_files_of_the_earlier_release(self, cluster, client):
+        sizes = [entry["Size"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
+        totals = {"object_count": len(sizes), "size": sum(sizes), "is_complete": True}
+        assert cluster.get_report("du", "archive") == [{"bucket": "archive"} | totals]
+
     def test_access_key_keeps_its_scope(self, cluster, expected):
         client = cluster.create_client(**expected["read_key"])
         digest = sha256(read_object(client, "archive", "copy")).hexdigest()

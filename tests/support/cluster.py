@@ -106,7 +106,14 @@ class Cluster:
 
     def create_key(self, *options: str) -> dict[str, str]:
         """Create an access key and return it as overrides for `create_client`."""
-        key = self.get_report("key", "create", *options)
+        return self._request_key("create", *options)
+
+    def rotate_key(self, key: dict[str, str], *options: str) -> dict[str, str]:
+        """Return the successor of `key`, in the form of `create_key`."""
+        return self._request_key("rotate", key["aws_access_key_id"], *options)
+
+    def _request_key(self, *arguments: str) -> dict[str, str]:
+        key = self.get_report("key", *arguments)
         return {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
 
     def create_client(self, gateway_index: int = 0, config: Config | None = None, **overrides):

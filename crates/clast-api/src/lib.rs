@@ -1,5 +1,6 @@
 //! The HTTP front ends of a Clast gateway: S3, FDSN, the admin API, `/health` and `/metrics`.
 
+mod accounting;
 mod admin;
 mod cors;
 mod fdsn;
@@ -25,6 +26,7 @@ use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::accounting::AccessLog;
 pub use crate::cors::{CorsOrigin, CorsPolicy, InvalidCorsOrigin};
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
@@ -49,6 +51,8 @@ pub struct ApiConfig {
     pub domains: Vec<String>,
     /// Which web pages may use the S3 endpoint.
     pub cors: CorsPolicy,
+    /// Receives a line for each request.
+    pub access_log: Option<Arc<AccessLog>>,
     /// How long a client may stay idle, or stall a request or response.
     pub client_timeout: Duration,
     /// The number of connections that each endpoint serves. Further ones get 503 `SlowDown`.
@@ -109,6 +113,7 @@ impl ApiConfig {
             startup_router: StartupRouter::new(monitor),
             domains: s3::Domains::new(&self.domains),
             cors: self.cors.clone(),
+            access_log: self.access_log.clone(),
             tls: (self.tls.clone().map(TlsFiles::create_acceptor)).transpose()?,
             client_timeout: self.client_timeout,
             max_connection_count: self.max_connection_count,
@@ -149,14 +154,25 @@ impl Endpoints {
             "Connections beyond the limit that got SlowDown",
             server.refusal_count.clone(),
         );
+        if let Some(access_log) = &config.access_log {
+            gateway.metrics().lock().register(
+                "access_log_dropped_lines",
+                "Lines that a slow or failing access log lacks",
+                access_log.dropped_line_count.clone(),
+            );
+        }
         let _ = server.router.set(Router::new(gateway.clone(), &config));
         tracing::info!(%config.listen, %config.admin_listen, is_https = config.tls.is_some(), "serving HTTP");
-        tokio::select! {
+        let result = tokio::select! {
             result = task => {
                 result.expect("the accept loops do not panic");
                 Ok(())
             }
             () = gateway.wait_until_stopped() => Err(ServeError::Superseded),
+        };
+        if let Some(access_log) = &config.access_log {
+            access_log.flush().await;
         }
+        result
     }
 }

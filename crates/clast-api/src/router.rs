@@ -10,6 +10,7 @@ use http::{HeaderValue, StatusCode};
 use http_body::Body as _;
 use s3s::{HttpRequest, HttpResponse};
 
+use crate::accounting::Service;
 use crate::admin::basic_auth::BasicAuth;
 use crate::admin::response::create_text_response;
 use crate::fdsn::{self, FdsnServices};
@@ -31,8 +32,23 @@ pub(crate) fn is_fdsn_request(request: &HttpRequest, domains: &Domains) -> bool 
         && !domains.is_virtual_host(request.headers())
 }
 
+/// Returns the service of `request`, or `None` for health checks, metrics and the status page.
+pub(crate) fn find_service(
+    endpoint: Endpoint,
+    request: &HttpRequest,
+    domains: &Domains,
+) -> Option<Service> {
+    let has_admin_path = request.uri().path().starts_with(admin::PATH_PREFIX);
+    match endpoint {
+        _ if has_admin_path && !domains.is_virtual_host(request.headers()) => Some(Service::Admin),
+        Endpoint::Admin if !has_admin_path => None,
+        Endpoint::S3 if is_fdsn_request(request, domains) => Some(Service::Fdsn),
+        _ => Some(Service::S3),
+    }
+}
+
 pub(crate) struct Router {
-    gateway: Arc<Gateway>,
+    pub(crate) gateway: Arc<Gateway>,
     signed_service: SignedService,
     body_limits: BodyLimits,
     fdsn: Arc<FdsnServices>,

@@ -25,9 +25,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::accounting::{AccessLog, MeteredBody, RequestRecord, track_requests, update_record};
 use crate::cors::{self, CorsPolicy};
 use crate::request_id::RequestId;
-use crate::router::{Endpoint, Router};
+use crate::router::{Endpoint, Router, find_service};
 use crate::s3::{Domains, ErrorContext};
 use crate::startup::StartupRouter;
 
@@ -54,6 +55,7 @@ pub(crate) struct HttpServer {
     pub(crate) startup_router: StartupRouter,
     pub(crate) domains: Domains,
     pub(crate) cors: CorsPolicy,
+    pub(crate) access_log: Option<Arc<AccessLog>>,
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) client_timeout: Duration,
     pub(crate) max_connection_count: usize,
@@ -110,6 +112,10 @@ impl HttpServer {
     ) -> HttpResponse {
         let mut request = request.map(Body::from);
         let request_id = RequestId::get_or_assign(&mut request);
+        if let Some(service) = find_service(connection.endpoint, &request, &self.domains) {
+            let accounting = self.router.get().map(|router| router.gateway.accounting());
+            update_record(|record| record.start_request(&request, request_id, service, accounting));
+        }
         let has_cors = connection.endpoint == Endpoint::S3;
         let allowed_origin = self.cors.find_allowed_origin(&request, &self.domains);
         let mut response = if connection.service_permit.is_none() {
@@ -190,7 +196,8 @@ impl Connection {
         set_tcp_user_timeout(&stream, send_timeout_ms as u32)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
         let peer = stream.peer_addr()?.ip();
-        let requests = async {
+        let record = RequestRecord::new(peer, self.server.access_log.clone());
+        let requests = track_requests(record, async {
             let Some(acceptor) = &self.server.tls else {
                 return self.serve_requests(stream, peer).await;
             };
@@ -202,7 +209,7 @@ impl Connection {
             let (_, session) = stream.get_mut();
             session.set_buffer_limit(Some(TLS_SEND_BUFFER_LENGTH));
             self.serve_requests(stream, peer).await
-        };
+        });
         match self.service_permit {
             Some(_) => requests.await,
             None => timeout(REFUSAL_TIMEOUT, requests).await?,
@@ -220,7 +227,8 @@ impl Connection {
             server, shutdown, ..
         } = self;
         let service = service_fn(move |request| async move {
-            Ok::<_, Infallible>(server.handle_request(self, peer, request).await)
+            let response = server.handle_request(self, peer, request).await;
+            Ok::<_, Infallible>(MeteredBody::wrap_response(response))
         });
         {
             let mut connection = pin!(

@@ -47,9 +47,9 @@ pub enum AccessKeyError {
     /// A linearizable read found no such key.
     #[error("access key {0:?} does not exist or was revoked")]
     NotFound(String),
-    /// A recovery suspended the key.
+    /// A recovery or an import suspended the key.
     #[error(
-        "access key {0:?} is suspended after a recovery, until an administrator runs `clast key resume`"
+        "access key {0:?} is suspended after a recovery or an import, until an administrator runs `clast key resume`"
     )]
     Suspended(String),
     /// The key's expiry time has passed.
@@ -95,7 +95,7 @@ impl Gateway {
             .find_in_view(|view| view.get_access_key(access_key).cloned())
             .await?
             .ok_or_else(|| self.describe_missing_key(access_key))?;
-        if key.expires_at.is_some_and(|time| time <= Timestamp::now()) {
+        if key.is_expired(Timestamp::now()) {
             return Err(AccessKeyError::Expired(key.id));
         }
         match self.context.keys.secret_cipher.decrypt_secret(&key) {
@@ -123,27 +123,6 @@ impl Gateway {
     }
 }
 
-/// Stores a key unless its ID exists, and returns the stored record.
-pub(crate) async fn store_access_key(
-    context: &Context,
-    pair: &AccessKeyPair,
-    settings: CreateKey,
-) -> Result<AccessKey, MetadataError> {
-    let mut key = AccessKey {
-        id: pair.access_key.clone(),
-        encrypted_secret: Default::default(),
-        scope: settings.scope,
-        created_at: Timestamp::now(),
-        description: settings.description,
-        expires_at: settings.expires_at,
-        revoked: false,
-        suspended: false,
-    };
-    let cipher = &context.keys.secret_cipher;
-    key.encrypted_secret = cipher.encrypt_secret(&key, &pair.secret_key);
-    context.metadata.create_access_key(key).await
-}
-
 /// Installs `initial_access_key`. The insert has no effect if the ID exists, even as a revoked key,
 /// so a restart with an old configuration does not undo a revocation. It does end a suspension.
 pub(crate) async fn install_initial_key(context: &Context) -> Result<(), MetadataError> {
@@ -155,7 +134,7 @@ pub(crate) async fn install_initial_key(context: &Context) -> Result<(), Metadat
         description: "from admin_key_file".to_owned(),
         expires_at: None,
     };
-    let mut stored = store_access_key(context, pair, settings).await?;
+    let mut stored = context.get_key_store().store_key(pair, settings).await?;
     let stored_secret = context.keys.secret_cipher.decrypt_secret(&stored);
     let has_same_secret = stored_secret.as_ref() == Some(&pair.secret_key);
     if stored.suspended && has_same_secret {

@@ -1,6 +1,7 @@
 //! Buckets. They are never deleted, so a bucket in the local view certainly exists.
 
 use clast_metadata::{Bucket, MetadataError};
+use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_name::{BucketNameError, check_bucket_name};
@@ -25,6 +26,9 @@ pub struct SetAnonymousRead {
     pub bucket: String,
     /// Whether anyone may get and list its objects.
     pub anonymous_read: bool,
+    /// The time at which the bucket becomes public. In a report, `anonymous_read` is false until then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_from: Option<Timestamp>,
 }
 
 impl Gateway {
@@ -49,11 +53,20 @@ impl Gateway {
         command: &SetAnonymousRead,
     ) -> Result<(), MetadataError> {
         let (metadata, bucket) = (&self.context.metadata, &command.bucket);
-        let grant = self.context.keys.compute_anonymous_grant(bucket);
+        let public_from = command.public_from.filter(|_| command.anonymous_read);
+        let grant = self
+            .context
+            .keys
+            .compute_anonymous_grant(bucket, public_from);
         metadata
-            .set_anonymous_read(bucket, command.anonymous_read.then_some(grant))
+            .set_anonymous_read(bucket, command.anonymous_read.then_some(grant), public_from)
             .await?;
-        tracing::info!(bucket, command.anonymous_read, "set anonymous reads");
+        tracing::info!(
+            bucket,
+            command.anonymous_read,
+            ?public_from,
+            "set anonymous reads"
+        );
         self.context.cluster.refresh().await.map(drop)
     }
 
@@ -69,10 +82,16 @@ impl Gateway {
     /// Returns whether the local view, whatever its age, opens the bucket `name` to anonymous reads.
     pub fn has_anonymous_grant(&self, name: &str) -> bool {
         let view = self.context.cluster.get_view();
-        let grant = view
-            .get_bucket(name)
-            .and_then(|bucket| bucket.anonymous_grant);
-        grant.is_some_and(|grant| grant == self.context.keys.compute_anonymous_grant(name))
+        let Some(&Bucket {
+            anonymous_grant: Some(grant),
+            public_from,
+            ..
+        }) = view.get_bucket(name)
+        else {
+            return false;
+        };
+        public_from.is_none_or(|time| time <= Timestamp::now())
+            && grant == self.context.keys.compute_anonymous_grant(name, public_from)
     }
 
     /// Lists the buckets of the local view, whatever its age.

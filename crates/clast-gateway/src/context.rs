@@ -21,7 +21,7 @@ use crate::keys::Keys;
 use crate::peers::PeerHealth;
 use crate::recovery::{HistoryWatch, WaitReasons};
 use crate::release::AbandonedChunks;
-use crate::security::AccessClock;
+use crate::security::{AccessClock, KeyStore};
 use crate::status::NodeLatencies;
 
 /// The state that all subsystems of a gateway share.
@@ -83,6 +83,14 @@ impl Context {
     /// Returns the history of the `cluster` group for which this process acts.
     pub(crate) fn get_history(&self) -> Option<BootstrapId> {
         self.metadata.raft().get_history()
+    }
+
+    pub(crate) fn get_key_store(&self) -> KeyStore<'_> {
+        KeyStore {
+            metadata: &self.metadata,
+            cluster: &self.cluster,
+            cipher: &self.keys.secret_cipher,
+        }
     }
 
     /// Spawns a background task that is dropped at shutdown.

@@ -25,9 +25,10 @@ use crate::keys::Keys;
 use crate::object::Objects;
 use crate::peers::PeerHealth;
 use crate::read::Reader;
-use crate::security::{self, AccessClock};
+use crate::security::{self, AccessClock, KeyStore};
 use crate::session_lock::SessionLock;
 use crate::status::{ActivityLog, StartupMonitor, measure_node_latencies};
+use crate::usage::Accounting;
 use crate::waveform::QueryResources;
 use crate::write::Writer;
 
@@ -85,6 +86,7 @@ pub enum StartError {
 pub struct Gateway {
     pub(crate) context: Arc<Context>,
     pub(crate) activity: ActivityLog,
+    pub(crate) accounting: Arc<Accounting>,
     pub(crate) reader: Reader,
     pub(crate) objects: Objects,
     pub(crate) queries: QueryResources,
@@ -166,7 +168,10 @@ impl UnregisteredGateway {
         let objects = Objects::new(context.clone(), writer, reader.clone());
         crate::recovery::spawn_reconciler(&context, reader.clone(), objects.clone());
         crate::repair::spawn_range_examiner(&context, objects.clone());
+        let accounting = Arc::new(Accounting::new(&context.metadata, &context.cluster));
+        context.spawn(accounting.clone().run_tasks(context.session.gateway));
         Ok(Arc::new(Gateway {
+            accounting,
             queries: QueryResources::new(context.metadata.clone()),
             activity: ActivityLog::spawn(&context, reader.clone()),
             context,
@@ -181,10 +186,14 @@ impl Gateway {
     /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
     pub async fn shut_down(&self) {
         let queueing = crate::release::queue_abandoned_chunks(&self.context);
-        if !matches!(
-            tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, queueing).await,
-            Ok(Ok(()))
-        ) {
+        let (queueing, usage_commit) = tokio::join!(
+            tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, queueing),
+            tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, self.accounting.ledger.commit_usage()),
+        );
+        if !matches!(usage_commit, Ok(Ok(()))) {
+            tracing::warn!("the usage report may lack this gateway's latest requests");
+        }
+        if !matches!(queueing, Ok(Ok(()))) {
             tracing::warn!("the chunks of recently failed requests keep their space");
         }
         self.context.shutdown.cancel();
@@ -214,6 +223,16 @@ impl Gateway {
     /// Object writes, lookups and listings.
     pub fn objects(&self) -> &Objects {
         &self.objects
+    }
+
+    /// Usage, rate limits and bucket totals.
+    pub fn accounting(&self) -> &Arc<Accounting> {
+        &self.accounting
+    }
+
+    /// The commands on access keys.
+    pub fn key_store(&self) -> KeyStore<'_> {
+        self.context.get_key_store()
     }
 
     /// The metrics of this gateway.

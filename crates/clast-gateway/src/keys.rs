@@ -6,6 +6,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use bytes::Bytes;
 use clast_codec::{Hash, Profile, TagKey};
 use clast_metadata::{AccessKey, KeyScope, Permission};
+use clast_planner::Timestamp;
 use clast_rpc::{GatewayKeys, KeyPurpose};
 use quick_cache::sync::Cache;
 
@@ -45,17 +46,28 @@ impl Keys {
         self.tag_keys.get_or_insert_with(&key_id, expand_key).ok()
     }
 
-    /// Returns the value that opens `bucket` to anonymous reads, which no voter can compute.
-    pub(crate) fn compute_anonymous_grant(&self, bucket: &str) -> Hash {
-        Hash(blake3::keyed_hash(&self.anonymous_grant, bucket.as_bytes()).into())
+    /// Returns the value that opens `bucket` to anonymous reads at `public_from`, or at once. No voter
+    /// can compute it.
+    pub(crate) fn compute_anonymous_grant(
+        &self,
+        bucket: &str,
+        public_from: Option<Timestamp>,
+    ) -> Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.anonymous_grant);
+        hasher.update(bucket.as_bytes());
+        if let Some(time) = public_from {
+            // UTF-8 never has the byte 0xFF.
+            hasher.update(&[0xFF]).update(&time.0.to_le_bytes());
+        }
+        Hash(hasher.finalize().into())
     }
 }
 
 /// Encrypts S3 secrets for the `cluster` group, whose voters are storage nodes.
 ///
-/// The format is a version byte, a random nonce and the AES-256-GCM ciphertext. The key's ID,
-/// expiry and scope are the associated data, so a voter can neither move a secret to another key
-/// nor widen a key.
+/// The format is a version byte, a random nonce and the AES-256-GCM ciphertext. The key's ID, identity,
+/// expiry, scope and limit are the associated data, so a voter can neither move a secret to another
+/// key nor widen a key.
 pub(crate) struct SecretCipher(LessSafeKey);
 
 impl SecretCipher {
@@ -116,13 +128,17 @@ fn encode_grants(key: &AccessKey) -> Vec<u8> {
             Permission::ReadWrite => append_field(b'w', bucket),
         }),
     }
+    if let Some(identity) = &key.identity {
+        append_field(b'o', identity);
+    }
+    if let Some(max_rate) = key.max_rate {
+        append_field(b'l', &max_rate.to_string());
+    }
     encoded
 }
 
 #[cfg(test)]
 mod tests {
-    use clast_planner::Timestamp;
-
     use super::*;
 
     fn create_scope(bucket: &str, permission: Permission) -> KeyScope {
@@ -130,15 +146,11 @@ mod tests {
     }
 
     fn create_key(cipher: &SecretCipher) -> AccessKey {
+        let scope = create_scope("first", Permission::Read);
         let mut key = AccessKey {
-            id: "FIRST".to_owned(),
-            encrypted_secret: Bytes::new(),
-            scope: create_scope("first", Permission::Read),
-            created_at: Timestamp(1),
-            description: String::new(),
             expires_at: Some(Timestamp(2)),
-            revoked: false,
-            suspended: false,
+            max_rate: std::num::NonZeroU64::new(3),
+            ..AccessKey::new("FIRST".to_owned(), scope, Timestamp(1))
         };
         key.encrypted_secret = cipher.encrypt_secret(&key, "secret");
         key
@@ -155,12 +167,14 @@ mod tests {
         );
         assert_eq!(cipher.decrypt_secret(&key).as_deref(), Some("secret"));
         assert_eq!(SecretCipher::new(&[2; 32]).decrypt_secret(&key), None);
-        let modifications: [fn(&mut AccessKey); 5] = [
+        let modifications: [fn(&mut AccessKey); 7] = [
             |key| key.id = "SECOND".to_owned(),
             |key| key.scope = KeyScope::Admin,
             |key| key.scope = create_scope("first", Permission::ReadWrite),
             |key| key.scope = create_scope("other", Permission::Read),
             |key| key.expires_at = None,
+            |key| key.max_rate = None,
+            |key| key.identity = Some("SECOND".to_owned()),
         ];
         for modify in modifications {
             let mut modified = key.clone();

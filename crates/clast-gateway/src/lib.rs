@@ -30,6 +30,7 @@ mod repair;
 pub mod security;
 mod session_lock;
 pub mod status;
+pub mod usage;
 pub mod waveform;
 pub mod write;
 

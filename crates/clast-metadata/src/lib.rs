@@ -26,12 +26,16 @@ pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};
 pub use catalog::secondary::{Exclusion, ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::stripe::{Stripe, StripeList};
+pub use catalog::totals::{BucketTotals, ShardTotals, TotalsCursor};
 pub use catalog::types::*;
+pub use catalog::usage::{
+    DailyUsage, Day, GatewayRates, SpaceSample, UsageBatch, UsageCounts, UsageKey,
+};
 pub use catalog::volume_files::FileName;
 use clast_codec::Profile;
 use clast_raft::Machines;
 pub use client::{MetadataClient, SearchBatcher, Transport, encode_recovery_start};
-pub use cluster::access::SuspendedAccess;
+pub use cluster::access::{KeyUpdate, SuspendedAccess};
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
 pub use cluster::scrub::{PartialPass, ScrubProgress, ScrubRequest, ScrubScope};

@@ -70,6 +70,12 @@ impl Key for str {
     }
 }
 
+/// Decodes the string that is the first field of an encoded `key`.
+pub(crate) fn decode_leading_string(key: &[u8]) -> String {
+    let bytes = Vec::from_iter(key.iter().map_while(|byte| byte.checked_sub(1)));
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
 impl Key for String {
     fn append_to(&self, bytes: &mut Vec<u8>) {
         self.as_str().append_to(bytes);

@@ -30,7 +30,7 @@ impl UniqueId {
 
 impl fmt::Display for UniqueId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
     }
 }
 

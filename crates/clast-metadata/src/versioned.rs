@@ -4,7 +4,7 @@ use clast_planner::{Volume, VolumeClass};
 use clast_rpc::FormatVersion;
 
 use crate::catalog::release::ChunkSet;
-use crate::{Manifest, ObjectAttributes, Part, StoredCopy};
+use crate::{AccessKey, Manifest, ObjectAttributes, Part, StoredCopy};
 
 /// A value that only some format versions can store. Every command that carries one includes its
 /// version in [`crate::request::Command::get_required_format`].
@@ -52,6 +52,20 @@ impl Versioned for Manifest {
             .max(self.attributes.get_required_format())
             .max(self.stripes.get_required_format())
             .max(get_address_format(self))
+    }
+}
+
+impl Versioned for AccessKey {
+    fn get_required_format(&self) -> FormatVersion {
+        match (
+            self.revision,
+            &self.identity,
+            &self.successor,
+            self.max_rate,
+        ) {
+            (0, None, None, None) => FormatVersion::V1,
+            _ => FormatVersion::ACCOUNTING,
+        }
     }
 }
 

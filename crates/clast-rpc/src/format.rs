@@ -51,12 +51,14 @@ impl FormatVersion {
     pub const SCRUB_SCOPES: Self = Self(11);
     /// Objects and uploads with S3 tags, or with stored headers that are not ASCII.
     pub const EXTENDED_ATTRIBUTES: Self = Self(12);
+    /// Usage, bucket totals, changes of access keys, and anonymous reads that start on a date.
+    pub const ACCOUNTING: Self = Self(13);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::EXTENDED_ATTRIBUTES;
+    pub const LATEST: Self = Self::ACCOUNTING;
 }
 
 impl fmt::Display for FormatVersion {

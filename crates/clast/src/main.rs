@@ -55,9 +55,13 @@ enum Command {
     /// Create and list buckets
     #[command(subcommand)]
     Bucket(operator::BucketCommand),
-    /// Create, list and revoke access keys
+    /// Manage access keys
     #[command(subcommand)]
     Key(operator::KeyCommand),
+    /// Report requests and bytes by access key, bucket and seismic network
+    Usage(operator::UsageArguments),
+    /// Show the number and size of the files in each bucket
+    Du(operator::SizeArguments),
     /// Show whether the data is safe, and the state of nodes, repair and metadata
     Status(output::ReportArguments),
     /// Audit all stored data now, and repair any damage
@@ -113,6 +117,8 @@ fn run_command() -> anyhow::Result<()> {
         Command::Waveform(command) => run_async(command.run()),
         Command::Key(command) => run_async(command.run()),
         Command::Bucket(command) => run_async(command.run()),
+        Command::Usage(arguments) => run_async(arguments.run()),
+        Command::Du(arguments) => run_async(arguments.run()),
         Command::Status(arguments) => run_async(operator::show_status(arguments)),
         Command::Scrub(arguments) => run_async(arguments.run()),
         Command::Integrity(command) => run_async(command.run()),

@@ -46,3 +46,10 @@ pub fn parse_expiry(text: &str) -> anyhow::Result<SystemTime> {
     );
     Ok(SystemTime::now() + duration)
 }
+
+/// Parses a UTC time in RFC 3339 format, or a date, which stands for its start.
+pub fn parse_utc_time(text: &str) -> anyhow::Result<SystemTime> {
+    humantime::parse_rfc3339_weak(text)
+        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
+        .map_err(|_| anyhow::anyhow!("expected YYYY-MM-DD or YYYY-MM-DDTHH:MM:SSZ"))
+}

@@ -1,51 +1,93 @@
 //! Commands that change who may use the cluster.
 
-use clast_gateway::SetAnonymousRead;
-use clast_gateway::security::SecurityError;
-use s3s::{HttpResponse, S3ErrorCode, S3Result};
+use clast_gateway::security::{SecurityError, check_time};
+use clast_gateway::{Gateway, SetAnonymousRead};
+use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};
-use crate::s3::bucket::require_bucket;
+use crate::s3::bucket::{describe_missing_bucket, require_bucket};
 use crate::s3::error::{MapS3Error, ToErrorCode};
 
 pub(super) async fn get_anonymous_read(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let bucket = request.get_parameter("bucket")?.into_owned();
-    require_bucket(request.gateway, &bucket).await?;
-    let anonymous_read = request.gateway.allows_anonymous_read(&bucket).await;
+    describe_anonymous_read(request.gateway, &request.get_parameter("bucket")?).await
+}
+
+async fn describe_anonymous_read(gateway: &Gateway, name: &str) -> S3Result<HttpResponse> {
+    let bucket = gateway.find_bucket(name).await.map_s3_error()?;
+    let bucket = bucket.ok_or_else(|| describe_missing_bucket(name))?;
     encode_report(&SetAnonymousRead {
-        anonymous_read: anonymous_read.map_s3_error()?,
-        bucket,
+        anonymous_read: gateway.allows_anonymous_read(name).await.map_s3_error()?,
+        public_from: bucket.public_from,
+        bucket: bucket.name,
     })
 }
 
 pub(super) async fn set_anonymous_read(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let command: SetAnonymousRead = request.parse_command()?;
-    require_bucket(request.gateway, &command.bucket).await?;
-    request
-        .gateway
-        .set_anonymous_read(&command)
-        .await
-        .map_s3_error()?;
-    encode_report(&command)
+    let (gateway, command): (_, SetAnonymousRead) = (request.gateway, request.parse_command()?);
+    if command.public_from.is_some() && !command.anonymous_read {
+        return Err(s3_error!(
+            InvalidArgument,
+            "public_from (--from) needs anonymous reads to be on"
+        ));
+    }
+    check_time("public_from", command.public_from).map_s3_error()?;
+    require_bucket(gateway, &command.bucket).await?;
+    gateway.set_anonymous_read(&command).await.map_s3_error()?;
+    describe_anonymous_read(gateway, &command.bucket).await
 }
 
 pub(super) async fn create_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let report = request.gateway.create_access_key(request.parse_command()?);
-    encode_report(&report.await.map_s3_error()?)
+    let store = request.gateway.key_store();
+    let result = store.create_key(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn list_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.list_access_keys().await.map_s3_error()?)
+    let store = request.gateway.key_store();
+    let result = store.list_keys().await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn grant_buckets(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let store = request.gateway.key_store();
+    let result = store.grant_buckets(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn limit_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let store = request.gateway.key_store();
+    let result = store.limit_key(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn rotate_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let store = request.gateway.key_store();
+    let result = store.rotate_key(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn revoke_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let report = request.gateway.revoke_access_key(request.parse_command()?);
-    encode_report(&report.await.map_s3_error()?)
+    let store = request.gateway.key_store();
+    let result = store.revoke_key(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn resume_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let reports = request.gateway.resume_access_keys(request.parse_command()?);
-    encode_report(&reports.await.map_s3_error()?)
+    let store = request.gateway.key_store();
+    let result = store.resume_keys(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn export_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let store = request.gateway.key_store();
+    let result = store.export_keys().await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn import_keys(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let store = request.gateway.key_store();
+    let result = store.import_keys(request.parse_command()?).await;
+    encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn revoke_certificates(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

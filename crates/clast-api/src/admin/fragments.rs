@@ -10,6 +10,7 @@ use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::AdminRequest;
 use super::response::create_response;
+use crate::accounting::{Service, update_record};
 use crate::s3::error::MapS3Error;
 use crate::s3::get::require_manifest;
 
@@ -21,6 +22,10 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     );
     let chunk_index: usize = parse_index(request, "chunk")?;
     let slot = SlotIndex(parse_index(request, "slot")?);
+    update_record(|record| {
+        record.set_service(Service::S3);
+        record.set_operation("ExportFragment", &bucket, &key);
+    });
     request.authorize_bucket(&bucket, Permission::Read).await?;
     let manifest = require_manifest(request.gateway, &bucket, &key).await?;
     let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
@@ -35,6 +40,7 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
         }
         Err(error) => return Err(s3_error!(NoSuchResource, "{error}")),
     };
+    update_record(|record| record.mark_file_data());
     Ok(create_response(
         StatusCode::OK,
         "application/octet-stream",

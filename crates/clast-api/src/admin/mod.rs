@@ -13,6 +13,7 @@ mod objects;
 mod request;
 pub(crate) mod response;
 pub(crate) mod status;
+mod usage;
 mod volumes;
 mod waveforms;
 
@@ -46,6 +47,7 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
             waveforms::select_records(request, fdsn, Some(bucket)).await
         }
         ("GET", ["buckets"]) => waveforms::list_marks(request).await,
+        ("GET", ["buckets", "sizes"]) => usage::list_bucket_sizes(request).await,
         ("GET", ["buckets", "waveforms"]) => waveforms::get_mark(request).await,
         ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
         ("POST", ["waveforms", "index"]) => waveforms::rebuild_index(request).await,
@@ -70,6 +72,11 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["certificates", "revoke"]) => access::revoke_certificates(request).await,
         ("GET", ["keys"]) => access::list_keys(request).await,
         ("POST", ["keys"]) => access::create_key(request).await,
+        ("GET", ["keys", "export"]) => access::export_keys(request).await,
+        ("POST", ["keys", "grant"]) => access::grant_buckets(request).await,
+        ("POST", ["keys", "import"]) => access::import_keys(request).await,
+        ("POST", ["keys", "limit"]) => access::limit_key(request).await,
+        ("POST", ["keys", "rotate"]) => access::rotate_key(request).await,
         ("POST", ["keys", "resume"]) => access::resume_keys(request).await,
         ("POST", ["keys", "revoke"]) => access::revoke_key(request).await,
         ("POST", ["tag-key", "rotate"]) => access::rotate_tag_key(request).await,
@@ -93,6 +100,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["scrub", "cancel"]) => integrity::cancel_scrub(request).await,
         ("GET", ["unreadable-files"]) => integrity::list_unreadable_files(request).await,
         ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
+        ("GET", ["usage"]) => usage::report_usage(request).await,
         ("GET", ["volumes"]) => volumes::list_volumes(request).await,
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,
         ("GET", ["volumes", id, "files"]) => membership::list_volume_files(request, id).await,

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use crate::accounting::update_record;
 use clast_gateway::status::ErrorReport;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
@@ -21,6 +22,7 @@ pub(crate) fn create_error_response(error: S3Error) -> HttpResponse {
         code: error.code().as_str().to_owned(),
         message: error.message().unwrap_or_default().to_owned(),
     };
+    update_record(|record| record.set_error_code(&report.code));
     let status = error
         .status_code()
         .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_gateway::waveform::{RecordOptions, RecordStream, Search};
+use clast_gateway::waveform::{RecordOptions, RecordSource, RecordStream, Search};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::Version;
 use http_body::Frame;
@@ -17,6 +17,7 @@ use s3s::{Body, HttpResponse};
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
+use crate::accounting::update_record;
 
 const CONTENT_TYPE: &str = "application/vnd.fdsn.mseed";
 const BUFFER_LENGTH: usize = 1 << 20;
@@ -37,9 +38,10 @@ pub(super) async fn select_records(
     };
     query.finish()?;
     let mut records = gateway.read_records(search, options).await?;
-    let mut buffer = Vec::new();
-    while let Some(bytes) = records.try_next().await? {
-        buffer.extend_from_slice(&bytes);
+    let (mut buffer, mut sources) = (Vec::new(), Vec::new());
+    while let Some(run) = records.try_next().await? {
+        buffer.extend_from_slice(&run.bytes);
+        sources.extend(run.sources);
         if buffer.len() <= BUFFER_LENGTH {
             continue;
         }
@@ -48,15 +50,24 @@ pub(super) async fn select_records(
                 "an answer above {BUFFER_LENGTH} bytes needs HTTP/1.1, which can signal truncation"
             )));
         }
-        return Ok(Some(create_response(
-            CONTENT_TYPE,
-            stream_records(buffer.into(), records),
-        )));
+        let body = stream_records(buffer.into(), records);
+        return Ok(Some(create_record_response(body, sources)));
     }
-    Ok((!buffer.is_empty()).then(|| create_response(CONTENT_TYPE, buffer)))
+    Ok((!buffer.is_empty()).then(|| create_record_response(buffer.into(), sources)))
+}
+
+/// The `sources` of the buffered records stay with the response, because it may be discarded.
+fn create_record_response(body: Body, sources: Vec<RecordSource>) -> HttpResponse {
+    let mut response = create_response(CONTENT_TYPE, body);
+    response.extensions_mut().insert(sources);
+    response
 }
 
 fn stream_records(first_records: Bytes, later_records: RecordStream) -> Body {
+    let later_records = later_records.map_ok(|run| {
+        update_record(|record| record.add_sources(run.sources));
+        run.bytes
+    });
     let frames = stream::iter([Ok(first_records)])
         .chain(later_records)
         .map_ok(Frame::data)

@@ -26,6 +26,7 @@ use self::path::ServicePath;
 use self::request::Query;
 use self::service::Service;
 pub use self::station::StationProxy;
+use crate::accounting::{self, update_record};
 use crate::request_id::RequestId;
 
 pub(crate) const PATH_PREFIX: &str = "/fdsnws/";
@@ -95,6 +96,7 @@ impl FdsnServices {
         bucket: Option<&str>,
         uri: &Uri,
     ) -> HttpResponse {
+        update_record(|record| record.set_service(accounting::Service::Fdsn));
         let mut request = HttpRequest::default();
         *request.uri_mut() = uri.clone();
         let result = self
@@ -127,7 +129,8 @@ impl FdsnServices {
         };
         let mut key = None;
         if resource.ends_with("auth") {
-            key = Some(self.authenticator.authenticate_request(&request).await?);
+            let key = key.insert(self.authenticator.authenticate_request(&request).await?);
+            update_record(|record| record.set_access_key(key));
         }
         self.run_query(operation, key, path.get_bucket().as_deref(), request)
             .await

@@ -15,6 +15,7 @@ use super::bucket::require_bucket;
 use super::error::MapS3Error;
 use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
 use super::utf8_headers::find_forwarded_credentials;
+use crate::accounting::update_record;
 
 /// What a bucket with anonymous reads offers. Unfinished uploads stay private.
 const ANONYMOUS_OPERATIONS: [&str; 8] = [
@@ -53,6 +54,7 @@ pub(crate) async fn authorize_request(
         _ => gateway.get_access_key(id).await,
     };
     let key = key.map_s3_error()?;
+    update_record(|record| record.set_access_key(&key));
     let describe_denial = |bucket: &str, permission: Permission| {
         s3_error!(
             AccessDenied,
@@ -132,7 +134,11 @@ impl S3Access for Authorizer {
         let credentials = context.credentials().or(forwarded_credentials.as_ref());
         let operation = context.s3_op().name();
         let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
-        let requirement = match context.s3_path().get_bucket_name() {
+        let path = context.s3_path();
+        let [bucket, key] =
+            [path.get_bucket_name(), path.get_object_key()].map(Option::unwrap_or_default);
+        update_record(|record| record.set_operation(operation, bucket, key));
+        let requirement = match path.get_bucket_name() {
             None => Requirement::AnyKey,
             Some(bucket) if ANONYMOUS_OPERATIONS.contains(&operation) => {
                 Requirement::ReadObjects(bucket)

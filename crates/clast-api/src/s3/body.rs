@@ -13,6 +13,7 @@ use s3s::{Body, S3ErrorCode, S3Request, S3Result, dto, s3_error};
 use super::checksum::{Algorithm, BodyDigests, ChecksumVerifier};
 use super::error::{MapS3Error, ToErrorCode};
 use super::{MAX_XML_BODY_LENGTH, get_access_key, get_header};
+use crate::accounting::{limit_upload_rate, update_record};
 use crate::request_body::BodyMonitor;
 
 /// Returns the declared length of the body without aws-chunked framing.
@@ -61,8 +62,7 @@ pub(super) async fn receive_body<T>(
         .get::<Arc<BodyMonitor>>()
         .cloned()
         .unwrap_or_default();
-    let stream = body
-        .map_or_else(Body::empty, Body::from)
+    let stream = limit_upload_rate(body.map_or_else(Body::empty, Body::from))
         .inspect_ok(move |_| monitor.reset_buffered_length())
         .map_err(|error| BodyError(error.to_string()));
     let (content, verifier) = gateway
@@ -75,6 +75,7 @@ pub(super) async fn receive_body<T>(
         .as_ref()
         .and_then(|trailers| trailers.take());
     let digests = verifier.verify(content.md5, &trailers.unwrap_or_default())?;
+    update_record(|record| record.set_written_bytes(size));
     Ok((content, digests))
 }
 

@@ -23,6 +23,7 @@ use super::conditions::{check_commit, check_write_preconditions, requires_absent
 use super::error::MapS3Error;
 use super::multipart::parse_upload_ref;
 use super::unsupported::reject_unsupported_headers;
+use crate::accounting::update_record;
 use crate::query::find_parameter;
 
 const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
@@ -47,6 +48,7 @@ pub(super) async fn complete_upload(
     let (bucket, key) = domains
         .find_object(headers, &request.uri)
         .ok_or_else(|| s3_error!(InvalidRequest, "uploadId needs the path of an object"))?;
+    update_record(|record| record.set_operation("CompleteMultipartUpload", &bucket, &key));
     let requirement = Requirement::Bucket(&bucket, Permission::ReadWrite);
     authorize_request(gateway, request.credentials.as_ref(), requirement).await?;
     reject_unsupported_headers(headers)?;

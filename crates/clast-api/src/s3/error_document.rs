@@ -18,6 +18,7 @@ use s3s::{HttpRequest, HttpResponse, S3Error, S3Result};
 use super::guard::find_signed_headers;
 use super::xml_text::escape_document;
 use super::{Domains, get_header};
+use crate::accounting::update_record;
 use crate::query::find_parameter;
 use crate::request_id::RequestId;
 
@@ -113,6 +114,7 @@ impl<'a> ErrorContext<'a> {
         }
         headers.remove(FIELD_HEADER);
         self.add_request_details(&mut error);
+        update_record(|record| record.set_error_code(&error.code));
         error.add_field("Resource", self.uri.path());
         error.add_field("RequestId", self.request_id);
         if error.code == "InternalError" {

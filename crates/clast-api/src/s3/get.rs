@@ -18,6 +18,7 @@ use super::error::{MapS3Error, create_custom_error};
 use super::error_document::ErrorDetails;
 use super::tagging::insert_tag_headers;
 use super::{get_access_key, get_header};
+use crate::accounting::update_record;
 use crate::query::find_parameter;
 
 pub(crate) async fn require_manifest(
@@ -52,6 +53,7 @@ pub(super) async fn get_object(
         .read_range(manifest.stripes.clone(), range, get_access_key(&request))
         .await
         .map_s3_error()?;
+    update_record(|record| record.mark_file_data());
     let stream = stream.inspect_err(move |error| {
         tracing::warn!(manifest.bucket, manifest.key, %error, "aborting a response");
     });

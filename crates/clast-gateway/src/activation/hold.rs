@@ -30,15 +30,11 @@ pub(super) async fn set_hold(context: &Context, should_hold: bool) -> Result<(),
     if is_held(&view, version) == should_hold {
         return Ok(());
     }
+    let id = format!("{ID_PREFIX}{version}/{}", count_changes(&view, version));
     let record = AccessKey {
-        id: format!("{ID_PREFIX}{version}/{}", count_changes(&view, version)),
-        encrypted_secret: Default::default(),
-        scope: KeyScope::Monitor,
-        created_at: Timestamp::now(),
         description: "a record of `clast cluster format`".to_owned(),
-        expires_at: None,
         revoked: true,
-        suspended: false,
+        ..AccessKey::new(id, KeyScope::Monitor, Timestamp::now())
     };
     context.metadata.create_access_key(record).await?;
     tracing::info!(%version, is_held = should_hold, "changed the hold on the format version");

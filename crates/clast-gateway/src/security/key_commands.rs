@@ -1,19 +1,21 @@
 //! Creation, listing, revocation and resumption of access keys.
 
-use clast_metadata::{AccessKey, ClusterView, KeyScope, MetadataError};
+use std::num::NonZeroU64;
+
+use clast_metadata::{
+    AccessKey, ClusterView, ClusterWatcher, KeyScope, MetadataClient, MetadataError,
+};
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::SecurityError;
-use crate::access_keys::store_access_key;
+use super::{SecurityError, check_time};
+use crate::AccessKeyPair;
 use crate::activation::is_hold_record;
-use crate::{AccessKeyPair, Gateway};
+use crate::keys::SecretCipher;
 
 const MAX_DESCRIPTION_LENGTH: usize = 256;
-/// The start of the year 9000, which RFC 3339 can still express.
-const MAX_EXPIRY: Timestamp = Timestamp(221_845_392_000_000);
 
-/// The settings of a new access key. They cannot be changed later.
+/// The settings of a new access key.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CreateKey {
@@ -57,9 +59,16 @@ pub struct KeyReport {
     pub expires_at: Option<Timestamp>,
     /// Whether the key was revoked or is suspended.
     pub revoked: bool,
-    /// Whether a recovery suspended the key.
+    /// Whether a recovery or an import suspended the key.
     #[serde(default)]
     pub suspended: bool,
+    /// The key ID under which usage is counted.
+    #[serde(default)]
+    pub identity: String,
+    /// The key that replaced this one in a rotation.
+    pub successor: Option<String>,
+    /// The limit on the file data of the key's identity, in bytes per second.
+    pub max_rate: Option<NonZeroU64>,
 }
 
 impl From<&AccessKey> for KeyReport {
@@ -72,41 +81,62 @@ impl From<&AccessKey> for KeyReport {
             expires_at: key.expires_at,
             revoked: key.revoked,
             suspended: key.suspended,
+            identity: key.get_identity().to_owned(),
+            successor: key.successor.clone(),
+            max_rate: key.max_rate,
         }
     }
 }
 
-impl Gateway {
+/// The commands on the access keys of the cluster.
+pub struct KeyStore<'a> {
+    pub(crate) metadata: &'a MetadataClient,
+    pub(crate) cluster: &'a ClusterWatcher,
+    pub(crate) cipher: &'a SecretCipher,
+}
+
+impl KeyStore<'_> {
     /// Creates a key. No other call returns its secret to a client.
-    pub async fn create_access_key(
-        &self,
-        command: CreateKey,
-    ) -> Result<AccessKeyPair, SecurityError> {
+    pub async fn create_key(&self, command: CreateKey) -> Result<AccessKeyPair, SecurityError> {
         let refuse = |reason| Err(SecurityError::Refused(reason));
         if command.description.len() > MAX_DESCRIPTION_LENGTH {
             return refuse(format!(
                 "the description exceeds {MAX_DESCRIPTION_LENGTH} bytes"
             ));
         }
-        if command.expires_at.is_some_and(|time| time >= MAX_EXPIRY) {
-            return refuse("expires_at must be before the year 9000".to_owned());
-        }
+        check_time("expires_at", command.expires_at)?;
         if let KeyScope::Buckets(grants) = &command.scope {
+            let view = self.cluster.refresh().await?;
             for bucket in grants.keys() {
-                if self.find_bucket(bucket).await?.is_none() {
+                if view.get_bucket(bucket).is_none() {
                     return refuse(format!("bucket {bucket:?} does not exist"));
                 }
             }
         }
         let pair = AccessKeyPair::generate();
-        let key = store_access_key(&self.context, &pair, command).await?;
+        let key = self.store_key(&pair, command).await?;
         tracing::info!(access_key = key.id, scope = ?key.scope, "created an access key");
         Ok(pair)
     }
 
+    /// Stores a key unless its ID exists, and returns the stored record.
+    pub(crate) async fn store_key(
+        &self,
+        pair: &AccessKeyPair,
+        settings: CreateKey,
+    ) -> Result<AccessKey, MetadataError> {
+        let mut key = AccessKey {
+            description: settings.description,
+            expires_at: settings.expires_at,
+            ..AccessKey::new(pair.access_key.clone(), settings.scope, Timestamp::now())
+        };
+        key.encrypted_secret = self.cipher.encrypt_secret(&key, &pair.secret_key);
+        self.metadata.create_access_key(key).await
+    }
+
     /// Lists all keys, oldest first. The result is linearizable.
-    pub async fn list_access_keys(&self) -> Result<Vec<KeyReport>, MetadataError> {
-        let view = self.context.cluster.refresh().await?;
+    pub async fn list_keys(&self) -> Result<Vec<KeyReport>, MetadataError> {
+        let view = self.cluster.refresh().await?;
         let keys = view.access_keys().filter(|key| !is_hold_record(key));
         let mut keys: Vec<_> = keys.map(KeyReport::from).collect();
         keys.sort_by_key(|key| key.created_at);
@@ -114,8 +144,8 @@ impl Gateway {
     }
 
     /// Revokes a key permanently, unless that would leave no permanent administrator key.
-    pub async fn revoke_access_key(&self, command: RevokeKey) -> Result<KeyReport, SecurityError> {
-        let view = self.context.cluster.refresh().await?;
+    pub async fn revoke_key(&self, command: RevokeKey) -> Result<KeyReport, SecurityError> {
+        let view = self.cluster.refresh().await?;
         let key = find_key(&view, &command.access_key)?;
         let administrators = view
             .access_keys()
@@ -126,9 +156,9 @@ impl Gateway {
                 key.id
             )));
         }
-        self.context.metadata.revoke_access_key(&key.id).await?;
+        self.metadata.revoke_access_key(&key.id).await?;
         tracing::info!(access_key = key.id, "revoked an access key");
-        self.context.cluster.refresh().await?;
+        self.cluster.refresh().await?;
         Ok(KeyReport {
             revoked: true,
             suspended: false,
@@ -137,20 +167,17 @@ impl Gateway {
     }
 
     /// Ends the suspension of keys. Changes nothing if one of them is unknown or permanently revoked.
-    pub async fn resume_access_keys(
-        &self,
-        command: ResumeKeys,
-    ) -> Result<Vec<KeyReport>, SecurityError> {
-        let view = self.context.cluster.refresh().await?;
+    pub async fn resume_keys(&self, command: ResumeKeys) -> Result<Vec<KeyReport>, SecurityError> {
+        let view = self.cluster.refresh().await?;
         let keys = command.access_keys.iter().map(|id| find_key(&view, id));
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        if let Some(key) = keys.iter().find(|key| key.revoked && !key.suspended) {
+        if let Some(key) = keys.iter().find(|key| key.is_permanently_revoked()) {
             let reason = format!("{} was revoked permanently", key.id);
             return Err(SecurityError::Refused(reason));
         }
         let mut reports = Vec::new();
         for key in keys {
-            let key = self.context.metadata.resume_access_key(&key.id).await?;
+            let key = self.metadata.resume_access_key(&key.id).await?;
             tracing::info!(access_key = key.id, "resumed an access key");
             reports.push(KeyReport::from(&key));
         }
@@ -158,7 +185,10 @@ impl Gateway {
     }
 }
 
-fn find_key<'a>(view: &'a ClusterView, id: &str) -> Result<&'a AccessKey, SecurityError> {
+pub(super) fn find_key<'a>(
+    view: &'a ClusterView,
+    id: &str,
+) -> Result<&'a AccessKey, SecurityError> {
     // `id` is not quoted, because it may be a secret that was pasted by mistake.
     view.access_keys()
         .find(|key| key.id.eq_ignore_ascii_case(id.trim()))

@@ -1,20 +1,28 @@
 //! Access keys, certificate revocation, tag key rotation, and the bound on the age of access rules.
 
 mod certificates;
+mod key_changes;
 mod key_commands;
+mod key_export;
 mod staleness;
 mod tag_keys;
 
 use std::sync::Arc;
 
 use clast_metadata::MetadataError;
+use clast_planner::Timestamp;
 
 pub use self::certificates::{RevocationReport, RevokeCertificates};
-pub use self::key_commands::{CreateKey, KeyReport, ResumeKeys, RevokeKey};
+pub use self::key_changes::{GrantBuckets, LimitKey, RotateKey};
+pub use self::key_commands::{CreateKey, KeyReport, KeyStore, ResumeKeys, RevokeKey};
+pub use self::key_export::{ImportOutcome, ImportedKey, KeyExport};
 pub(crate) use self::staleness::AccessClock;
 pub use self::tag_keys::RotationReport;
 pub(crate) use self::tag_keys::{check_secret_generation, report_secret_generation};
 use crate::context::Context;
+
+/// The start of the year 9000, which RFC 3339 can still express.
+const MAX_TIME: Timestamp = Timestamp(221_845_392_000_000);
 
 /// The reason why a command was not carried out.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +33,16 @@ pub enum SecurityError {
     /// The `cluster` group did not accept the command.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
+}
+
+/// Refuses a `time` for the field `name` that reports could not print.
+pub fn check_time(name: &str, time: Option<Timestamp>) -> Result<(), SecurityError> {
+    if time.is_some_and(|time| time >= MAX_TIME) {
+        return Err(SecurityError::Refused(format!(
+            "{name} must be before the year 9000"
+        )));
+    }
+    Ok(())
 }
 
 pub(crate) fn spawn(context: &Arc<Context>) {

@@ -67,7 +67,9 @@ impl Gateway {
             tokio::join!(refresh, check_groups(context), backfill);
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
+        let accounting = self.accounting.clone();
         run_blocking(move || StatusReport {
+            space: Some(accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
             ..describe_cluster(&context, is_current, groups, faulty_disks, &activity)
         })
@@ -200,6 +202,7 @@ fn describe_cluster(
         unrepairable_volume_count,
         scrub: describe_scrub(context, &view),
         backfill: None,
+        space: None,
         recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),

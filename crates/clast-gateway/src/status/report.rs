@@ -12,6 +12,7 @@ use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, Verdict};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 use crate::object::BackfillReport;
+use crate::usage::SpaceReport;
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +58,9 @@ pub struct StatusReport {
     /// The number of stuck volumes that lack redundancy. A stuck drain alone loses none.
     #[serde(default)]
     pub unrepairable_volume_count: usize,
+    /// Used space and its growth, unless the gateway is starting.
+    #[serde(default)]
+    pub space: Option<SpaceReport>,
     /// The progress of the scrub.
     pub scrub: ScrubReport,
     /// The progress of the backfill, if its format is active and every shard has answered.

@@ -5,10 +5,12 @@
 
 use std::cmp::Ordering;
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_mseed::{Record, Time, convert_record};
 
+use super::plan::{PlannedFiles, RecordFilter};
 use super::{QueryPermit, RecordOptions, WaveformError};
 
 const MAX_PENDING_BYTES: u64 = 256 << 20;
@@ -16,12 +18,33 @@ const MAX_PENDING_BYTES: u64 = 256 << 20;
 const UNRESERVED_PENDING_BYTES: usize = 1 << 20;
 const SEQUENCE_NUMBER_LENGTH: usize = 6;
 
+/// Consecutive whole records of an answer.
+pub struct RecordRun {
+    /// The records.
+    pub bytes: Bytes,
+    /// Where `bytes` come from, in their order.
+    pub sources: Vec<RecordSource>,
+}
+
+/// The origin of consecutive bytes of an answer.
+#[derive(Clone, serde::Serialize)]
+pub struct RecordSource {
+    /// The network code of the records.
+    pub network: String,
+    /// The bucket of their files.
+    pub bucket: String,
+    /// Their length as they are sent.
+    pub read_bytes: u64,
+}
+
 /// The selected records of one block.
 pub(super) struct BlockRecords {
     /// The block's index in its batch.
     pub index: usize,
     pub records: Vec<SelectedRecord>,
     pub next_start: Option<Time>,
+    pub file_index: usize,
+    pub filter: Arc<RecordFilter>,
 }
 
 /// A record as it is sent. Records that differ only in their sequence number are equal.
@@ -76,10 +99,15 @@ impl PartialEq for SelectedRecord {
 
 impl Eq for SelectedRecord {}
 
+struct Arrival {
+    /// Keeps text records of one start time in their stored order.
+    number: u64,
+    file_index: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Merger {
-    /// With its arrival number, which keeps text records of one start time in their stored order.
-    pending: BTreeMap<SelectedRecord, u64>,
+    pending: BTreeMap<SelectedRecord, Arrival>,
     arrival_count: u64,
     pending_bytes: usize,
     reserved_bytes: usize,
@@ -89,32 +117,60 @@ impl Merger {
     pub fn merge_blocks(
         &mut self,
         blocks: Vec<BlockRecords>,
+        files: &PlannedFiles,
         permit: &QueryPermit,
-    ) -> Result<Bytes, WaveformError> {
-        let mut output = Vec::new();
+    ) -> Result<RecordRun, WaveformError> {
+        let (mut output, mut sources) = (Vec::new(), Vec::<RecordSource>::new());
         for block in blocks {
-            self.merge_records(block.records, block.next_start, &mut output)?;
+            let [network, ..] = block.filter.channel.get_codes();
+            let ready = self.merge_records(block.records, block.file_index, block.next_start)?;
+            for records in
+                ready.chunk_by(|(_, first), (_, second)| first.file_index == second.file_index)
+            {
+                let bucket = &files[&records[0].1.file_index].bucket;
+                let read_bytes = records
+                    .iter()
+                    .map(|(record, _)| record.bytes.len() as u64)
+                    .sum::<u64>();
+                match sources.last_mut() {
+                    Some(last) if last.network == network && last.bucket == *bucket => {
+                        last.read_bytes += read_bytes;
+                    }
+                    _ => sources.push(RecordSource {
+                        network: network.to_owned(),
+                        bucket: bucket.clone(),
+                        read_bytes,
+                    }),
+                }
+            }
+            output.extend(ready.into_iter().map(|(record, _)| record.bytes));
         }
         let required_bytes = self.pending_bytes.saturating_sub(UNRESERVED_PENDING_BYTES);
         if required_bytes > self.reserved_bytes {
             permit.reserve_memory(required_bytes - self.reserved_bytes)?;
             self.reserved_bytes = required_bytes;
         }
-        Ok(output.concat().into())
+        Ok(RecordRun {
+            bytes: output.concat().into(),
+            sources,
+        })
     }
 
-    /// Adds `records`, and moves all that start before `next_start` to `output`.
+    /// Adds `records`, and removes and returns all that start before `next_start`.
     fn merge_records(
         &mut self,
         records: Vec<SelectedRecord>,
+        file_index: usize,
         next_start: Option<Time>,
-        output: &mut Vec<Vec<u8>>,
-    ) -> Result<(), WaveformError> {
+    ) -> Result<Vec<(SelectedRecord, Arrival)>, WaveformError> {
         for record in records {
             if let Entry::Vacant(entry) = self.pending.entry(record) {
                 self.pending_bytes += entry.key().bytes.len();
                 self.arrival_count += 1;
-                entry.insert(self.arrival_count);
+                entry.insert(Arrival {
+                    number: self.arrival_count,
+                    file_index,
+                });
             }
         }
         WaveformError::check_limit(
@@ -128,11 +184,10 @@ impl Merger {
         {
             ready.push(entry.remove_entry());
         }
-        ready.sort_by_key(|(record, arrival_number)| (record.start, *arrival_number));
-        for (record, _) in ready {
+        ready.sort_by_key(|(record, arrival)| (record.start, arrival.number));
+        for (record, _) in &ready {
             self.pending_bytes -= record.bytes.len();
-            output.push(record.bytes);
         }
-        Ok(())
+        Ok(ready)
     }
 }

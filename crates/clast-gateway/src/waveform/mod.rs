@@ -40,6 +40,7 @@ pub use self::admission::QueryPermit;
 pub(crate) use self::attachment::{derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
+pub use self::merge::{RecordRun, RecordSource};
 pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};

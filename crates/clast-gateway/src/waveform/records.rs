@@ -3,7 +3,6 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use clast_mseed::{Record, parse_header, split_block, trim_record};
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesOrdered};
@@ -11,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
-use super::merge::{BlockRecords, Merger, SelectedRecord};
+use super::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
 use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
 use super::planned_file::PlannedFile;
 use super::read_queue::ReadMode;
@@ -31,7 +30,7 @@ const MAX_CONCURRENT_READS: usize = 32;
 const PLAN_ENTRY_BYTES: usize = 768;
 
 /// Nonempty runs of whole records. The answer is incomplete if an item is an error.
-pub type RecordStream = BoxStream<'static, Result<Bytes, WaveformError>>;
+pub type RecordStream = BoxStream<'static, Result<RecordRun, WaveformError>>;
 
 type BatchResult = Result<Vec<BlockRecords>, WaveformError>;
 
@@ -58,14 +57,15 @@ impl Gateway {
             [reads] if reads.len() <= MAX_CONCURRENT_READS => ReadMode::Immediate,
             _ => ReadMode::Queued,
         };
+        let reader = Arc::new(BlockReader {
+            gateway: self.clone(),
+            permit: permit.clone(),
+            files,
+            options,
+            mode,
+        });
         let read_ahead = ReadAhead {
-            reader: Arc::new(BlockReader {
-                gateway: self.clone(),
-                permit: permit.clone(),
-                files,
-                options,
-                mode,
-            }),
+            reader: reader.clone(),
             batches: first_batches.into_iter().chain(batches).peekable(),
             pending: FuturesOrdered::new(),
             shared_permits: Vec::new(),
@@ -75,8 +75,10 @@ impl Gateway {
             Some((read_ahead.receive_batch().await?, read_ahead))
         });
         let records = records
-            .and_then(move |blocks| future::ready(merger.merge_blocks(blocks, &permit)))
-            .try_filter(|bytes| future::ready(!bytes.is_empty()));
+            .and_then(move |blocks| {
+                future::ready(merger.merge_blocks(blocks, &reader.files, &permit))
+            })
+            .try_filter(|run| future::ready(!run.bytes.is_empty()));
         Ok(records.boxed())
     }
 }
@@ -171,6 +173,8 @@ impl BlockReader {
                 index,
                 records: read.select_records(file, bytes, self.options)?,
                 next_start: read.next_start,
+                file_index: read.planned.file_index,
+                filter: read.filter,
             })
         });
         blocks.collect()

@@ -12,6 +12,7 @@ use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
 use super::staging::check_not_staged;
 use super::superseded::find_refused;
+use super::totals::update_totals;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
@@ -69,6 +70,7 @@ pub(super) fn store_manifest(
         created_at: manifest.created_at,
     };
     index_volumes(transaction, previous.as_ref(), manifest)?;
+    update_totals(transaction, previous.as_ref(), manifest)?;
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
     insert_rows(transaction, manifest, rows)

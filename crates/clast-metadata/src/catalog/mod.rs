@@ -17,8 +17,10 @@ pub(crate) mod secondary;
 pub(crate) mod staging;
 pub(crate) mod stripe;
 pub(crate) mod superseded;
+pub(crate) mod totals;
 pub(crate) mod types;
 pub(crate) mod uploads;
+pub(crate) mod usage;
 pub(crate) mod volume_files;
 
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
@@ -37,8 +39,10 @@ use superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
     ListSupersededChunks, ResolveSupersededChunks,
 };
+use totals::{AdvanceTotals, GetTotals};
 use types::ManifestInsert;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
+use usage::{GatewayRates, ListUsage, SpaceSample, UsageBatch};
 use volume_files::ListVolumeFiles;
 
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
@@ -68,6 +72,10 @@ crate::request::define_machine! {
         ResolveSupersededChunks,
         FenceStagingVolumes,
         FenceRanges,
+        AdvanceTotals,
+        UsageBatch,
+        SpaceSample,
+        GatewayRates,
     },
     CatalogQuery {
         GetRecoveryEpoch,
@@ -93,5 +101,7 @@ crate::request::define_machine! {
         ListUnreferencedChunks,
         FindUsedStagingVolumes,
         ListStagedChunks,
+        GetTotals,
+        ListUsage,
     },
 }

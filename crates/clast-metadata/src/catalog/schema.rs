@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::backfill::{BackfillCursor, BackfillProgress};
 use super::publication::{CopyChunks, PendingChange};
 use super::superseded::SupersededChunk;
+use super::totals::{BucketTotals, TotalsCursor};
+use super::usage::{DailyUsage, GatewayRates, SpaceSample};
 use super::volume_files::FileName;
 use crate::table::{Key, Table};
 use crate::{Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef};
@@ -64,6 +66,18 @@ pub(super) const FENCED_STAGING_VOLUMES: Table<RangeSet> = Table::new(51);
 pub(super) const FENCED_RANGES: Table<RangeSet> = Table::new(52);
 /// One row once the shard has been recovered in format 2.
 pub(super) const LAST_RECOVERY_EPOCH: Table<u32> = Table::new(60);
+/// By bucket.
+pub(super) const BUCKET_TOTALS: Table<BucketTotals> = Table::new(70);
+/// One row once the keys are being counted for [`BUCKET_TOTALS`].
+pub(super) const TOTALS_CURSOR: Table<TotalsCursor> = Table::new(71);
+/// By day, identity, bucket and network.
+pub(super) const USAGE: Table<DailyUsage> = Table::new(72);
+/// The last batch that [`USAGE`] includes, by gateway process.
+pub(super) const USAGE_SEQUENCE_NUMBERS: Table<u64> = Table::new(73);
+/// By day.
+pub(super) const SPACE_SAMPLES: Table<SpaceSample> = Table::new(74);
+/// By gateway.
+pub(super) const GATEWAY_RATES: Table<GatewayRates> = Table::new(75);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

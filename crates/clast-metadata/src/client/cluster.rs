@@ -10,6 +10,7 @@ use clast_raft::GroupId;
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::cluster::access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
+    UpdateAccessKeys,
 };
 use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
@@ -22,8 +23,8 @@ use crate::cluster::waveform_marks::SetWaveformMark;
 use crate::cluster::{ClusterCommand, ClusterQuery};
 use crate::request::{Command, Query};
 use crate::{
-    AccessKey, Bucket, MetadataError, NodeRegistration, NodeSlots, NodeUpdate, Rejection, UniqueId,
-    WaveformMark,
+    AccessKey, Bucket, KeyUpdate, MetadataError, NodeRegistration, NodeSlots, NodeUpdate,
+    Rejection, UniqueId, WaveformMark,
 };
 
 const MAX_CONFLICT_RETRY_COUNT: usize = 8;
@@ -208,16 +209,18 @@ impl<T: Transport> MetadataClient<T> {
         .await
     }
 
-    /// Sets or clears [`Bucket::anonymous_grant`].
+    /// Sets or clears [`Bucket::anonymous_grant`] and [`Bucket::public_from`].
     pub async fn set_anonymous_read(
         &self,
         bucket: &str,
         anonymous_grant: Option<Hash>,
+        public_from: Option<Timestamp>,
     ) -> Result<()> {
         self.update_bucket(bucket, |Bucket { name, revision, .. }| SetAnonymousRead {
             name,
             revision,
             anonymous_grant,
+            public_from,
         })
         .await
     }
@@ -249,6 +252,11 @@ impl<T: Transport> MetadataClient<T> {
     /// Stores `key` unless its ID exists, and returns the stored key.
     pub async fn create_access_key(&self, key: AccessKey) -> Result<AccessKey> {
         self.propose_to_cluster(CreateAccessKey { key }).await
+    }
+
+    /// Applies all of `updates`, or fails with [`Rejection::Conflict`] and applies none.
+    pub async fn update_access_keys(&self, updates: Vec<KeyUpdate>) -> Result<()> {
+        self.propose_to_cluster(UpdateAccessKeys { updates }).await
     }
 
     /// Applies `update` to the revocations and tag keys.

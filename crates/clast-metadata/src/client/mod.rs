@@ -1,5 +1,6 @@
 //! The typed client of both state machines.
 
+mod accounting;
 mod backfill;
 mod catalog;
 mod cluster;

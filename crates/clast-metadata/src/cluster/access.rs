@@ -1,9 +1,11 @@
 //! Buckets and access keys. Neither is ever deleted, so a late duplicate cannot recreate one.
 
+use std::collections::BTreeMap;
+
 use clast_codec::{Hash, Profile};
 use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -13,6 +15,7 @@ use crate::error::{Outcome, ensure_argument};
 use crate::recovery::check_recovery_epoch;
 use crate::request::{Command, Query};
 use crate::table::Table;
+use crate::versioned::Versioned;
 use crate::{AccessKey, Bucket, Rejection};
 
 /// By recovery epoch.
@@ -84,6 +87,7 @@ impl Command for CreateBucket {
             name,
             created_at,
             anonymous_grant: None,
+            public_from: None,
             revision: 1,
             waveform_mark: choose_initial_mark(transaction)?,
         };
@@ -110,14 +114,24 @@ pub(crate) struct SetAnonymousRead {
     pub name: String,
     pub revision: u64,
     pub anonymous_grant: Option<Hash>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_from: Option<Timestamp>,
 }
 
 impl Command for SetAnonymousRead {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        match self.public_from {
+            None => FormatVersion::V1,
+            Some(_) => FormatVersion::ACCOUNTING,
+        }
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         update_bucket(transaction, &self.name, self.revision, |bucket| {
             bucket.anonymous_grant = self.anonymous_grant;
+            bucket.public_from = self.public_from;
         })
     }
 }
@@ -130,6 +144,10 @@ pub(crate) struct CreateAccessKey {
 impl Command for CreateAccessKey {
     type Response = AccessKey;
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.key.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<AccessKey> {
         ensure_argument!(!self.key.id.is_empty(), "the access key ID is empty");
         if let Some(existing) = ACCESS_KEYS.get(transaction, &self.key.id)? {
@@ -137,6 +155,56 @@ impl Command for CreateAccessKey {
         }
         store_access_key(transaction, &self.key)?;
         Ok(self.key)
+    }
+}
+
+/// A compare-and-swap of one access key. It cannot revoke, suspend or resume a stored key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyUpdate {
+    /// The revision of the stored key, or `None` if its ID must be absent.
+    pub expected_revision: Option<u64>,
+    /// The new entry, with a higher revision and a newly encrypted secret.
+    pub key: AccessKey,
+}
+
+/// Applies all of `updates`, or none.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UpdateAccessKeys {
+    pub updates: Vec<KeyUpdate>,
+}
+
+impl Command for UpdateAccessKeys {
+    type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::ACCOUNTING
+    }
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let mut has_conflict = false;
+        for KeyUpdate {
+            expected_revision,
+            key,
+        } in &self.updates
+        {
+            ensure_argument!(
+                Some(key.revision) > *expected_revision,
+                "the revision of an access key must increase"
+            );
+            let stored = ACCESS_KEYS.get(transaction, &key.id)?;
+            has_conflict |= stored.as_ref().map(|stored| stored.revision) != *expected_revision;
+            if let Some(stored) = stored {
+                // Each ciphertext has a random nonce, so this is a repeat of an applied command.
+                if stored.encrypted_secret == key.encrypted_secret {
+                    return Ok(());
+                }
+                has_conflict |= (stored.revoked, stored.suspended) != (key.revoked, key.suspended);
+            }
+        }
+        if has_conflict {
+            return Err(Rejection::Conflict.into());
+        }
+        (self.updates.iter()).try_for_each(|update| store_access_key(transaction, &update.key))
     }
 }
 
@@ -184,6 +252,9 @@ pub struct SuspendedAccess {
     pub access_keys: Vec<String>,
     /// The buckets that allowed anonymous reads.
     pub public_buckets: Vec<String>,
+    /// The buckets that allowed them only from a time on, with that time.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub scheduled_buckets: BTreeMap<String, Timestamp>,
 }
 
 /// Suspends every key and waveform mark, and withdraws every anonymous grant, of a restored group.
@@ -214,8 +285,12 @@ impl Command for SuspendAccess {
         for mut bucket in BUCKETS.scan_all(transaction, ())? {
             if bucket.anonymous_grant.take().is_some() {
                 bucket.revision += 1;
+                if let Some(time) = bucket.public_from.take() {
+                    access.scheduled_buckets.insert(bucket.name.clone(), time);
+                } else {
+                    access.public_buckets.push(bucket.name.clone());
+                }
                 store_bucket(transaction, &bucket)?;
-                access.public_buckets.push(bucket.name);
             }
         }
         SUSPENDED_ACCESS.put(transaction, self.recovery_epoch, &access)?;

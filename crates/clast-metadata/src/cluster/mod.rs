@@ -30,7 +30,7 @@ pub(crate) mod waveform_marks;
 
 use access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
-    SuspendAccess,
+    SuspendAccess, UpdateAccessKeys,
 };
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
@@ -108,6 +108,7 @@ crate::request::define_machine! {
         SetAnonymousRead,
         SetWaveformMark,
         CreateAccessKey,
+        UpdateAccessKeys,
         RevokeAccessKey,
         ResumeAccessKey,
         SuspendAccess,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::ops::AddAssign;
 
 use bytes::Bytes;
@@ -205,8 +206,11 @@ pub struct Bucket {
     pub name: String,
     /// When the bucket was created.
     pub created_at: Timestamp,
-    /// A gateway's MAC of the name, if unsigned requests may read the bucket.
+    /// A gateway's MAC of the name and `public_from`, if unsigned requests may read the bucket.
     pub anonymous_grant: Option<Hash>,
+    /// The time before which `anonymous_grant` has no effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_from: Option<Timestamp>,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
     /// Whether the bucket is served at `/fdsnws/`.
@@ -255,9 +259,58 @@ pub struct AccessKey {
     /// Whether `revoked` was set by a recovery. Any other revocation is permanent.
     #[serde(default)]
     pub suspended: bool,
+    /// Compare-and-swap token; increases with every change of the settings.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u64,
+    /// If a rotation created this key, the ID of the first key of the series.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<String>,
+    /// The ID of the key that replaced this one in a rotation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<String>,
+    /// The limit on the file data of the key's identity, in bytes per second.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_rate: Option<NonZeroU64>,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl AccessKey {
+    /// Returns a key without a secret, an expiry or a limit.
+    pub fn new(id: String, scope: KeyScope, created_at: Timestamp) -> Self {
+        Self {
+            id,
+            encrypted_secret: Bytes::new(),
+            scope,
+            created_at,
+            description: String::new(),
+            expires_at: None,
+            revoked: false,
+            suspended: false,
+            revision: 0,
+            identity: None,
+            successor: None,
+            max_rate: None,
+        }
+    }
+
+    /// Returns the key ID under which usage is counted. Rotations do not change it.
+    pub fn get_identity(&self) -> &str {
+        self.identity.as_deref().unwrap_or(&self.id)
+    }
+
+    /// Returns whether the key has expired at the time `now`.
+    pub fn is_expired(&self, now: Timestamp) -> bool {
+        self.expires_at.is_some_and(|time| time <= now)
+    }
+
+    /// Returns whether the key was revoked, and not just suspended.
+    pub fn is_permanently_revoked(&self) -> bool {
+        self.revoked && !self.suspended
+    }
+
     /// Returns whether the key grants `permission` on `bucket`.
     pub fn allows(&self, bucket: &str, permission: Permission) -> bool {
         match &self.scope {

@@ -15,15 +15,10 @@ use crate::uploads::{build_part, complete_upload};
 const GRANT: Option<clast_codec::Hash> = Some(clast_codec::Hash([1; 32]));
 
 fn build_access_key() -> AccessKey {
+    let scope = KeyScope::Buckets([(BUCKET.to_owned(), Permission::Read)].into());
     AccessKey {
-        id: "READER".to_owned(),
         encrypted_secret: Bytes::from_static(b"ciphertext"),
-        scope: KeyScope::Buckets([(BUCKET.to_owned(), Permission::Read)].into()),
-        created_at: Timestamp(1),
-        description: String::new(),
-        expires_at: None,
-        revoked: false,
-        suspended: false,
+        ..AccessKey::new("READER".to_owned(), scope, Timestamp(1))
     }
 }
 
@@ -31,7 +26,10 @@ fn build_access_key() -> AccessKey {
 async fn record_workload(fixture: &Fixture) -> Vec<Proposal> {
     let client = &fixture.client;
     client.create_bucket(BUCKET).await.unwrap();
-    client.set_anonymous_read(BUCKET, GRANT).await.unwrap();
+    client
+        .set_anonymous_read(BUCKET, GRANT, None)
+        .await
+        .unwrap();
     client.create_access_key(build_access_key()).await.unwrap();
     client.renew_lease(fixture.session).await.unwrap();
     client.set_node_quarantined(NodeId(12), true).await.unwrap();
@@ -167,7 +165,7 @@ async fn delayed_duplicate_does_not_make_a_bucket_public_again() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
     assert_eq!(
-        expect_rejection(client.set_anonymous_read(BUCKET, GRANT).await),
+        expect_rejection(client.set_anonymous_read(BUCKET, GRANT, None).await),
         Rejection::NoSuchBucket
     );
     assert_eq!(
@@ -175,7 +173,10 @@ async fn delayed_duplicate_does_not_make_a_bucket_public_again() {
         None
     );
     for grant in [GRANT, None] {
-        client.set_anonymous_read(BUCKET, grant).await.unwrap();
+        client
+            .set_anonymous_read(BUCKET, grant, None)
+            .await
+            .unwrap();
         assert_eq!(
             client.create_bucket(BUCKET).await.unwrap().anonymous_grant,
             grant

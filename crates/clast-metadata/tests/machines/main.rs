@@ -1,6 +1,7 @@
 //! Tests of both state machines through the typed client, on real stores without replication.
 
 mod access;
+mod accounting;
 mod command_schema;
 mod findings;
 mod fixture;

@@ -20,7 +20,7 @@ use crate::waveform_service::describe_mark;
 
 const CLUSTER_RECOVERY_STEPS: &str = "
 The lost history may have withdrawn access, so only the keys in the gateways' admin_key_file work now.
-  1. Run `clast key list`, revoke every key that must not work, and run `clast key resume --all`.
+  1. Run `clast key import FILE` if you have an export. Run `clast key list`, revoke every key that must not work, and run `clast key resume --all`.
   2. Run `clast bucket anonymous-read BUCKET on` for each bucket that should be public.
   3. Run `clast bucket waveforms BUCKET on` for each bucket that /fdsnws/ should serve, and `off` for the others above.
   4. Repeat recent certificate revocations, drains, quarantines and `clast cluster set`.";
@@ -209,6 +209,10 @@ impl Report for RecoveryReport {
         }
         for bucket in &self.suspended.public_buckets {
             writeln!(output, "No longer public\ts3://{bucket}")?;
+        }
+        for (bucket, &time) in &self.suspended.scheduled_buckets {
+            let time = humantime::format_rfc3339_seconds(time.into());
+            writeln!(output, "Date to confirm\ts3://{bucket}: public from {time}")?;
         }
         for (bucket, &mark) in &self.waveform_marks {
             writeln!(

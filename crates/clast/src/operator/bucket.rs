@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Write};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{Report, ReportArguments};
+use crate::units::parse_utc_time;
 use crate::waveform_service::{MARK_PATH, WaveformService, describe_mark, warn_of_unknown_marks};
 
 #[derive(Subcommand)]
@@ -35,6 +37,9 @@ pub enum BucketCommand {
         /// The new setting
         #[arg(value_name = "on|off", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
         anonymous_read: Option<bool>,
+        /// With `on`: keep the bucket private until this UTC date or time, such as 2029-01-01
+        #[arg(long = "from", value_name = "DATE", requires = "anonymous_read", value_parser = parse_utc_time)]
+        public_from: Option<SystemTime>,
         #[command(flatten)]
         report: ReportArguments,
     },
@@ -74,6 +79,7 @@ impl BucketCommand {
             Self::AnonymousRead {
                 bucket,
                 anonymous_read,
+                public_from,
                 report,
             } => {
                 let (client, path) = (report.connection.create_client()?, "buckets/anonymous-read");
@@ -82,6 +88,7 @@ impl BucketCommand {
                         let command = SetAnonymousRead {
                             bucket,
                             anonymous_read,
+                            public_from: public_from.map(Into::into),
                         };
                         client.post_command(path, &command).await?
                     }
@@ -160,7 +167,14 @@ impl Report for Vec<BucketRow> {
 
 impl Report for SetAnonymousRead {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        let state = if self.anonymous_read { "on" } else { "off" };
+        let state = match self.public_from {
+            _ if self.anonymous_read => "on".to_owned(),
+            Some(time) => format!(
+                "off until {}",
+                humantime::format_rfc3339_seconds(time.into())
+            ),
+            None => "off".to_owned(),
+        };
         writeln!(output, "Anonymous reads of {} are {state}.", self.bucket)
     }
 }

@@ -3,8 +3,10 @@
 mod bucket;
 mod integrity;
 mod key;
+mod key_export;
 mod scrub;
 mod status;
+mod usage;
 mod volume;
 
 pub use bucket::{BucketCommand, parse_bucket};
@@ -12,4 +14,5 @@ pub use integrity::IntegrityCommand;
 pub use key::KeyCommand;
 pub use scrub::ScrubArguments;
 pub use status::show_status;
+pub use usage::{SizeArguments, UsageArguments};
 pub use volume::VolumeCommand;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clast_gateway::object::BackfillReport;
 use clast_gateway::status::{RaftGroupReport, StatusReport};
+use clast_gateway::usage::SpaceReport;
 
 use crate::output::{Report, ReportArguments, escape_controls};
 
@@ -50,6 +51,9 @@ impl Report for StatusReport {
                 "Undecodable ranges\tin {count} of them, acknowledged in {}",
                 self.scrub.acknowledged_volume_count
             )?;
+        }
+        if let Some(space) = &self.space {
+            space.write_text(output)?;
         }
         let repair = &self.repair;
         writeln!(
@@ -98,6 +102,28 @@ impl Report for StatusReport {
         self.raft_groups
             .iter()
             .try_for_each(|group| group.write_text(output))
+    }
+}
+
+impl Report for SpaceReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let [used, capacity, stored] =
+            [self.used_bytes, self.capacity_bytes, self.stored_bytes].map(ByteSize);
+        write!(
+            output,
+            "Space\t{used} of {capacity} used, {stored} by volumes"
+        )?;
+        match (self.growth_bytes_per_day, self.days_until_full) {
+            (Some(growth), Some(day_count)) => {
+                let growth = ByteSize(growth.unsigned_abs());
+                writeln!(
+                    output,
+                    "; growing by {growth} a day, full in {day_count} days"
+                )
+            }
+            (Some(_), None) => writeln!(output, "; not growing"),
+            (None, _) => writeln!(output),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgAction, Args};
-use clast_api::{ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
+use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
@@ -68,6 +68,9 @@ pub struct GatewayArguments {
     /// Whether web pages of any origin may read public data
     #[arg(long, env = "CLAST_CORS_PUBLIC_READS", default_value_t = true, action = ArgAction::Set)]
     cors_public_reads: bool,
+    /// File to which a JSON line is appended for each request. It is reopened after a rename
+    #[arg(long, env = "CLAST_ACCESS_LOG", value_name = "FILE")]
+    access_log: Option<PathBuf>,
     /// Time for which a client may stay idle, or stall a request or response
     #[arg(long, env = "CLAST_CLIENT_TIMEOUT", value_name = "DURATION", default_value = "2m", value_parser = parse_timeout)]
     client_timeout: Duration,
@@ -165,6 +168,11 @@ impl GatewayArguments {
                 origins: self.cors_origins,
                 allows_public_reads: self.cors_public_reads,
             },
+            access_log: self
+                .access_log
+                .as_deref()
+                .map(open_access_log)
+                .transpose()?,
             client_timeout: self.client_timeout.into(),
             max_connection_count: self.max_connections.get() as usize,
         };
@@ -234,6 +242,11 @@ fn check_tls_files(
     };
     files.load_key()?;
     Ok(Some(files))
+}
+
+fn open_access_log(path: &Path) -> anyhow::Result<Arc<AccessLog>> {
+    let result = AccessLog::open(path).map(Arc::new);
+    result.with_context(|| format!("cannot open access_log {}", path.display()))
 }
 
 fn load_access_key(path: &Path) -> anyhow::Result<AccessKeyPair> {

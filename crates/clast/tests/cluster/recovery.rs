@@ -192,6 +192,14 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     client.create_upload(BUCKET, "open").await.unwrap();
     let [valid_reader, revoked_reader] = [(); 2].map(|()| create_reader(&cluster));
     cluster.run_command(&["bucket", "anonymous-read", BUCKET, "on"]);
+    client.create_bucket("embargoed").await.unwrap();
+    cluster.run_command(&[
+        "bucket",
+        "anonymous-read",
+        "embargoed",
+        "on",
+        "--from=2100-01-01",
+    ]);
     // The chunks of these repeated writes are released after the backup is taken.
     put_objects(&cluster, BUCKET, 0..4).await;
     let survivor_directory = cluster.get_data_directory("node-4").join("raft");
@@ -262,10 +270,16 @@ async fn survivor_that_is_behind_is_reconciled_with_the_slot_files() {
     assert_eq!(status["nodes_quarantined"], 0);
 
     assert_eq!(report["suspended"]["public_buckets"], json!([BUCKET]));
-    let setting: Value = cluster
-        .get_report("buckets/anonymous-read", &[("bucket", BUCKET)])
-        .await;
-    assert_eq!(setting["anonymous_read"], false);
+    assert_eq!(
+        report["suspended"]["scheduled_buckets"],
+        json!({"embargoed": 4_102_444_800_000_u64})
+    );
+    for bucket in [BUCKET, "embargoed"] {
+        let setting: Value = cluster
+            .get_report("buckets/anonymous-read", &[("bucket", bucket)])
+            .await;
+        assert_eq!(setting, json!({"bucket": bucket, "anonymous_read": false}));
+    }
     let assert_refused = async |reader: &Client, expected| {
         let error = reader.get_object(BUCKET, "0").await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");

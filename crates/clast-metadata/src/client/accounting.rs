@@ -1,0 +1,61 @@
+//! Calls about usage, growth and bucket totals. All need [`FormatVersion::ACCOUNTING`].
+
+use std::ops::RangeInclusive;
+
+use clast_rpc::FormatVersion;
+
+use super::{MetadataClient, Result, Transport};
+use crate::catalog::totals::{AdvanceTotals, GetTotals};
+use crate::catalog::usage::{ListUsage, USAGE_PAGE_LENGTH};
+use crate::table::Key;
+use crate::{DailyUsage, Day, GatewayRates, ShardTotals, SpaceSample, TotalsCursor, UsageBatch};
+
+const USAGE_SHARD: u32 = 0;
+
+impl<T: Transport> MetadataClient<T> {
+    /// Adds `batch` to the daily sums, unless they include it.
+    pub async fn record_usage(&self, batch: UsageBatch) -> Result<()> {
+        self.propose_to_shard(USAGE_SHARD, batch).await
+    }
+
+    /// Passes each row of `days` to `consume_row`.
+    pub async fn scan_usage(
+        &self,
+        days: RangeInclusive<Day>,
+        mut consume_row: impl FnMut(DailyUsage),
+    ) -> Result<()> {
+        self.require_format(FormatVersion::ACCOUNTING)?;
+        let (first_day, last_day) = days.into_inner();
+        let mut next_start = Some(first_day.0.to_key_bytes());
+        while let Some(start) = next_start {
+            let query = ListUsage { start, last_day };
+            let rows = self.query_shard(USAGE_SHARD, query).await?;
+            next_start = (rows.get(USAGE_PAGE_LENGTH - 1))
+                .map(|row| ((row.day.0, &row.key), 0_u8).to_key_bytes());
+            rows.into_iter().for_each(&mut consume_row);
+        }
+        Ok(())
+    }
+
+    /// Stores `sample` if it is the first of its day, and returns the oldest of the last 30 days.
+    pub async fn record_space(&self, sample: SpaceSample) -> Result<SpaceSample> {
+        self.propose_to_shard(USAGE_SHARD, sample).await
+    }
+
+    /// Stores the `report` of a gateway, and returns the latest one of every other gateway.
+    pub async fn exchange_rates(&self, report: GatewayRates) -> Result<Vec<GatewayRates>> {
+        self.propose_to_shard(USAGE_SHARD, report).await
+    }
+
+    /// Returns the bucket totals of `shard`.
+    pub async fn get_totals(&self, shard: u32) -> Result<ShardTotals> {
+        self.require_format(FormatVersion::ACCOUNTING)?;
+        self.query_shard(shard, GetTotals {}).await
+    }
+
+    /// Adds more keys to the totals of `shard` if its cursor is `expected`, and returns its cursor.
+    pub async fn advance_totals(&self, shard: u32, expected: TotalsCursor) -> Result<TotalsCursor> {
+        self.propose_to_shard(shard, AdvanceTotals { expected })
+            .await
+    }
+}
