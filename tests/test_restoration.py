@@ -183,7 +183,7 @@ def test_acknowledgement_after_undetected_corruption(cluster, client, bucket, da
 
 
 def test_put_and_verify_commands_check_the_stored_file(cluster, archive, data, tmp_path):
-    path, url = tmp_path / "file", f"s3://{archive.bucket}/key"
+    path, url = tmp_path / "key", f"s3://{archive.bucket}/key"
     path.write_bytes(data)
     with collect_new_records(cluster) as records:
         archive.get_report("put", path, url)
@@ -192,6 +192,9 @@ def test_put_and_verify_commands_check_the_stored_file(cluster, archive, data, t
     result = archive.run_command("verify", path, url)
     assert result.returncode != 0
     assert "is unreadable" in result.stderr
+    result = archive.run_command("verify", tmp_path, f"s3://{archive.bucket}/")
+    assert result.returncode != 0
+    assert result.stdout.startswith(f"unreadable  {url}: ")
     assert archive.get_report("put", path, url)["transferred_file_count"] == 1
     report = archive.get_report("verify", path, url)
     assert (report["matches"], report["readable"], report["durable"]) == (True, True, True)

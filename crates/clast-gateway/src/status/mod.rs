@@ -121,6 +121,7 @@ impl Gateway {
             crc64nvme: format!("{:016x}", manifest.crc64),
             etag: manifest.etag.clone(),
             user_metadata: manifest.attributes.user_metadata.clone(),
+            tags: manifest.attributes.tags.clone(),
             created_at: humantime::format_rfc3339_millis(manifest.created_at.into()).to_string(),
             profile: self.context.profile,
         }

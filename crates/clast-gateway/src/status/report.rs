@@ -279,6 +279,9 @@ pub struct StatReport {
     /// The `x-amz-meta-*` headers of the upload, without that prefix.
     #[serde(default)]
     pub user_metadata: std::collections::BTreeMap<String, String>,
+    /// The S3 object tags.
+    #[serde(default)]
+    pub tags: std::collections::BTreeMap<String, String>,
     /// The creation time in RFC 3339 format.
     pub created_at: String,
     /// The code parameters.

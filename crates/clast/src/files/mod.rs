@@ -1,8 +1,10 @@
 //! Commands that transfer and inspect files.
 
+mod comparison;
 mod durability;
 mod get;
 mod list;
+mod local;
 mod put;
 mod salvage;
 mod stat;

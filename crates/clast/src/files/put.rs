@@ -3,19 +3,20 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use clap::Args;
 use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use walkdir::{DirEntry, WalkDir};
 
 use super::ObjectUrl;
+use super::comparison::{ComparisonScope, FileState, compare_files};
 use super::durability::{BatchInspector, ensure_durability};
+use super::local::SelectionArguments;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
 use super::verify::{has_content_hash, has_same_content};
 use crate::waveform_service::UnservedDetector;
@@ -33,6 +34,11 @@ pub struct PutArguments {
     /// The key, or a prefix if it ends with a slash or the source is a directory
     #[arg(value_name = "s3://BUCKET/KEY")]
     destination: ObjectUrl,
+    /// Store nothing, and list each file as absent (to upload), identical (to skip) or different (a conflict)
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    selection: SelectionArguments,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -40,17 +46,21 @@ pub struct PutArguments {
 impl PutArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.transfer.report.connection.create_client()?;
-        let walk = WalkDir::new(&self.source)
-            .follow_links(true)
-            .sort_by_file_name();
-        let mut entries = Vec::new();
-        for entry in walk {
-            match entry {
-                Ok(entry) if entry.file_type().is_dir() => {}
-                Ok(entry) => entries.push(self.plan_file(entry)),
-                Err(error) if error.path() == Some(&self.source) => bail!("{error}"),
-                Err(error) => entries.push(Err(anyhow!("{error}"))),
-            }
+        let entries = self.selection.list_files(&self.source, &self.destination)?;
+        if self.dry_run {
+            let (scope, states) = (
+                ComparisonScope::ContentHash,
+                [FileState::Absent, FileState::Identical],
+            );
+            return compare_files(
+                &self.transfer,
+                &client,
+                &self.destination,
+                &entries,
+                scope,
+                &states,
+            )
+            .await;
         }
         let detector = UnservedDetector::default();
         let inspector = BatchInspector::new(&self.destination.bucket, entries.iter().flatten());
@@ -85,30 +95,6 @@ impl PutArguments {
             .await;
         detector.print_warning();
         result
-    }
-
-    fn plan_file(&self, entry: DirEntry) -> anyhow::Result<FileTransfer> {
-        ensure!(
-            entry.file_type().is_file(),
-            "{:?} is not a regular file",
-            entry.path()
-        );
-        let build_url = |relative_path: &Path| {
-            let relative_key = relative_path
-                .to_str()
-                .with_context(|| format!("the name of {:?} is not UTF-8", entry.path()))?;
-            anyhow::Ok(self.destination.join(relative_key))
-        };
-        let url = match entry.depth() {
-            0 if self.destination.is_directory() => build_url(entry.file_name().as_ref())?,
-            0 => self.destination.clone(),
-            _ => build_url(entry.path().strip_prefix(&self.source)?)?,
-        };
-        Ok(FileTransfer {
-            url,
-            range: 0..entry.metadata()?.len(),
-            path: entry.into_path(),
-        })
     }
 }
 

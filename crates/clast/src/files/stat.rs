@@ -9,7 +9,7 @@ use clast_gateway::waveform::IndexReport;
 use serde::Serialize;
 
 use super::ObjectUrl;
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, escape_controls};
 use crate::waveform_service::{WaveformService, fetch_index};
 
 #[derive(Args)]
@@ -83,6 +83,13 @@ impl Report for StatReport {
         writeln!(output, "Content hash\t{}", self.content_hash)?;
         writeln!(output, "CRC-64/NVME\t{}", self.crc64nvme)?;
         writeln!(output, "ETag\t{}", self.etag)?;
+        for (name, value) in &self.tags {
+            writeln!(
+                output,
+                "Tag\t{}",
+                escape_controls(&format!("{name}={value}"))
+            )?;
+        }
         writeln!(output, "Part sizes\t{}", parts.join(", "))?;
         writeln!(output, "Stripes\t{}", stripes.join(", "))?;
         writeln!(output, "Volumes\t{}", volumes.join(", "))

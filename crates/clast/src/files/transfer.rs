@@ -25,7 +25,7 @@ pub const PART_SIZE: u64 = 16 << 20;
 pub struct TransferArguments {
     /// Limit on requests in flight
     #[arg(long, value_name = "COUNT", default_value = "8")]
-    concurrency: NonZeroU16,
+    pub concurrency: NonZeroU16,
     #[command(flatten)]
     pub report: ReportArguments,
 }

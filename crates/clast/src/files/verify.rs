@@ -1,4 +1,4 @@
-//! `clast verify`: compares a local file with a stored one, and checks that the latter is readable.
+//! `clast verify`: compares local files with stored ones, and checks that the latter are readable.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -16,17 +16,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::ObjectUrl;
-use crate::output::{Report, ReportArguments};
+use super::comparison::{ComparisonScope, FileState, compare_files};
+use super::local::SelectionArguments;
+use super::transfer::TransferArguments;
+use crate::output::Report;
 
 #[derive(Args)]
 pub struct VerifyArguments {
-    /// The local file
+    /// The local file, or a directory whose files are verified recursively
     file: PathBuf,
-    /// The stored file
+    /// The key, or a prefix if it ends with a slash or FILE is a directory
     #[arg(value_name = "s3://BUCKET/KEY")]
     url: ObjectUrl,
     #[command(flatten)]
-    report: ReportArguments,
+    selection: SelectionArguments,
+    #[command(flatten)]
+    transfer: TransferArguments,
 }
 
 #[derive(Serialize)]
@@ -62,14 +67,25 @@ impl Report for VerifyReport {
 }
 
 impl VerifyArguments {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.report.connection.create_client()?;
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let client = self.transfer.report.connection.create_client()?;
+        let mut entries = self.selection.list_files(&self.file, &self.url)?;
+        ensure!(!entries.is_empty(), "{:?} has no file to verify", self.file);
+        if self.file.is_dir() {
+            let (scope, states) = (
+                ComparisonScope::StoredChunks,
+                [FileState::Identical, FileState::Degraded],
+            );
+            return compare_files(&self.transfer, &client, &self.url, &entries, scope, &states)
+                .await;
+        }
+        self.url = entries.remove(0)?.url;
         let stat = self.url.fetch_stat(&client).await?;
         let (matches, inspection) = tokio::try_join!(
             has_same_content(&self.file, &stat),
             self.url.inspect_chunks(&client)
         )?;
-        self.report.output.print_report(&VerifyReport {
+        self.transfer.report.output.print_report(&VerifyReport {
             matches,
             content_hash: stat.content_hash,
             readable: inspection.read_error.is_none(),
