@@ -101,6 +101,8 @@ def test_rotation_overlaps_and_changes_apply_to_both_keys(cluster, bucket):
     assert reports[2]["expires_at"] is None
     cluster.get_report("key", "revoke", get_id(third))
     expect_refusal(cluster, "revoked permanently", "key", "rotate", get_id(third))
+    administrator = cluster.description["access_key"]
+    expect_refusal(cluster, "last administrator", "key", "rotate", administrator, "--valid-for=1d")
 
 
 def test_limit_is_shared_by_uploads_downloads_and_rotated_keys(cluster, client, bucket):

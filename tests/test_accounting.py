@@ -91,6 +91,8 @@ def test_log_describes_a_request_without_its_signature(cluster, client, bucket, 
     assert {name: line[name] for name in expected} == expected
     assert 0 < line["authentication_us"] <= line["headers_us"] <= line["total_us"]
     assert wait_for_line(log_path, bucket=bucket, operation="PutObject")["written_bytes"] == 1000
+    requests.get(url, headers={"If-None-Match": response.headers["ETag"]})
+    assert wait_for_line(log_path, bucket=bucket, status=304)["is_complete"]
     for secret in [url.rpartition("X-Amz-Signature=")[2], cluster.description["secret_key"]]:
         assert secret not in log_path.read_text()
 

@@ -181,6 +181,7 @@ impl RequestRecord {
         self.progress.header_duration = self.get_elapsed_time();
         self.progress.body_length = match &self.request {
             Some(request) if request.method == Method::HEAD => Some(0),
+            _ if response.status() == StatusCode::NOT_MODIFIED => Some(0),
             _ => (response.headers().get(CONTENT_LENGTH))
                 .and_then(|length| length.to_str().ok()?.parse().ok())
                 .or_else(|| http_body::Body::size_hint(response.body()).exact()),

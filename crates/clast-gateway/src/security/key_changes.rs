@@ -9,7 +9,7 @@ use clast_metadata::{
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::key_commands::find_key;
+use super::key_commands::{find_key, is_last_administrator};
 use super::{KeyReport, KeyStore, SecurityError, check_time};
 use crate::AccessKeyPair;
 
@@ -93,7 +93,7 @@ impl KeyStore<'_> {
         check_time("expires_at", command.expires_at)?;
         let (pair, now) = (AccessKeyPair::generate(), Timestamp::now());
         let overlap_end = Timestamp(now.0 + u64::from(command.overlap_seconds) * 1000);
-        self.commit_updates(&command.access_key, |old_key, _| {
+        self.commit_updates(&command.access_key, |old_key, view| {
             let (id, expires_at) = (&old_key.id, command.expires_at.or(old_key.expires_at));
             if old_key.suspended {
                 return Err(format!("{id} is suspended; resume it first"));
@@ -107,6 +107,9 @@ impl KeyStore<'_> {
                 return Err(format!(
                     "{id} has expired, so its successor needs a new expiry (--valid-for)"
                 ));
+            }
+            if expires_at.is_some() && is_last_administrator(view, old_key) {
+                return Err(format!("{id} is the last administrator key without an expiry, so its successor cannot have one"));
             }
             let mut new_key = AccessKey {
                 id: pair.access_key.clone(),

@@ -147,10 +147,7 @@ impl KeyStore<'_> {
     pub async fn revoke_key(&self, command: RevokeKey) -> Result<KeyReport, SecurityError> {
         let view = self.cluster.refresh().await?;
         let key = find_key(&view, &command.access_key)?;
-        let administrators = view
-            .access_keys()
-            .filter(|key| key.scope == KeyScope::Admin && !key.revoked && key.expires_at.is_none());
-        if administrators.eq([key]) {
+        if is_last_administrator(&view, key) {
             return Err(SecurityError::Refused(format!(
                 "{} is the last administrator key without an expiry; create another one first",
                 key.id
@@ -193,4 +190,11 @@ pub(super) fn find_key<'a>(
     view.access_keys()
         .find(|key| key.id.eq_ignore_ascii_case(id.trim()))
         .ok_or_else(|| SecurityError::Refused("no access key has this ID".to_owned()))
+}
+
+/// Returns whether `key` is the only valid administrator key without an expiry.
+pub(super) fn is_last_administrator(view: &ClusterView, key: &AccessKey) -> bool {
+    view.access_keys()
+        .filter(|key| key.scope == KeyScope::Admin && !key.revoked && key.expires_at.is_none())
+        .eq([key])
 }
