@@ -5,6 +5,7 @@
 //! repair anything (I11).
 
 mod congestion;
+mod transfers;
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -21,6 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::congestion::CongestionMeter;
+pub use self::transfers::Transfer;
+use self::transfers::TransferMonitor;
 use crate::context::get_peer;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
@@ -34,6 +37,7 @@ const GRACE_PERIOD: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// If more than one in this many nodes are silent at once, this gateway is probably the slow one.
 const NODES_PER_SILENT_NODE: usize = 5;
@@ -59,6 +63,7 @@ struct Shared {
     shutdown: CancellationToken,
     tolerance: usize,
     congestion: Arc<CongestionMeter>,
+    transfers: Mutex<TransferMonitor>,
     records: RwLock<HashMap<NodeId, Arc<PeerRecord>>>,
 }
 
@@ -154,6 +159,7 @@ impl PeerHealth {
             shutdown,
             tolerance,
             congestion: Arc::default(),
+            transfers: Mutex::default(),
             records: RwLock::default(),
         }))
     }
@@ -195,6 +201,20 @@ impl PeerHealth {
             congestion: self.0.congestion.clone(),
             start_time: Instant::now(),
         }
+    }
+
+    /// Records `transfer`, and returns whether that starts to replace the connection to `node`.
+    pub fn record_transfer(&self, node: &Node, transfer: &Transfer) -> bool {
+        let is_slow = !node.address.ip().is_loopback()
+            && (self.0.transfers.lock()).record_transfer(node.id, node.site, transfer);
+        if is_slow {
+            let (rpc, peer) = (self.0.rpc.clone(), get_peer(node));
+            self.spawn_task(async move {
+                let is_replaced = rpc.replace_connection(&peer, REPLACEMENT_TIMEOUT).await;
+                tracing::debug!(%peer, is_replaced, "a connection was slow");
+            });
+        }
+        is_slow
     }
 
     /// Makes `node` suspect after a connection error, until it answers a probe.

@@ -53,6 +53,7 @@ pub(crate) struct ReadMetrics {
     pub corrupt_fragments: Counter,
     pub recoded_runs: Counter,
     pub failed_sums: Counter,
+    pub slow_connections: Counter,
     pub fetched_bytes: Counter,
     pub cross_site_bytes: Counter,
     pub unavailable_chunks: Counter,
@@ -96,6 +97,8 @@ impl ReadMetrics {
                 "failed_sums",
                 "Sums that were incomplete, refused, overdue or wrong",
             ),
+            slow_connections: registry
+                .add_metric("slow_connections", "Attempts to replace a slow connection"),
             fetched_bytes: registry.add_metric("fetched_bytes", "Record bytes received from nodes"),
             cross_site_bytes: registry
                 .add_metric("cross_site_bytes", "Record bytes from other sites"),

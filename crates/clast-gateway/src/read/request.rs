@@ -19,7 +19,7 @@ use super::{
     window::Window,
 };
 use crate::context::{Context, DamageReport, get_peer};
-use crate::peers::PeerLoad;
+use crate::peers::{PeerLoad, Transfer};
 
 /// Longer than any attempt, whose own timeout cancels its requests.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -160,6 +160,14 @@ impl Holders for RecordSource<'_> {
                 tracing::trace!(node = holder.name, length = request.length,
                     latency = ?start_time.elapsed(), ?report, "received a run");
                 open_request.record_report(report);
+                let transfer = Transfer {
+                    start_time,
+                    disk_time: report.queue_delay.saturating_add(report.service_time),
+                    length: request.length,
+                };
+                if peer_health.record_transfer(holder, &transfer) {
+                    self.metrics.slow_connections.inc();
+                }
                 if report.service_time > MAX_SERVICE_TIME
                     && self.get_load(slot).service_time > MAX_SERVICE_TIME
                 {

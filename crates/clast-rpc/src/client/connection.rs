@@ -40,6 +40,8 @@ pub(super) struct Connection {
     /// Set before the first request is written.
     pub server: OnceLock<Arc<Identity>>,
     pub has_started_warm_up: AtomicBool,
+    /// Set before a failed connection leaves the pool.
+    pub has_failed: AtomicBool,
 }
 
 impl Connection {
@@ -53,6 +55,7 @@ impl Connection {
                 queue,
                 server: OnceLock::new(),
                 has_started_warm_up: AtomicBool::new(false),
+                has_failed: AtomicBool::new(false),
             }),
             receiver,
         )

@@ -79,8 +79,10 @@ pub struct ByteCounts {
 #[derive(Clone)]
 pub struct Client {
     endpoint: Arc<Endpoint>,
-    pool: Arc<RwLock<HashMap<(Peer, Lane), PoolEntry>>>,
+    pool: Arc<RwLock<Pool>>,
 }
+
+type Pool = HashMap<(Peer, Lane), PoolEntry>;
 
 /// The state that all connections of a client share.
 struct Endpoint {
@@ -92,7 +94,7 @@ struct Endpoint {
 
 struct PoolEntry {
     connection: Arc<Connection>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 impl Client {
@@ -137,26 +139,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
         let connection = self.get_connection(peer, M::LANE);
-        let mut call = connection.register_call().map_err(CallError::NotSent)?;
-        let frame = OutgoingFrame::new(
-            FrameKind::Request,
-            M::ID,
-            call.id(),
-            encode(request),
-            payload,
-        );
-        let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
-        match result.unwrap_or(Err(TransportError::Timeout)) {
-            Ok(frame) => {
-                let (response, payload) = decode_response::<M>(frame)?;
-                let server = connection
-                    .server
-                    .get()
-                    .expect("a handshake precedes every response");
-                Ok((response, payload, server.clone()))
-            }
-            Err(error) => Err(call.into_error(error)),
-        }
+        send_request(&connection, request, payload, timeout).await
     }
 
     /// Starts to open the connection to `peer` on `lane` unless it exists, and postpones its idle
@@ -174,6 +157,22 @@ impl Client {
         {
             tracing::debug!(%peer, ?error, "cannot warm up a connection");
         }
+    }
+
+    /// Opens and warms up another connection to `peer` on [`Lane::Read`], and returns whether later
+    /// calls use it. The previous one completes its calls, and closes when it is idle.
+    pub async fn replace_connection(&self, peer: &Peer, timeout: Duration) -> bool {
+        let key = (peer.clone(), WarmUp::LANE);
+        let entry = self.spawn_connection(key.clone());
+        let connection = &entry.connection;
+        (connection.has_started_warm_up).store(true, Ordering::Relaxed);
+        let result = send_request(connection, &WarmUp, Payload::empty(), timeout).await;
+        let mut pool = self.pool.write();
+        let is_usable = result.is_ok() && !connection.has_failed.load(Ordering::Relaxed);
+        if is_usable && let Some(previous) = pool.insert(key, entry) {
+            previous.task.detach();
+        }
+        is_usable
     }
 
     /// Returns the format version that this process knows to be active. Every peer supports it, and
@@ -210,14 +209,22 @@ impl Client {
         let pool = Arc::downgrade(&self.pool);
         let pooled_connection = connection.clone();
         let task = tokio::spawn(async move {
+            let is_pooled = |pool: &Pool| {
+                (pool.get(&key)).is_some_and(|entry| Arc::ptr_eq(&entry.connection, &connection))
+            };
+            let remove_entry = |pool: &mut Pool| {
+                if is_pooled(pool) {
+                    pool.remove(&key);
+                }
+            };
             let remove_when_idle = async {
                 loop {
                     connection.wait_until_idle().await;
                     let Some(pool) = pool.upgrade() else { return };
                     let mut pool = pool.write();
                     // Only the pool and this task refer to it, and the lock excludes new calls.
-                    if Arc::strong_count(&connection) == 2 {
-                        pool.remove(&key);
+                    if Arc::strong_count(&connection) == 1 + usize::from(is_pooled(&pool)) {
+                        remove_entry(&mut pool);
                         return;
                     }
                 }
@@ -226,9 +233,10 @@ impl Client {
                 () = remove_when_idle => {}
                 error = connection.run_until_failure(&endpoint, &key.0, queue) => {
                     tracing::debug!(peer = %key.0, lane = ?key.1, %error, "connection closed");
+                    connection.has_failed.store(true, Ordering::Relaxed);
                     // Removal comes first, so that a caller's retry opens a new connection.
                     if let Some(pool) = pool.upgrade() {
-                        pool.write().remove(&key);
+                        remove_entry(&mut pool.write());
                     }
                     connection.fail_calls(error);
                 }
@@ -236,7 +244,7 @@ impl Client {
         });
         PoolEntry {
             connection: pooled_connection,
-            _task: AbortOnDropHandle::new(task),
+            task: AbortOnDropHandle::new(task),
         }
     }
 }
@@ -247,6 +255,34 @@ impl fmt::Debug for Client {
             .debug_tuple("Client")
             .field(self.endpoint.bundle.identity())
             .finish()
+    }
+}
+
+async fn send_request<M: Method>(
+    connection: &Connection,
+    request: &M,
+    payload: Payload,
+    timeout: Duration,
+) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
+    let mut call = connection.register_call().map_err(CallError::NotSent)?;
+    let frame = OutgoingFrame::new(
+        FrameKind::Request,
+        M::ID,
+        call.id(),
+        encode(request),
+        payload,
+    );
+    let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
+    match result.unwrap_or(Err(TransportError::Timeout)) {
+        Ok(frame) => {
+            let (response, payload) = decode_response::<M>(frame)?;
+            let server = connection
+                .server
+                .get()
+                .expect("a handshake precedes every response");
+            Ok((response, payload, server.clone()))
+        }
+        Err(error) => Err(call.into_error(error)),
     }
 }
 

@@ -217,3 +217,36 @@ async fn a_connection_is_opened_without_a_call() {
         .unwrap()
         .unwrap();
 }
+
+#[tokio::test]
+async fn a_replaced_connection_keeps_its_calls_and_its_failure_affects_no_others() {
+    let mut fixture = Fixture::start(PLAIN, PLAIN).await;
+    let (proxy, proxy_address) = bind_listener().await;
+    let server_address = std::mem::replace(&mut fixture.peer.address, proxy_address);
+    let forward_connection = async || {
+        let mut client = proxy.accept().await.unwrap().0;
+        let mut server = TcpStream::connect(server_address).await.unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await })
+    };
+    let start_call = || {
+        let (client, peer) = (fixture.client.clone(), fixture.peer.clone());
+        let payload = Payload::empty();
+        tokio::spawn(async move { client.call(&peer, &Request::Hang, payload, TIMEOUT).await })
+    };
+    let (first_call, first_forwarder) = (start_call(), forward_connection().await);
+    fixture.wait_for_handler_count(1).await;
+    let replacement = fixture.client.replace_connection(&fixture.peer, TIMEOUT);
+    assert!(tokio::join!(replacement, forward_connection()).0);
+    let second_call = start_call();
+    fixture.wait_for_handler_count(2).await;
+    assert!(!first_call.is_finished());
+
+    first_forwarder.abort();
+    assert!(!first_call.await.unwrap().unwrap_err().is_timeout());
+    // Only the second connection can serve calls once the proxy accepts no others.
+    drop(proxy);
+    let replacement = fixture.client.replace_connection(&fixture.peer, TIMEOUT);
+    assert!(!replacement.await);
+    fixture.send_request(Request::Echo, b"").await.unwrap();
+    assert!(!second_call.is_finished());
+}
