@@ -70,7 +70,7 @@ impl Certifier {
     ) -> T {
         let permit = Arc::clone(&self.thread_permits).acquire_owned().await;
         // The thread owns the permit, because it keeps running if the caller is cancelled.
-        let task = tokio::task::spawn_blocking(move || {
+        let task = clast_rpc::spawn_blocking(move || {
             let _permit = permit;
             compute()
         });

@@ -23,7 +23,7 @@ pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 
 
 /// Runs `job` off the I/O threads, without waiting for other jobs.
 pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    join_task(tokio::task::spawn_blocking(job)).await
+    join_task(clast_rpc::spawn_blocking(job)).await
 }
 
 /// Starts `task` at once. Dropping the returned future cancels it.

@@ -24,6 +24,8 @@ mod survey;
 mod validator;
 
 pub use metadata::LocationError;
+#[cfg(feature = "fault-injection")]
+pub use run::run_simulated_node;
 pub use run::{NodeConfig, NodeError, run_node};
 pub use service::StorageNode;
 pub use store::header as slot_header;
@@ -31,7 +33,7 @@ pub use store::{DirectoryError, SlotRequirement};
 
 /// Runs `work` on a blocking thread, and propagates its panic.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    match clast_rpc::spawn_blocking(work).await {
         Ok(value) => value,
         // The runtime is shutting down and will drop this task too.
         Err(error) if error.is_cancelled() => std::future::pending().await,

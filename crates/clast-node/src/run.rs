@@ -130,13 +130,6 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     tracing::info!(%address, "node is listening and waiting for the cluster");
 
     let metadata = MetadataClient::new(host.get_client());
-    let join_and_deallocate = async {
-        join_cluster(&node, host, &metadata, address).await?;
-        tokio::select! {
-            _ = deallocate_periodically(&node, &metadata) => Ok(()),
-            result = maintain_registration(&node, host, &metadata, address) => result,
-        }
-    };
     let result = tokio::select! {
         () = shutdown.cancelled() => {
             prepare_shutdown(&node, host, &metadata, address).await;
@@ -146,11 +139,42 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         () = service.reserve_space(&node) => Ok(()),
         never = follow_disks(&node, &service) => match never {},
         never = maintain_disk_list(&node, &config.disk_list_path) => match never {},
-        Err(error) = join_and_deallocate => Err(error.into()),
+        Err(error) = maintain_membership(&node, Some(host), &metadata, address) => Err(error.into()),
     };
     drop(server);
     service.shut_down().await;
     result
+}
+
+/// Runs a node of the simulation, which has no Raft host. `serve` receives `router` with the node's
+/// methods added.
+#[cfg(feature = "fault-injection")]
+pub async fn run_simulated_node(
+    node: Arc<StorageNode>,
+    raft: RaftClient,
+    address: SocketAddr,
+    mut router: clast_rpc::Router,
+    serve: impl FnOnce(clast_rpc::Router),
+) -> Result<(), MetadataError> {
+    ProbeFormats::register_handler(&mut router);
+    node.register_methods(&mut router);
+    node.raft.get_or_init(|| raft.clone());
+    serve(router);
+    maintain_membership(&node, None, &MetadataClient::new(raft), address).await
+}
+
+/// Joins the cluster and runs a member's periodic tasks. Only a simulated node has no `host`.
+async fn maintain_membership(
+    node: &Arc<StorageNode>,
+    host: Option<&RaftHost>,
+    metadata: &MetadataClient,
+    address: SocketAddr,
+) -> Result<(), MetadataError> {
+    join_cluster(node, host, metadata, address).await?;
+    tokio::select! {
+        never = deallocate_periodically(node, metadata) => match never {},
+        result = maintain_registration(node, host, metadata, address) => result,
+    }
 }
 
 /// Loads and uses the file of the open data directory that has one, otherwise of the first.
@@ -182,7 +206,7 @@ fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeE
 /// Fails once the node has been removed.
 async fn maintain_registration(
     node: &Arc<StorageNode>,
-    host: &RaftHost,
+    host: Option<&RaftHost>,
     metadata: &MetadataClient,
     address: SocketAddr,
 ) -> Result<(), MetadataError> {
@@ -199,14 +223,16 @@ async fn maintain_registration(
 /// nothing that its previous process acknowledged can be committed after the check.
 async fn join_cluster(
     node: &Arc<StorageNode>,
-    host: &RaftHost,
+    host: Option<&RaftHost>,
     metadata: &MetadataClient,
     address: SocketAddr,
 ) -> Result<(), MetadataError> {
     let mut failure_count = 0_u64;
     let (is_open, assignment) = loop {
         let attempt = async {
-            check_data_ownership(host, metadata).await?;
+            if let Some(host) = host {
+                check_data_ownership(host, metadata).await?;
+            }
             (node.store).apply_disk_records(&metadata.list_own_disks().await?);
             node.store.publish_directories();
             let usage = node.store.get_space_usage();
@@ -233,7 +259,9 @@ async fn join_cluster(
             result => break result?,
         }
     };
-    host.record_membership().await;
+    if let Some(host) = host {
+        host.record_membership().await;
+    }
     // A restored table can name files that were deleted after a move in the lost history.
     let (deferred, requirements): (Vec<_>, _) = (assignment.slots.iter())
         .filter_map(get_requirement)

@@ -22,6 +22,8 @@ mod peers;
 mod plan;
 mod protocol;
 mod replica;
+#[cfg(feature = "fault-injection")]
+pub mod simulation;
 mod storage;
 mod types;
 

@@ -7,6 +7,7 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's [`Authority`].
 
+mod blocking;
 mod byte_limit;
 mod client;
 mod congestion;
@@ -23,10 +24,13 @@ mod method;
 mod payload;
 mod send_queue;
 mod server;
+#[cfg(feature = "fault-injection")]
+pub mod simulation;
 mod socket;
 mod tcp;
 mod warm_up;
 
+pub use blocking::spawn_blocking;
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
     Authority, Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys,

@@ -210,6 +210,10 @@ impl Objects {
             // The upload stays open, so that its client can abort it.
             return Err(ObjectError::Conflict);
         }
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("bug_acknowledge_degraded_key") {
+            return Ok(Arc::new(state.manifest));
+        }
         // A repeated copy or a concurrent completion has just verified the chunks that it shares.
         let confirmed_chunks = HashSet::from_iter(source.iter_chunks());
         let evidence = Evidence::Partial(&confirmed_chunks, check_time);

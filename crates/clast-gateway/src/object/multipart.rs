@@ -313,7 +313,10 @@ fn select_parts(
         .map(find_part)
         .collect::<Result<_, _>>()?;
     let leading_parts = &parts[..parts.len() - 1];
-    match leading_parts.iter().find(|part| part.size < MIN_PART_SIZE) {
+    let min_size = MIN_PART_SIZE;
+    #[cfg(feature = "fault-injection")]
+    let min_size = clast_faults::get_fault("min_part_size").unwrap_or(min_size);
+    match leading_parts.iter().find(|part| part.size < min_size) {
         Some(part) => Err(ObjectError::PartTooSmall {
             part_number: part.number,
             size: part.size,

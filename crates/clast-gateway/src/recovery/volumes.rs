@@ -125,6 +125,9 @@ async fn commit_volume(
     tag_key_id: Option<u32>,
 ) -> Result<Volume, MetadataError> {
     let is_unreconciled = volume.is_unreconciled();
+    #[cfg(feature = "fault-injection")]
+    let is_unreconciled =
+        is_unreconciled && !clast_faults::is_fault_set("bug_reopen_unreadable_volume");
     loop {
         let has_fields = context.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS;
         volume.unreconciled = is_unreconciled && has_fields;

@@ -90,6 +90,10 @@ pub(crate) fn spawn(context: &Arc<Context>) {
 
 /// Returns whether the volume table can record that a transfer omits a range.
 fn may_omit_ranges(context: &Context) -> bool {
+    #[cfg(feature = "fault-injection")]
+    if clast_faults::is_fault_set("bug_stop_repair_at_undecodable_record") {
+        return false;
+    }
     context.rpc.get_active_format() >= FormatVersion::V2
 }
 

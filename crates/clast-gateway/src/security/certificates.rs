@@ -130,7 +130,7 @@ async fn enforce_revocations(context: &Context, revocations: &BTreeMap<String, R
     let bundle = context.config.bundle.clone();
     let revocations: Vec<_> = revocations.values().cloned().collect();
     let task =
-        tokio::task::spawn_blocking(move || bundle.revocations().add_revocations(&revocations));
+        clast_rpc::spawn_blocking(move || bundle.revocations().add_revocations(&revocations));
     if let Ok(Err(error)) = task.await {
         tracing::error!(%error, "cannot store a certificate revocation");
     }

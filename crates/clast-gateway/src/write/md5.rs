@@ -97,7 +97,7 @@ impl Md5Scheduler {
             queue.thread_count += 1;
             drop(queue);
             let scheduler = Arc::clone(self);
-            tokio::task::spawn_blocking(move || scheduler.run_lanes());
+            clast_rpc::spawn_blocking(move || scheduler.run_lanes());
         }
     }
 

@@ -54,7 +54,7 @@ pub struct Violation {
 }
 
 impl ViolationKind {
-    pub(super) fn with_message(self, message: String) -> Violation {
+    pub fn with_message(self, message: String) -> Violation {
         Violation {
             kind: self,
             message,
@@ -62,7 +62,7 @@ impl ViolationKind {
     }
 
     /// Fails with this kind unless `condition` holds.
-    pub(super) fn require_that(
+    pub fn require_that(
         self,
         condition: bool,
         describe: impl FnOnce() -> String,
@@ -75,7 +75,7 @@ impl ViolationKind {
     }
 }
 
-pub(super) struct KeyState {
+pub struct KeyState {
     pub length: u64,
     pub last_error: String,
     /// The end of the first response that showed the key to exist.
@@ -88,7 +88,7 @@ pub(super) struct KeyState {
 }
 
 #[derive(Default)]
-pub(super) struct Checker {
+pub struct Checker {
     pub keys: BTreeMap<String, KeyState>,
     /// The latest start time of an acknowledged write.
     pub last_write_start: Duration,

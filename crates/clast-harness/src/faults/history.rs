@@ -14,7 +14,7 @@ use super::checker::{Checker, Violation, ViolationKind};
 /// One line of `history.jsonl`.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
-pub(super) enum Event {
+pub enum Event {
     /// Writes of `key` are about to be sent, one for each of `content_seeds`. An upload that its
     /// client will interrupt or abort has no seed.
     WriteStart {
@@ -60,7 +60,7 @@ pub(super) enum Event {
 }
 
 /// Logs events and checks each against the earlier ones.
-pub(super) struct History {
+pub struct History {
     origin: Instant,
     state: Mutex<State>,
 }

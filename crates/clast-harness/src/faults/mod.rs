@@ -37,6 +37,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 
 pub use self::checker::{Violation, ViolationKind};
+pub use self::history::{Event, History};
 pub use self::plan::{Fault, FaultKind, draw_rounds};
 pub use self::schedule::{Outcome, Schedule};
 

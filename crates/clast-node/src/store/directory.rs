@@ -210,10 +210,12 @@ impl DataDirectory {
 
     fn measure_space(&self) -> io::Result<()> {
         let status = rustix::fs::fstatvfs(&self.handle)?;
-        self.capacity_bytes
-            .store(status.f_blocks * status.f_frsize, Ordering::Relaxed);
-        self.free_bytes
-            .store(status.f_bavail * status.f_frsize, Ordering::Relaxed);
+        let [capacity, free] =
+            [status.f_blocks, status.f_bavail].map(|count| count * status.f_frsize);
+        #[cfg(feature = "fault-injection")]
+        let [capacity, free] = clast_faults::get_fault("disk_space").unwrap_or([capacity, free]);
+        self.capacity_bytes.store(capacity, Ordering::Relaxed);
+        self.free_bytes.store(free, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -1,10 +1,10 @@
 //! The table of slot files, including those that the node should have and does not find.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use clast_planner::{SlotFileId, WriteEpoch};
-use foldhash::HashMap;
 
 use super::directory::DataDirectory;
 use super::{SlotFile, Store};

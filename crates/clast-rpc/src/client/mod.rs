@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
+#[cfg(feature = "fault-injection")]
+use crate::simulation;
 use crate::{
     Bundle, CallError, FormatVersion, Identity, Lane, Method, Payload, TransportConfig,
     TransportError,
@@ -138,6 +140,20 @@ impl Client {
         payload: Payload,
         timeout: Duration,
     ) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
+        #[cfg(feature = "fault-injection")]
+        if let Some(&network) = simulation::NETWORK.get() {
+            let frame = OutgoingFrame::new(FrameKind::Request, M::ID, 0, encode(request), payload);
+            let request = simulation::Request {
+                method_id: M::ID,
+                method_name: std::any::type_name::<M>(),
+                lane: M::LANE,
+                is_cancellable: M::CANCELLABLE,
+                message: simulation::Message::new(&self.endpoint.bundle, frame),
+            };
+            let (frame, server) = Box::pin(request.exchange_frames(network, peer, timeout)).await?;
+            let (response, payload) = decode_response::<M>(frame)?;
+            return Ok((response, payload, server));
+        }
         let connection = self.get_connection(peer, M::LANE);
         send_request(&connection, request, payload, timeout).await
     }
@@ -145,6 +161,10 @@ impl Client {
     /// Starts to open the connection to `peer` on `lane` unless it exists, and postpones its idle
     /// timeout as a call does. Sends no request.
     pub fn keep_connection_open(&self, peer: &Peer, lane: Lane) {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_simulated() {
+            return;
+        }
         drop(self.get_connection(peer, lane).register_call());
     }
 

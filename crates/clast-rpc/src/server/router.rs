@@ -22,7 +22,7 @@ pub struct Router {
     routes: HashMap<u16, Route>,
 }
 
-pub(super) struct Route {
+pub(crate) struct Route {
     name: &'static str,
     callers: &'static [Role],
     is_for_voters: bool,
@@ -70,7 +70,7 @@ impl Router {
     }
 
     /// Returns the route of `method_id` if `caller` may call it, or the reason for the rejection.
-    pub(super) fn find_route(&self, method_id: u16, caller: &Identity) -> Result<&Route, String> {
+    pub(crate) fn find_route(&self, method_id: u16, caller: &Identity) -> Result<&Route, String> {
         let role = caller.role;
         match self.routes.get(&method_id) {
             Some(route) if route.is_for_voters && !caller.may_vote => Err(format!(

@@ -22,6 +22,10 @@ impl DiskQueue {
         if state.is_worker_waking || !(state.can_start_probe() || state.select_queue().is_some()) {
             return;
         }
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_simulated() {
+            return self.spawn_simulated_worker(state);
+        }
         if let Some(worker) = state.idle_workers.pop() {
             state.is_worker_waking = true;
             worker.unpark();
@@ -39,18 +43,44 @@ impl DiskQueue {
         }
     }
 
+    /// Runs the operations in a task, after a random access time.
+    #[cfg(feature = "fault-injection")]
+    fn spawn_simulated_worker(&self, state: &mut State) {
+        // A killed process closes its files without a runtime.
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            return;
+        };
+        state.is_worker_waking = true;
+        let queue = self.clone();
+        runtime.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..8))).await;
+            let mut state = queue.0.state.lock();
+            state.is_worker_waking = false;
+            queue.run_ready_operations(&mut state);
+        });
+    }
+
     fn run_worker(&self) {
         let mut state = self.0.state.lock();
         state.is_worker_waking = false;
         loop {
-            if state.is_stalled && state.scheduler.find_oldest_progress().is_none() {
-                self.end_stall(&mut state);
-            } else if state.can_start_probe() {
-                self.run_probe(&mut state);
-            } else if let Some(queue) = state.select_queue() {
-                self.run_next_operation(&mut state, queue);
-            } else if !wait_for_work(&mut state) {
+            self.run_ready_operations(&mut state);
+            if !wait_for_work(&mut state) {
                 state.worker_count -= 1;
+                return;
+            }
+        }
+    }
+
+    fn run_ready_operations(&self, state: &mut MutexGuard<State>) {
+        loop {
+            if state.is_stalled && state.scheduler.find_oldest_progress().is_none() {
+                self.end_stall(state);
+            } else if state.can_start_probe() {
+                self.run_probe(state);
+            } else if let Some(queue) = state.select_queue() {
+                self.run_next_operation(state, queue);
+            } else {
                 return;
             }
         }

@@ -1,0 +1,173 @@
+//! The loss and recovery of Raft groups, with absent holders and stopped gateways.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clast_gateway::recovery::{FinalizationRequest, Recovery, RecoveryError, RecoveryOptions};
+use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
+use rand::{random, random_bool, random_range};
+use tokio::time::sleep;
+
+use crate::network::{has_had_faults_since, wait_for_calls};
+use crate::random::{choose_item, choose_items, draw_duration};
+use crate::schedule::Schedule;
+use crate::slot_files::list_holders;
+use crate::system::get_time;
+
+impl Schedule {
+    /// Recovers from one to three losses. Some holders are absent throughout, and then return.
+    pub async fn run_disaster(self) -> anyhow::Result<()> {
+        let (cluster, tolerance) = (self.cluster, self.cluster.profile.tolerance());
+        let view = self
+            .wait_until(NoRecovery, async || Ok(cluster.observer.load_view()?))
+            .await?;
+        let volume = choose_item(view.archive_volumes()).context("there is no volume")?;
+        let absent_count = match random_range(0..3) {
+            0 => 0,
+            1 => random_range(1..=tolerance),
+            _ => random_range(tolerance + 1..volume.slots.len() - 1),
+        };
+        let absent = choose_items(list_holders(&view, volume), absent_count);
+        let is_tolerated = absent_count <= tolerance;
+        cluster.kill_processes(&absent);
+        cluster.record_damage(&absent);
+        // Their repair may then be pending, under way or complete.
+        sleep(draw_duration(0.1..25.0)).await;
+
+        let stopped = choose_items(cluster.gateways.clone(), random_range(0..=1));
+        let is_paused = random();
+        self.wait_until_busy(&stopped).await;
+        match is_paused {
+            true => stopped
+                .iter()
+                .for_each(|name| cluster.get_process(name).set_paused(true)),
+            false => cluster.kill_processes(&stopped),
+        }
+        for _ in 0..random_range(1..=3) {
+            self.destroy_groups();
+            sleep(draw_duration(0.1..10.0)).await;
+            self.wait_until(NoRecovery, async || self.recover_groups(is_tolerated).await)
+                .await?;
+            if is_tolerated {
+                self.wait_for_write().await?;
+            }
+            let duration = draw_duration(1.0..30.0);
+            self.workload.spawn_operations(6, duration);
+            sleep(duration).await;
+        }
+        match is_paused {
+            true => stopped
+                .iter()
+                .for_each(|name| cluster.get_process(name).set_paused(false)),
+            false => cluster.start_processes(&stopped),
+        }
+        self.run_burst().await;
+
+        if is_tolerated && absent_count > 0 && random() {
+            self.wipe_nodes(&absent, Duration::ZERO).await?;
+            self.finalize_volumes().await?;
+        } else {
+            for name in absent {
+                cluster.start_processes(&[name]);
+                sleep(draw_duration(0.01..10.0)).await;
+            }
+        }
+        if cluster.has_accepted_loss.get() {
+            self.wait_until_healed(false).await?;
+            cluster.has_accepted_loss.set(false);
+            cluster
+                .history
+                .lock_checker()
+                .forbid_absences(cluster.history.get_time());
+        }
+        Ok(())
+    }
+
+    /// Ends the wait for the files of wiped nodes, as their operator must.
+    async fn finalize_volumes(self) -> anyhow::Result<()> {
+        let load_view = async || Ok(self.cluster.observer.load_view()?);
+        let view = self.wait_until(NoRecovery, load_view).await?;
+        for volume in view.volumes().filter(|volume| volume.is_unreconciled()) {
+            let (id, request) = (
+                volume.id,
+                FinalizationRequest {
+                    accept_data_loss: true,
+                },
+            );
+            self.retry_request(move |gateway| async move {
+                Ok(gateway.finalize_volume(id, request).await?)
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves some groups with no replica, or with one whose log may end at any command.
+    fn destroy_groups(self) {
+        let groups = self.cluster.groups.list_groups();
+        let lost_count = random_range(1..=groups.len());
+        for group in choose_items(groups, lost_count) {
+            let log_length = self.cluster.groups.get_log_length(group);
+            let kept_length = match random_range(0..3) {
+                0 => None,
+                1 => Some(log_length.saturating_sub(random_range(0..20))),
+                _ => Some(random_range(0..=log_length)),
+            };
+            tracing::info!(%group, log_length, ?kept_length, "destroying a quorum");
+            let survivor =
+                kept_length.map(|length| (self.cluster.choose_available_node().clone(), length));
+            self.cluster.groups.destroy_quorum(group, survivor);
+        }
+        // Requests in progress may still be acknowledged on the lost state.
+        self.cluster
+            .last_loss_time
+            .set(self.cluster.history.get_time());
+    }
+
+    /// Accepts a loss only if the recovery reports one, which it may not if the absences are tolerated.
+    async fn recover_groups(self, is_tolerated: bool) -> anyhow::Result<()> {
+        let start_time = get_time();
+        if let Some(losses) = self.run_recovery(false).await? {
+            ensure!(
+                !has_had_faults_since(start_time),
+                "a link fault may explain {losses}"
+            );
+            LostFile.require_that(!is_tolerated, || format!("the recovery reports {losses}"))?;
+            self.cluster.history.lock_checker().allow_absences();
+            self.cluster.has_accepted_loss.set(true);
+            ensure!(
+                self.run_recovery(true).await?.is_none(),
+                "the groups stay closed"
+            );
+        }
+        Ok(())
+    }
+
+    /// Runs `cluster recover`, which may be killed, and returns the losses that keep it from finishing.
+    async fn run_recovery(self, accept_data_loss: bool) -> anyhow::Result<Option<String>> {
+        let (config, process) = (
+            self.cluster.create_gateway_config(0)?,
+            self.cluster.spawn_process("recovery"),
+        );
+        let options = RecoveryOptions {
+            accept_data_loss,
+            skip_release_scan: random_bool(0.2),
+        };
+        let task = process.spawn_task(async move {
+            let recovery = Recovery::survey_cluster(config).await?;
+            // An earlier run was killed after its last command.
+            if let Err(RecoveryError::HasQuorum) = recovery.plan_recovery().await {
+                return Ok(None);
+            }
+            let report = recovery.run(options, |step| tracing::info!(step)).await?;
+            tracing::info!(?report, "the recovery has ended");
+            Ok((!report.is_complete).then(|| format!("{:?}", report.losses)))
+        });
+        let result = tokio::select! {
+            result = task => result,
+            () = wait_for_calls(process, random_range(1..400)), if random_bool(0.25) => None,
+        };
+        process.kill();
+        result.context("the recovery was killed")?
+    }
+}
