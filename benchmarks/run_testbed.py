@@ -88,6 +88,20 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         metavar="SIZE",
         help="upload the dataset and the ingest in parts, such as 8MiB (default: PutObject)",
     )
+    add_option(
+        "--stations",
+        type=parse_count,
+        default=1000,
+        metavar="COUNT",
+        help="files of three channels in `fdsn` (default: %(default)s)",
+    )
+    add_option(
+        "--sample-rate",
+        type=int,
+        choices=[100, 12_500],
+        default=100,
+        help="of each channel in `fdsn`; the higher is 51 kB/s a station (default: %(default)s)",
+    )
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:
@@ -256,6 +270,8 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         writer_count=arguments.writers,
         part_size=arguments.part_size,
         failed_node_count=arguments.failed_nodes,
+        station_count=arguments.stations,
+        sample_rate=arguments.sample_rate,
         command=arguments.command,
     )
 

@@ -35,6 +35,8 @@ class Run:
     writer_count: int
     part_size: str | None
     failed_node_count: int | None
+    station_count: int
+    sample_rate: int
     command: Sequence[str]
     # One column of the report each.
     measurements: list[Figures] = field(default_factory=list)

@@ -158,6 +158,13 @@ def run_ingest(run: Run) -> None:
     run.check_target(P99_TARGET, is_within_limit(figures["read_p99_ms"], MAX_P99_MS))
 
 
+def run_time_queries(run: Run) -> None:
+    """FDSN queries of --stations files; needs the packages numpy and pymseed."""
+    from testbed import time_queries
+
+    time_queries.run_scenario(run)
+
+
 def run_command(run: Run) -> None:
     """Run the command after `--` against an empty cluster, and report its total costs."""
     with run.start_cluster(has_dataset=False) as testbed:
@@ -182,5 +189,6 @@ SCENARIOS = {
     "overload-disks": Scenario(run_overload, seconds=60),
     "overload-links": Scenario(run_overload, seconds=60, site_mbit=500),
     "ingest": Scenario(run_ingest),
+    "fdsn": Scenario(run_time_queries, seconds=10),
     "exec": Scenario(run_command),
 }
