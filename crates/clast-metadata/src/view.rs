@@ -39,6 +39,9 @@ pub struct ClusterView {
     scrub_progress: OrdMap<VolumeId, ScrubProgress>,
     acknowledged_losses: OrdMap<VolumeId, AcknowledgedLoss>,
     buckets: OrdMap<String, Bucket>,
+    /// By bucket.
+    withdrawn_keys: OrdMap<String, OrdSet<String>>,
+    withdrawal_number: u64,
     access_keys: OrdMap<String, AccessKey>,
     security: Arc<SecurityState>,
     template_matrix: Option<Arc<Matrix>>,
@@ -47,6 +50,18 @@ pub struct ClusterView {
 }
 
 impl ClusterView {
+    /// Returns whether `key` of `bucket` is closed to all reads.
+    pub fn is_withdrawn(&self, bucket: &str, key: &str) -> bool {
+        self.withdrawn_keys
+            .get(bucket)
+            .is_some_and(|keys| keys.contains(key))
+    }
+
+    /// Returns the sequence number of the last change of a withdrawal, or 0.
+    pub fn get_withdrawal_number(&self) -> u64 {
+        self.withdrawal_number
+    }
+
     /// Returns a number that increases with every change.
     pub fn revision(&self) -> u64 {
         self.revision
@@ -288,6 +303,18 @@ impl ClusterView {
             Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
             Change::ScrubRequest(request) => self.scrub_request = Arc::new(request),
             Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
+            Change::Withdrawal((number, withdrawal)) => {
+                self.withdrawal_number = self.withdrawal_number.max(number);
+                let keys = self
+                    .withdrawn_keys
+                    .entry(withdrawal.name.bucket)
+                    .or_default();
+                if withdrawal.is_withdrawn {
+                    keys.insert(withdrawal.name.key);
+                } else {
+                    keys.remove(&withdrawal.name.key);
+                }
+            }
             Change::AcknowledgedLoss(id, loss) => drop(self.acknowledged_losses.insert(id, loss)),
             Change::Security(state) => self.security = Arc::new(state),
             Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),

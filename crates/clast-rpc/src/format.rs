@@ -53,12 +53,14 @@ impl FormatVersion {
     pub const EXTENDED_ATTRIBUTES: Self = Self(12);
     /// Usage, bucket totals, changes of access keys, and anonymous reads that start on a date.
     pub const ACCOUNTING: Self = Self(13);
+    /// The history of a key's exclusions, supersessions, and withdrawals.
+    pub const CORRECTIONS: Self = Self(14);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::ACCOUNTING;
+    pub const LATEST: Self = Self::CORRECTIONS;
 }
 
 impl fmt::Display for FormatVersion {

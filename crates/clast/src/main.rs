@@ -49,6 +49,8 @@ enum Command {
     Stat(files::StatArguments),
     /// Check that a stored file is readable and has the content of a local file
     Verify(files::VerifyArguments),
+    /// Close a file that was uploaded by mistake to all reads; its bytes and its key stay
+    Withdraw(files::WithdrawArguments),
     /// Fetch waveforms by channel and time, and hide superseded files
     #[command(subcommand)]
     Waveform(waveform::WaveformCommand),
@@ -114,6 +116,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Ls(arguments) => run_async(arguments.run()),
         Command::Stat(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => run_async(arguments.run()),
+        Command::Withdraw(arguments) => run_async(arguments.run()),
         Command::Waveform(command) => run_async(command.run()),
         Command::Key(command) => run_async(command.run()),
         Command::Bucket(command) => run_async(command.run()),

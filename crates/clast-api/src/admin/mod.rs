@@ -4,6 +4,7 @@
 
 mod access;
 pub(crate) mod basic_auth;
+mod corrections;
 mod disks;
 mod format;
 mod fragments;
@@ -51,7 +52,9 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
         ("GET", ["buckets", "waveforms"]) => waveforms::get_mark(request).await,
         ("GET", ["waveforms", "index"]) => waveforms::describe_index(request).await,
         ("POST", ["waveforms", "index"]) => waveforms::rebuild_index(request).await,
-        ("POST", ["waveforms", "exclusion"]) => waveforms::set_exclusion(request).await,
+        ("POST", ["waveforms", "exclusion"]) => corrections::set_exclusion(request).await,
+        ("GET", ["supersession"]) => corrections::list_successors(request).await,
+        ("POST", ["supersession"]) => corrections::supersede_object(request).await,
         _ => route_administrator_request(request).await,
     }
 }
@@ -108,6 +111,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["volumes", id, "release-unreferenced"]) => {
             volumes::release_unreferenced_ranges(request, id).await
         }
+        ("POST", ["withdrawal"]) => corrections::withdraw_object(request).await,
         (method, segments) => Err(s3_error!(
             NoSuchResource,
             "the admin API has no resource {:?} for method {method}",

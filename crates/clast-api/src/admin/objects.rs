@@ -11,7 +11,7 @@ use super::{AdminRequest, encode_report};
 use crate::s3::auth::Requirement;
 use crate::s3::bucket::require_bucket;
 use crate::s3::error::MapS3Error;
-use crate::s3::get::require_manifest;
+use crate::s3::get::{require_any_manifest, require_manifest};
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;
@@ -30,11 +30,15 @@ pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpR
 
 /// Has the holders verify several small objects, and describes the durable ones.
 pub(super) async fn inspect_batch(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let batch: BatchInspectionRequest = request.parse_command()?;
+    let mut batch: BatchInspectionRequest = request.parse_command()?;
     request
         .authorize_bucket(&batch.bucket, Permission::Read)
         .await?;
-    let keys = request.gateway.objects().inspect_batch(batch).await;
+    let objects = request.gateway.objects();
+    batch
+        .keys
+        .retain(|key| !objects.is_withdrawn(&batch.bucket, key));
+    let keys = objects.inspect_batch(batch).await;
     encode_report(&keys.map_s3_error()?)
 }
 
@@ -50,11 +54,17 @@ pub(super) async fn restore_page(request: &AdminRequest<'_>) -> S3Result<HttpRes
 }
 
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.
+/// Only an administrator gets the reports of a withdrawn key.
 pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
     let bucket = request.get_parameter("bucket")?;
     let key = request.get_parameter("key")?;
     request.authorize(Requirement::ReadObjects(&bucket)).await?;
     require_bucket(request.gateway, &bucket).await?;
-    let manifest = require_manifest(request.gateway, &bucket, &key).await?;
+    let is_withdrawn = request.gateway.objects().is_withdrawn(&bucket, &key);
+    let manifest = if is_withdrawn && request.authorize(Requirement::Admin).await.is_ok() {
+        require_any_manifest(request.gateway, &bucket, &key).await?
+    } else {
+        require_manifest(request.gateway, &bucket, &key).await?
+    };
     Ok(request.gateway.objects().refresh_manifest(&manifest).await)
 }

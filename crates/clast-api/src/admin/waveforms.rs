@@ -1,7 +1,6 @@
-//! Time queries for clients that sign their requests, the marks of buckets, index reports, and
-//! exclusion.
+//! Time queries for clients that sign their requests, the marks of buckets, and index reports.
 
-use clast_gateway::waveform::{ExclusionCommand, MarkCommand, MarkReport};
+use clast_gateway::waveform::{MarkCommand, MarkReport};
 use clast_metadata::{FileName, Permission};
 use s3s::{HttpResponse, S3Result};
 
@@ -70,16 +69,4 @@ pub(super) async fn rebuild_index(request: &AdminRequest<'_>) -> S3Result<HttpRe
     require_manifest(request.gateway, &name.bucket, &name.key).await?;
     let outcome = request.gateway.objects().rebuild_index(&name, &caller.id);
     encode_report(&outcome.await.map_s3_error()?)
-}
-
-pub(super) async fn set_exclusion(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let command: ExclusionCommand = request.parse_command()?;
-    let (gateway, bucket) = (request.gateway, &command.bucket);
-    request
-        .authorize_bucket(bucket, Permission::ReadWrite)
-        .await?;
-    let manifest = require_manifest(gateway, bucket, &command.key).await?;
-    let change = gateway.set_exclusion(&manifest, command.excluded);
-    change.await.map_s3_error()?;
-    encode_report(&command)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clast_gateway::waveform::{QueryPermit, Search, Selector};
 use clast_mseed::{Interval, Time};
+use clast_planner::Timestamp;
 use http::{Method, StatusCode};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use s3s::HttpRequest;
@@ -198,11 +199,20 @@ impl Query {
         let selectors = self
             .take_selectors(requires_times)
             .map_err(FdsnError::from_invalid)?;
-        Ok(Search::new(
+        let as_of = self.take_with(
+            "asof",
+            "a past time in UTC, as YYYY-MM-DD[Thh:mm:ss]",
+            |text| {
+                let nanoseconds = Time::from_str(text).ok()?.0.max(0).unsigned_abs();
+                Some(Timestamp(nanoseconds / 1_000_000)).filter(|&time| time <= Timestamp::now())
+            },
+        )?;
+        let search = Search::new(
             permit,
             selectors,
             quality_codes.map(|(code, _)| code).collect(),
-        )?)
+        )?;
+        Ok(Search { as_of, ..search })
     }
 
     fn take_selectors(&mut self, requires_times: bool) -> Result<Vec<Selector>, String> {

@@ -3,7 +3,7 @@
 /// A parameter's name and XML Schema type.
 type Parameter = (&'static str, &'static str);
 
-const COMMON_PARAMETERS: [Parameter; 9] = [
+const COMMON_PARAMETERS: [Parameter; 10] = [
     ("starttime", "dateTime"),
     ("endtime", "dateTime"),
     ("network", "string"),
@@ -13,6 +13,7 @@ const COMMON_PARAMETERS: [Parameter; 9] = [
     ("quality", "string"),
     ("format", "string"),
     ("nodata", "int"),
+    ("asof", "dateTime"),
 ];
 const RECORD_PARAMETERS: [Parameter; 3] = [
     ("minimumlength", "double"),

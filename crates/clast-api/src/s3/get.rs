@@ -21,7 +21,28 @@ use super::{get_access_key, get_header};
 use crate::accounting::update_record;
 use crate::query::find_parameter;
 
+pub(super) fn check_not_withdrawn(gateway: &Gateway, bucket: &str, key: &str) -> S3Result<()> {
+    if gateway.objects().is_withdrawn(bucket, key) {
+        return Err(s3_error!(
+            AccessDenied,
+            "an administrator has withdrawn key {key:?} of bucket {bucket:?}"
+        ));
+    }
+    Ok(())
+}
+
+/// Returns the manifest of `key`, unless that is absent or withdrawn.
 pub(crate) async fn require_manifest(
+    gateway: &Gateway,
+    bucket: &str,
+    key: &str,
+) -> S3Result<Arc<Manifest>> {
+    check_not_withdrawn(gateway, bucket, key)?;
+    require_any_manifest(gateway, bucket, key).await
+}
+
+/// Returns the manifest of `key` even if it is withdrawn, for a request that reveals none of its data.
+pub(crate) async fn require_any_manifest(
     gateway: &Gateway,
     bucket: &str,
     key: &str,

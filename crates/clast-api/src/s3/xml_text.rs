@@ -9,6 +9,7 @@ use http::header::CONTENT_TYPE;
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::error::MapS3Error;
+use super::get::check_not_withdrawn;
 
 /// The characters that XML 1.0 excludes, in the order of their substitutes.
 const EXCLUDED_CHARACTERS: [char; 31] = [
@@ -58,8 +59,9 @@ pub(super) fn is_representable(character: char) -> bool {
     !EXCLUDED_CHARACTERS.contains(&restore_character(character))
 }
 
-/// Fails if `key` does not exist and a listing could not show it exactly.
+/// Fails if `key` is withdrawn, or if it does not exist and a listing could not show it exactly.
 pub(super) async fn check_new_key(gateway: &Gateway, bucket: &str, key: &str) -> S3Result<()> {
+    check_not_withdrawn(gateway, bucket, key)?;
     let Some(character) = key.chars().find(|&character| !is_representable(character)) else {
         return Ok(());
     };

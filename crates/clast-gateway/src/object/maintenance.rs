@@ -9,6 +9,7 @@ use clast_metadata::{FileName, KeyState, Manifest};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
+use super::correction::acknowledge_withdrawals;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
@@ -20,6 +21,12 @@ const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
 impl Objects {
     pub(super) fn spawn_maintenance(&self) {
         let (context, backfill_lock) = (&self.context, Arc::default());
+        let name = context.config.bundle.identity().name.clone();
+        context.spawn(acknowledge_withdrawals(
+            context.metadata.clone(),
+            context.cluster.clone(),
+            name,
+        ));
         for shard in 0..context.metadata.raft().get_catalog_shard_count() {
             context.spawn(self.clone().sweep_pending_keys(shard));
             context.spawn(self.clone().sweep_superseded_chunks(shard));

@@ -15,7 +15,7 @@ use crate::release::PendingChunk;
 
 const FORMAT_VERSION: u32 = 1;
 
-/// An upper bound on the encoded length of a segment without its `bytes`.
+/// An upper bound on the encoded length of a segment without its `bytes` and its exclusion's history.
 const SEGMENT_OVERHEAD: usize = 160;
 const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 
@@ -82,7 +82,7 @@ impl Objects {
 
 /// Returns the encoded manifest of `state`, and its exclusion if that has ever been changed.
 pub(super) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
-    let exclusion = (state.exclusion != Exclusion::default()).then_some(state.exclusion);
+    let exclusion = (state.exclusion != Exclusion::default()).then(|| state.exclusion.clone());
     (encode(&state.manifest).into(), exclusion)
 }
 
@@ -162,7 +162,12 @@ fn encode_segments(
     let mut hasher = blake3::Hasher::new();
     hasher.update(encoded_manifest).update(&encode(&exclusion));
     let manifest_hash = Bytes::copy_from_slice(hasher.finalize().as_bytes());
-    let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD);
+    let history = exclusion
+        .as_ref()
+        .map(|exclusion| &exclusion.history)
+        .filter(|history| !history.is_empty());
+    let history_length = history.map_or(0, |history| encode(&("history", history)).len());
+    let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD - history_length);
     let count = slices.len();
     let encode_segment = |(index, slice)| {
         Bytes::from(encode(&ManifestSegment {
@@ -171,7 +176,7 @@ fn encode_segments(
             index,
             count,
             bytes: encoded_manifest.slice_ref(slice),
-            exclusion,
+            exclusion: exclusion.clone(),
         }))
     };
     slices.enumerate().map(encode_segment).collect()
@@ -179,6 +184,9 @@ fn encode_segments(
 
 #[cfg(test)]
 mod tests {
+    use clast_metadata::{Correction, CorrectionAction};
+    use clast_planner::Timestamp;
+
     use super::*;
 
     #[derive(Deserialize)]
@@ -195,6 +203,14 @@ mod tests {
         let exclusion = Some(Exclusion {
             is_excluded: true,
             revision: u64::MAX,
+            history: vec![
+                Correction {
+                    time: Timestamp(1),
+                    access_key: "key".into(),
+                    action: CorrectionAction::Exclude
+                };
+                100
+            ],
         });
         let mut reassembled = Vec::new();
         for (index, encoded) in encode_segments(&manifest, exclusion, chunk_size)

@@ -10,6 +10,7 @@ mod commit;
 mod comparison;
 mod concatenation;
 mod copy;
+mod correction;
 mod error;
 #[cfg(feature = "fault-injection")]
 pub(crate) mod faults;
@@ -41,6 +42,9 @@ pub use self::backfill::BackfillReport;
 use self::cache::ManifestCache;
 pub(crate) use self::cache::create_cache;
 pub use self::commit::Committed;
+pub use self::correction::{
+    CorrectionError, SupersessionCommand, WithdrawalCommand, WithdrawalReport,
+};
 pub use self::error::ObjectError;
 pub use self::inspection::{
     BatchInspectionReport, BatchInspectionRequest, DurableFile, InspectionReport,
@@ -206,7 +210,13 @@ impl Objects {
         request: &ListRequest,
     ) -> Result<Listing<ObjectSummary>, ObjectError> {
         self.context.confirm_history().await?;
-        Ok(self.context.metadata.list_objects(request).await?)
+        let mut listing = self.context.metadata.list_objects(request).await?;
+        // The shards omit withdrawn keys too, unless a recovery has lost the withdrawal.
+        let view = self.context.cluster.get_view();
+        listing
+            .items
+            .retain(|item| !view.is_withdrawn(&request.bucket, &item.key));
+        Ok(listing)
     }
 
     /// Authenticates and caches the `manifest` that the catalog returned for `bucket` and `key`.

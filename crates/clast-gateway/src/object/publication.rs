@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use clast_metadata::{Exclusion, FileName, KeyState, Manifest, ManifestInsert};
+use clast_metadata::{FileName, KeyState, Manifest};
 use clast_node::protocol::IoClass;
 
 use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
@@ -39,7 +39,15 @@ impl Objects {
             if state.manifest.revision > 0 {
                 self.add_replacement_chunks(&state.manifest).await?;
             }
+            // A withdrawal takes effect even if no copy can be stored, but its reversal does not.
+            let mut withdrawal = state.exclusion.to_withdrawal(&name);
+            if let Some(withdrawal) = withdrawal.take_if(|withdrawal| withdrawal.is_withdrawn) {
+                metadata.record_withdrawal(withdrawal).await?;
+            }
             let copy = self.store_manifest_copy(&state, IoClass::Append).await?;
+            if let Some(reversal) = withdrawal {
+                metadata.record_withdrawal(reversal).await?;
+            }
             #[cfg(feature = "fault-injection")]
             super::faults::check_fault("fail_publication")?;
             let published = metadata.publish_key(name.clone(), copy).await?;
@@ -60,35 +68,5 @@ impl Objects {
             .filter(|chunk| old_hashes.contains(&chunk.hash) && !old_chunks.contains(chunk))
             .collect();
         Ok(metadata.add_replacement_chunks(replacements).await?)
-    }
-
-    /// Hides the file of `manifest` from time queries or shows it.
-    pub(crate) async fn set_exclusion(
-        &self,
-        manifest: &Manifest,
-        is_excluded: bool,
-    ) -> Result<(), ObjectError> {
-        self.check_format()?;
-        let name = manifest.get_name();
-        let mut state = self.load_state(&name).await?;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            state = self.publish_state(state).await?;
-            let expected = state.get_version();
-            let exclusion = Exclusion {
-                is_excluded,
-                revision: state.compute_next_revision(state.exclusion.revision),
-            };
-            let insert = ManifestInsert {
-                manifest: state.manifest,
-                owned_chunks: [].into(),
-                secondary_rows: Vec::new(),
-            };
-            let reservation = (self.context.metadata).reserve_change(expected, insert, exclusion);
-            state = self.authenticate_state(&name, reservation.await?)?;
-            if state.exclusion == exclusion {
-                return self.publish_state(state).await.map(drop);
-            }
-        }
-        Err(describe_exhausted_attempts())
     }
 }

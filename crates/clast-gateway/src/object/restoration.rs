@@ -166,7 +166,7 @@ impl Objects {
             let (name, expected) = (state.manifest.get_name(), state.get_version());
             let revision = self.revise_manifest(state.clone(), degraded, source.as_mut());
             let insert = self.build_insert(&mut revision.await?);
-            evidence_version = KeyVersion::new(&insert.manifest, state.exclusion);
+            evidence_version = KeyVersion::new(&insert.manifest, &state.exclusion);
             let metadata = &self.context.metadata;
             let reservation = metadata.reserve_change(expected, insert, state.exclusion);
             state = self.authenticate_state(&name, reservation.await?)?;

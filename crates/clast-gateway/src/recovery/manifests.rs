@@ -9,8 +9,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use clast_metadata::{
-    ChunkRef, Exclusion, KeyVersion, Manifest, ManifestInsert, MetadataError, OPEN_SHARD_EPOCH,
-    Rejection, RestoreOutcome, StoredCopy,
+    ChunkRef, Exclusion, FileName, KeyVersion, Manifest, ManifestInsert, MetadataClient,
+    MetadataError, OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
 };
 use clast_node::record::ChunkIdentity;
 use clast_raft::GroupId;
@@ -96,13 +96,18 @@ impl Rebuild<'_> {
                 let existing = retry_request(lookup).await?;
                 return existing.map(drop).ok_or(Rejection::Conflict.into());
             }
-            if let Some(exclusion) = copy.exclusion {
-                retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion)).await?;
+            if let Some(exclusion) = &copy.exclusion {
+                retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion.clone()))
+                    .await?;
             }
             return self.restore_manifest(epoch, manifest, None, None).await;
         }
+        let exclusion = copy.exclusion.clone().unwrap_or_default();
+        if let Some(withdrawal) = exclusion.to_withdrawal(&manifest.get_name()) {
+            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        }
         let stored_copy = (copy.segment_count == 1).then(|| StoredCopy {
-            version: KeyVersion::new(&manifest, copy.exclusion.unwrap_or_default()),
+            version: KeyVersion::new(&manifest, &exclusion),
             chunks: Arc::new([chunk]),
             is_shared: copy.is_shared,
         });
@@ -138,7 +143,7 @@ impl Rebuild<'_> {
                     insert.clone(),
                     replaced.clone(),
                     copy.clone(),
-                    exclusion,
+                    exclusion.clone(),
                 )
             };
             let (existing, has_copy) = match retry_request(restore).await? {
@@ -240,6 +245,17 @@ impl Rebuild<'_> {
         (losses.unindexed_objects).extend(unindexed.values().map(Into::into));
         Ok(())
     }
+}
+
+/// Copies the withdrawals that the shards know to a restored `cluster` group.
+pub(super) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
+    let first = FileName::default();
+    for key in retry_request(|| metadata.list_corrected_keys(&first, None)).await? {
+        if let Some(withdrawal) = key.withdrawal {
+            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether `copied` replaces the manifest `existing` of its key.

@@ -202,6 +202,7 @@ impl Recovery {
             report_step("reconciling the volume table with the slot files");
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
+            manifests::restore_withdrawals(metadata).await?;
             holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
         }
         let scan_epochs = self.add_incomplete_shards(epochs.clone());

@@ -1,6 +1,6 @@
 //! What `stat` says about a file's time index, and the exclusion of a file from queries.
 
-use clast_metadata::Manifest;
+use clast_metadata::{Correction, Manifest};
 use clast_mseed::{Directory, DirectoryEntry, FileIndex, IndexVersion, SkippedRange};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,15 @@ pub struct IndexReport {
     pub index_version: Option<u8>,
     /// Whether the file is hidden from time queries.
     pub excluded: bool,
+    /// The key that replaces the file in time queries.
+    #[serde(default)]
+    pub superseded_by: Option<String>,
+    /// Whether the file is closed to all reads.
+    #[serde(default)]
+    pub withdrawn: bool,
+    /// The recorded changes of these three fields, oldest first.
+    #[serde(default)]
+    pub corrections: Vec<Correction>,
     /// The number of valid miniSEED records.
     pub record_count: u64,
     /// Their total length.
@@ -80,10 +89,14 @@ impl Gateway {
         let exclusion = self
             .context
             .metadata
-            .get_exclusion(&manifest.bucket, &manifest.key);
+            .get_exclusion(&manifest.bucket, &manifest.key)
+            .await?;
         Ok(IndexReport {
             index_version,
-            excluded: !entries.is_empty() && exclusion.await?.is_excluded,
+            excluded: !entries.is_empty() && exclusion.is_excluded,
+            superseded_by: exclusion.get_successor().map(str::to_owned),
+            withdrawn: self.objects().is_withdrawn(&manifest.bucket, &manifest.key),
+            corrections: exclusion.history,
             record_count: summary.record_count,
             indexed_bytes: summary.record_bytes,
             skipped_bytes: manifest.size - summary.record_bytes,
@@ -98,24 +111,6 @@ impl Gateway {
                 .collect(),
             skipped: summary.skipped.iter().map(describe_skipped_range).collect(),
         })
-    }
-
-    /// Hides the file of `manifest` from time queries or shows it, and returns once a copy in a
-    /// volume records that for a recovery.
-    pub async fn set_exclusion(
-        &self,
-        manifest: &Manifest,
-        excluded: bool,
-    ) -> Result<(), ObjectError> {
-        let Manifest { bucket, key, .. } = manifest;
-        self.objects().set_exclusion(manifest, excluded).await?;
-        tracing::info!(
-            bucket,
-            key,
-            excluded,
-            "set a file's exclusion from time queries"
-        );
-        Ok(())
     }
 }
 

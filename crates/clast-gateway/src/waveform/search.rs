@@ -7,6 +7,7 @@ use std::sync::Arc;
 use clast_metadata::{ObjectRow, RowSelector};
 use clast_mseed::{Channel, IndexVersion, Interval, Quality, Span, Time};
 use clast_planner::Timestamp;
+use clast_rpc::FormatVersion;
 use clast_rpc::encoding::decode;
 
 use super::attachment::{RowFields, RowValue};
@@ -42,6 +43,8 @@ pub struct Search {
     pub selectors: Arc<[Selector]>,
     /// The accepted quality codes, from `RDQM`.
     pub quality_codes: String,
+    /// Selects the files that were served at this time, unless they are withdrawn now.
+    pub as_of: Option<Timestamp>,
 }
 
 impl Search {
@@ -59,6 +62,7 @@ impl Search {
             buckets: Vec::new(),
             selectors: selectors.into(),
             quality_codes,
+            as_of: None,
         })
     }
 
@@ -179,11 +183,20 @@ impl Gateway {
         let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
             patterns: selector.patterns.clone(),
             interval: selector.window.start.0..=selector.window.end.0,
+            as_of: search.as_of,
         }));
+        if search.as_of.is_some() {
+            self.context
+                .metadata
+                .require_format(FormatVersion::CORRECTIONS)?;
+        }
         let mut channels = BTreeMap::<_, ChannelMatch>::new();
         for (selector_index, row) in self.find_rows(search, &selectors).await? {
             let (channel, source) = Source::from_row(row)?;
-            if search.quality_codes.contains(source.quality.to_code()) {
+            // The shards omit withdrawn files too, unless a recovery has lost the withdrawal.
+            if search.quality_codes.contains(source.quality.to_code())
+                && !self.objects().is_withdrawn(&source.bucket, &source.key)
+            {
                 let found = channels.entry(channel).or_default();
                 found.windows.push(search.selectors[selector_index].window);
                 found.sources.push(source);

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::schema::{OPEN_UPLOADS, SUMMARIES};
+use super::secondary::get_exclusion;
 use crate::error::Outcome;
 use crate::request::Query;
 use crate::table::{Key, StringPrefix, Table};
@@ -89,17 +90,21 @@ fn list_entries<T: ListItem>(
     table: &Table<T>,
     request: &ListRequest,
     start: Vec<u8>,
+    is_hidden: impl Fn(&T) -> Outcome<bool>,
 ) -> Outcome<Vec<ListEntry<T>>> {
     let prefix = (&request.bucket, StringPrefix(&request.prefix));
     let entry_limit = request.get_page_length() + 1;
     let mut entries = Vec::new();
     let mut next_start = Some(start);
     while let Some(start) = next_start.take() {
-        for item in table
-            .scan_prefix(view, &prefix, &start[..])?
-            .take(entry_limit - entries.len())
+        let mut items = table.scan_prefix(view, &prefix, &start[..])?;
+        while entries.len() < entry_limit
+            && let Some(item) = items.next()
         {
             let item = item?;
+            if is_hidden(&item)? {
+                continue;
+            }
             let Some(common_prefix) = request.find_common_prefix(item.get_key()) else {
                 entries.push(ListEntry::Item(item));
                 continue;
@@ -166,7 +171,16 @@ impl Query for ListObjects {
     type Response = Vec<ListEntry<ObjectSummary>>;
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Self::Response> {
-        list_entries(view, &SUMMARIES, &self.request, self.request.encode_start())
+        let is_withdrawn = |item: &ObjectSummary| {
+            Ok(get_exclusion(view, &self.request.bucket, &item.key)?.is_withdrawn())
+        };
+        list_entries(
+            view,
+            &SUMMARIES,
+            &self.request,
+            self.request.encode_start(),
+            is_withdrawn,
+        )
     }
 }
 
@@ -186,6 +200,6 @@ impl Query for ListUploads {
             (Some(key), Some(id)) => ((&request.bucket, key), (id, 0_u8)).to_key_bytes(),
             _ => request.encode_start(),
         };
-        list_entries(view, &OPEN_UPLOADS, request, start)
+        list_entries(view, &OPEN_UPLOADS, request, start, |_| Ok(false))
     }
 }

@@ -5,6 +5,7 @@
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
 pub(crate) mod copy_index;
+pub(crate) mod corrections;
 pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
 pub(crate) mod manifests;
@@ -25,6 +26,7 @@ pub(crate) mod volume_files;
 
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
 use copy_index::ListVolumeCopies;
+use corrections::ListCorrectedKeys;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
@@ -93,6 +95,7 @@ crate::request::define_machine! {
         ListObjects,
         FindSecondaryRows,
         GetExclusion,
+        ListCorrectedKeys,
         GetUpload,
         ListParts,
         ListUploads,

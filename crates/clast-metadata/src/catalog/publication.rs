@@ -17,11 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
 use super::copy_index::index_copy;
+use super::corrections::put_exclusion;
 use super::fenced_ranges::find_fenced;
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names, put_pending};
 use super::release::{ChunkSet, queue_unused_by_key};
-use super::schema::{EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
+use super::schema::{LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
 use super::superseded::{find_refused, supersede_chunks};
 use super::uploads::complete_open_upload;
@@ -43,7 +44,7 @@ pub struct KeyVersion {
 
 impl KeyVersion {
     /// Returns the version of a key that has `manifest` and `exclusion`.
-    pub fn new(manifest: &Manifest, exclusion: Exclusion) -> Self {
+    pub fn new(manifest: &Manifest, exclusion: &Exclusion) -> Self {
         Self {
             mac: manifest.mac,
             exclusion_revision: exclusion.revision,
@@ -68,7 +69,7 @@ pub struct KeyState {
 impl KeyState {
     /// Returns the version of this state.
     pub fn get_version(&self) -> KeyVersion {
-        KeyVersion::new(&self.manifest, self.exclusion)
+        KeyVersion::new(&self.manifest, &self.exclusion)
     }
 
     /// Returns the revision of the manifest or the exclusion that follows `revision`. Each recovery
@@ -266,7 +267,9 @@ impl Command for ReserveChange {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2.max(self.insert.get_required_format())
+        FormatVersion::V2
+            .max(self.insert.get_required_format())
+            .max(self.exclusion.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
@@ -311,14 +314,14 @@ impl Command for PublishKey {
             return require_state(transaction, name);
         }
         if let Some(change) = PENDING_CHANGES.get(transaction, name)?
-            && KeyVersion::new(&change.manifest, change.exclusion) == self.copy.version
+            && KeyVersion::new(&change.manifest, &change.exclusion) == self.copy.version
         {
             delete_pending(transaction, name)?;
             let manifest = &change.manifest;
             supersede_chunks(transaction, manifest)?;
             store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
             if change.exclusion != Exclusion::default() {
-                EXCLUSIONS.put(transaction, name, &change.exclusion)?;
+                put_exclusion(transaction, name, &change.exclusion)?;
             }
         }
         record_copy(transaction, name, self.copy)

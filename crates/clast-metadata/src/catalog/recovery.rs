@@ -9,11 +9,12 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::restart_backfill;
+use super::corrections::{delete_exclusion, put_exclusion};
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
-    ClosedUpload, EXCLUSIONS, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
+    ClosedUpload, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
     SUPERSEDED_QUEUE, UNREFERENCED_CHUNKS,
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
@@ -123,13 +124,14 @@ impl Command for RestoreManifest {
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn get_required_format(&self) -> FormatVersion {
-        let own_format = match (&self.copy, self.exclusion) {
+        let own_format = match (&self.copy, &self.exclusion) {
             (None, None) => FormatVersion::V1,
             (None, Some(_)) => FormatVersion::V2,
             (Some(copy), _) => copy.get_required_format(),
         };
         (self.replaced.iter().chain([&self.insert]))
             .map(Command::get_required_format)
+            .chain(self.exclusion.iter().map(Versioned::get_required_format))
             .fold(own_format, Ord::max)
     }
 
@@ -144,7 +146,7 @@ impl Command for RestoreManifest {
                 if existing.content_hash != manifest.content_hash
                     && transaction.get_format_version() >= FormatVersion::V2
                 {
-                    EXCLUSIONS.delete(transaction, name)?;
+                    delete_exclusion(transaction, name)?;
                 }
                 // In a closed shard, the chunks of `existing` may be the only readable ones.
                 if self.recovery_epoch == OPEN_SHARD_EPOCH {
@@ -193,6 +195,10 @@ impl Command for RestoreExclusion {
     type Response = ();
     const IS_ALLOWED_IN_RECOVERY: bool = true;
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.change.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let SetExclusion {
             bucket,
@@ -217,7 +223,7 @@ fn merge_exclusion(
         return Ok(());
     }
     forget_copy(transaction, name)?;
-    EXCLUSIONS.put(transaction, name, &exclusion)?;
+    put_exclusion(transaction, name, &exclusion)?;
     request_missing_copy(transaction, epoch, name)
 }
 

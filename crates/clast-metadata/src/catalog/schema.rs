@@ -13,7 +13,9 @@ use super::totals::{BucketTotals, TotalsCursor};
 use super::usage::{DailyUsage, GatewayRates, SpaceSample};
 use super::volume_files::FileName;
 use crate::table::{Key, Table};
-use crate::{Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef};
+use crate::{
+    CorrectedKey, Exclusion, Manifest, ObjectRow, ObjectSummary, Part, UniqueId, Upload, UploadRef,
+};
 
 /// By bucket and key.
 pub(super) const MANIFESTS: Table<Manifest> = Table::new(1);
@@ -35,6 +37,8 @@ pub(super) const UPLOAD_CHUNK_COUNTS: Table<usize> = Table::new(8);
 pub(super) const UNREFERENCED_CHUNKS: Table<ChunkAddress> = Table::new(9);
 /// By bucket and key.
 pub(super) const EXCLUSIONS: Table<Exclusion> = Table::new(20);
+/// The rows of [`EXCLUSIONS`] that have a history, by bucket and key.
+pub(super) const CORRECTED_KEYS: Table<CorrectedKey> = Table::new(21);
 /// By volume, bucket and key.
 pub(super) const VOLUME_FILES: Table<FileName> = Table::new(30);
 /// The offset and key of each segment in [`MANIFEST_COPIES`], by volume and offset. The rows of a

@@ -11,17 +11,19 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::Identity;
+use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
+use super::corrections::put_exclusion;
 use super::publication::{check_not_pending, request_copy};
 use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, SECONDARY_ROWS};
 use super::types::is_zero;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::table::{Key, StringPrefix};
-use crate::{FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection};
+use crate::versioned::Versioned;
+use crate::{Exclusion, FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection};
 
 /// The rows that one page examines, whether or not they match.
 const MAX_EXAMINED_ROW_COUNT: usize = 4 * MAX_PAGE_LENGTH;
@@ -60,15 +62,9 @@ pub struct RowSelector {
     pub patterns: [Vec<String>; 4],
     /// The row's interval must overlap this one.
     pub interval: RangeInclusive<i64>,
-}
-
-/// Whether the secondary rows of an object are hidden from searches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Exclusion {
-    /// Whether the rows are hidden.
-    pub is_excluded: bool,
-    /// Compare-and-swap token; increases with every change.
-    pub revision: u64,
+    /// Selects among the rows that were visible at this time. It needs [`FormatVersion::CORRECTIONS`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<Timestamp>,
 }
 
 impl ObjectRow {
@@ -105,10 +101,11 @@ pub(super) fn delete_rows(transaction: &mut Transaction, insert: &ManifestInsert
 }
 
 /// The rows of a lost attachment are hidden instead of deleted, because only it lists their keys.
-fn is_visible(view: &ReadView, row: &ObjectRow) -> Outcome<bool> {
+fn is_visible(view: &ReadView, row: &ObjectRow, as_of: Option<Timestamp>) -> Outcome<bool> {
     let revision = ATTACHMENT_REVISIONS.get(view, (&row.bucket, &row.key))?;
     Ok(revision.unwrap_or(0) == row.attachment_revision
-        && !get_exclusion(view, &row.bucket, &row.key)?.is_excluded)
+        && as_of.is_none_or(|time| row.created_at <= time)
+        && !get_exclusion(view, &row.bucket, &row.key)?.is_hidden(as_of))
 }
 
 fn list_rows(
@@ -170,6 +167,7 @@ struct Scan<'a> {
     /// The patterns of each component of a path.
     patterns: Vec<Vec<Pattern<'a>>>,
     interval: &'a RangeInclusive<i64>,
+    as_of: Option<Timestamp>,
 }
 
 impl<'a> Scan<'a> {
@@ -179,6 +177,7 @@ impl<'a> Scan<'a> {
         Self {
             patterns: patterns.collect(),
             interval: &selector.interval,
+            as_of: selector.as_of,
         }
     }
 
@@ -314,7 +313,7 @@ impl RowPage {
                 }
                 self.examined_count += 1;
                 match scan.examine_row(&row) {
-                    Step::Accept if is_visible(view, &row)? => {
+                    Step::Accept if is_visible(view, &row, scan.as_of)? => {
                         self.rows.push((cursor.selector_index, row));
                     }
                     Step::Accept | Step::Ignore => {}
@@ -391,6 +390,10 @@ pub(crate) struct SetExclusion {
 impl Command for SetExclusion {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.exclusion.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let current = get_exclusion(transaction, &self.bucket, &self.key)?;
         if current == self.exclusion {
@@ -401,7 +404,7 @@ impl Command for SetExclusion {
         }
         let name = FileName::new(&self.bucket, &self.key);
         check_not_pending(transaction, &name)?;
-        EXCLUSIONS.put(transaction, &name, &self.exclusion)?;
+        put_exclusion(transaction, &name, &self.exclusion)?;
         request_copy(transaction, &name)
     }
 }

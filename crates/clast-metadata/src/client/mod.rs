@@ -4,6 +4,7 @@ mod accounting;
 mod backfill;
 mod catalog;
 mod cluster;
+mod corrections;
 mod health;
 mod integrity;
 mod membership;
@@ -24,7 +25,6 @@ use clast_raft::{GroupId, RaftClient, RaftError, Reply};
 use clast_rpc::{FormatVersion, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 pub use self::recovery::encode_recovery_start;
 pub use self::search_batch::SearchBatcher;
@@ -112,17 +112,15 @@ impl Transport for RaftClient {
 pub struct MetadataClient<T = RaftClient> {
     transport: T,
     renewal_count: Arc<AtomicU64>,
-    /// One for each page request of [`Self::find_secondary_rows`] in flight.
-    search_permits: Arc<Semaphore>,
+    page_queue: Arc<secondary::PageQueue>,
     is_for_recovery: bool,
 }
 
 impl<T: Transport> MetadataClient<T> {
     /// Creates a client. A process uses clones of one client, which share its lease renewal count.
     pub fn new(transport: T) -> Self {
-        let permit_count = secondary::get_max_request_count(&transport);
         Self {
-            search_permits: Arc::new(Semaphore::new(permit_count)),
+            page_queue: Arc::new(secondary::PageQueue::new(&transport)),
             transport,
             renewal_count: Arc::default(),
             is_for_recovery: false,

@@ -1,10 +1,13 @@
 //! Searches the secondary rows of all catalog shards.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use clast_raft::GroupId;
+use clast_raft::{GroupId, RaftError, Reply};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Mutex, OnceCell, Semaphore};
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::catalog::CatalogQuery;
@@ -17,7 +20,70 @@ const MAX_PAGE_COUNT_PER_SHARD: usize = 250;
 /// Large searches queue in the client beyond this, so that they leave a leader time for small ones.
 const MAX_REQUESTS_PER_SHARD: usize = 2;
 
-pub(super) fn get_max_request_count(transport: &impl Transport) -> usize {
+/// Searches are widened to intervals whose bounds have none or all of these bits, so that those for
+/// nearly the same times are equal. In nanoseconds, that adds up to 275 s at each end.
+const INTERVAL_MASK: i64 = (1 << 38) - 1;
+
+type SharedReply = OnceCell<Result<Reply, RaftError>>;
+
+/// Limits the page requests of large searches, and merges equal ones while they wait.
+pub(super) struct PageQueue {
+    permits: Semaphore,
+    /// The requests that have not been sent, by shard and hash.
+    waiting: Mutex<HashMap<(u32, blake3::Hash), Weak<SharedReply>>>,
+}
+
+impl PageQueue {
+    pub fn new(transport: &impl Transport) -> Self {
+        Self {
+            permits: Semaphore::new(get_max_request_count(transport)),
+            waiting: Mutex::default(),
+        }
+    }
+
+    async fn request_page(
+        &self,
+        transport: &impl Transport,
+        shard: u32,
+        query: Bytes,
+    ) -> Result<RowPage> {
+        let key = (shard, blake3::hash(&query));
+        let mut waiting = self.waiting.lock().await;
+        if waiting.len() == waiting.capacity() {
+            // Cancelled searches leave their entries.
+            waiting.retain(|_, reply| reply.strong_count() > 0);
+        }
+        let reply = waiting
+            .get(&key)
+            .and_then(Weak::upgrade)
+            .unwrap_or_default();
+        waiting.insert(key, Arc::downgrade(&reply));
+        drop(waiting);
+        let send_request = || async {
+            let _permit = self.permits.acquire().await;
+            // The reply could lack a write that precedes a later search.
+            self.waiting.lock().await.remove(&key);
+            transport.query(GroupId::Catalog(shard), query).await
+        };
+        decode_response(&reply.get_or_init(send_request).await.clone()?)
+    }
+}
+
+impl RowSelector {
+    fn widen_interval(&self) -> Self {
+        let interval = self.interval.start() & !INTERVAL_MASK..=self.interval.end() | INTERVAL_MASK;
+        Self {
+            interval,
+            ..self.clone()
+        }
+    }
+
+    fn overlaps_row(&self, ObjectRow { row, .. }: &ObjectRow) -> bool {
+        row.interval.start() <= self.interval.end() && row.interval.end() >= self.interval.start()
+    }
+}
+
+fn get_max_request_count(transport: &impl Transport) -> usize {
     MAX_REQUESTS_PER_SHARD * transport.get_catalog_shard_count() as usize
 }
 
@@ -39,15 +105,25 @@ impl<T: Transport> MetadataClient<T> {
             let end = selectors.len().min(offset + SELECTORS_PER_REQUEST);
             encode_request::<CatalogQuery>(FindSecondaryRows {
                 buckets: buckets.to_vec(),
-                selectors: selectors[offset..end].to_vec(),
+                selectors: selectors[offset..end]
+                    .iter()
+                    .map(RowSelector::widen_interval)
+                    .collect(),
                 cursor,
             })
         };
         let search_shard = |(shard, offset, query): (u32, usize, Bytes)| async move {
             let (mut rows, mut next_query) = (Vec::new(), Some(query));
             while let Some(query) = next_query {
-                let _permit = self.search_permits.acquire().await;
-                let page = self.find_page(shard, query).await?;
+                let mut page = self
+                    .page_queue
+                    .request_page(&self.transport, shard, query)
+                    .await?;
+                page.rows.retain(|(index, row)| {
+                    selectors[offset..]
+                        .get(*index)
+                        .is_some_and(|selector| selector.overlaps_row(row))
+                });
                 if page_counts[shard as usize].fetch_add(1, Ordering::Relaxed)
                     >= MAX_PAGE_COUNT_PER_SHARD
                     || row_count.fetch_add(page.rows.len(), Ordering::Relaxed) + page.rows.len()
@@ -105,11 +181,12 @@ impl<T: Transport> MetadataClient<T> {
         let exclusion = Exclusion {
             is_excluded,
             revision: current.revision + 1,
+            history: Vec::new(),
         };
         let command = SetExclusion {
             bucket: bucket.to_owned(),
             key: key.to_owned(),
-            exclusion,
+            exclusion: exclusion.clone(),
         };
         self.propose_to_shard(self.compute_shard(bucket, key), command)
             .await?;

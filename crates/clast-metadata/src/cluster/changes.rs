@@ -23,7 +23,7 @@ use super::losses::AcknowledgedLoss;
 use super::schema::{
     ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS,
     MATRICES, NODES, REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES,
-    Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, get_next_generation,
+    Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, WITHDRAWALS, get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
@@ -33,7 +33,9 @@ use super::stuck_volumes::StuckVolumes;
 use super::volume_store::load_volume;
 use crate::error::Outcome;
 use crate::request::Query;
-use crate::{AccessKey, Bucket, GatewayRecord, MetadataError, RepairCounters};
+use crate::{
+    AccessKey, Bucket, FileName, GatewayRecord, MetadataError, RepairCounters, Withdrawal,
+};
 
 const CHANGES_PER_PAGE: usize = 8192;
 const VOLUMES_PER_PAGE: usize = 512;
@@ -62,6 +64,7 @@ pub(super) enum Entity {
     AccessKey(String),
     Security,
     AcknowledgedLoss(VolumeId),
+    Withdrawal(FileName),
 }
 
 /// The current value of an [`Entity`].
@@ -86,6 +89,8 @@ pub(crate) enum Change {
     AccessKey(AccessKey),
     Security(SecurityState),
     AcknowledgedLoss(VolumeId, AcknowledgedLoss),
+    /// With its sequence number.
+    Withdrawal((u64, Withdrawal)),
 }
 
 /// Moves `entity` to the end of the log.
@@ -137,6 +142,7 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
             Change::AcknowledgedLoss(id, ACKNOWLEDGED_LOSSES.get_referenced(view, id)?)
         }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
+        Entity::Withdrawal(name) => Change::Withdrawal(WITHDRAWALS.get_referenced(view, name)?),
         Entity::Security => Change::Security(SECURITY_STATE.get_referenced(view, ())?),
         Entity::AccessKey(id) => Change::AccessKey(ACCESS_KEYS.get_referenced(view, id)?),
     })

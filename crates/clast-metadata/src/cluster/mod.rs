@@ -27,6 +27,7 @@ pub(crate) mod unreferenced;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
 pub(crate) mod waveform_marks;
+pub(crate) mod withdrawals;
 
 use access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
@@ -60,6 +61,7 @@ use volumes::{
     SetTemplateMatrix,
 };
 use waveform_marks::SetWaveformMark;
+use withdrawals::{AcknowledgeWithdrawals, GetWithdrawalAcknowledgements, RecordWithdrawal};
 
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 
@@ -114,6 +116,8 @@ crate::request::define_machine! {
         SuspendAccess,
         UpdateSecurity,
         ReplaceAcknowledgedLoss,
+        RecordWithdrawal,
+        AcknowledgeWithdrawals,
     },
     ClusterQuery {
         GetRecoveryEpoch,
@@ -126,6 +130,7 @@ crate::request::define_machine! {
         ListOwnSlots,
         ListOwnDisks,
         ListChanges,
+        GetWithdrawalAcknowledgements,
         GetSettings,
         NeedsRegistration,
     },

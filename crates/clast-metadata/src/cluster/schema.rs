@@ -1,5 +1,6 @@
 //! The tables of the `cluster` group. The prefixes are part of the stored format.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use clast_codec::{Hash, Matrix};
@@ -13,6 +14,7 @@ use super::losses::AcknowledgedLoss;
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::settings::ClusterSettings;
 use super::stuck_volumes::StuckVolumes;
+use super::withdrawals::Withdrawal;
 use crate::error::Outcome;
 use crate::recovery::RECOVERY_EPOCH;
 use crate::table::Table;
@@ -74,6 +76,10 @@ pub(super) const SCRUB_REQUEST: Table<ScrubRequest> = Table::new(41);
 pub(super) const SCRUB_PROGRESS: Table<ScrubProgress> = Table::new(42);
 /// By volume. A row without ranges stays, because its revision fences late commands.
 pub(super) const ACKNOWLEDGED_LOSSES: Table<AcknowledgedLoss> = Table::new(43);
+/// Each with the sequence number of its last change, by bucket and key.
+pub(super) const WITHDRAWALS: Table<(u64, Withdrawal)> = Table::new(80);
+/// One row: the last sequence number of [`WITHDRAWALS`] that each gateway obeys, by its name.
+pub(super) const WITHDRAWAL_ACKNOWLEDGEMENTS: Table<BTreeMap<String, u64>> = Table::new(81);
 
 /// A volume that refers to its matrix by hash.
 pub(crate) type StoredVolume = Volume<Hash>;

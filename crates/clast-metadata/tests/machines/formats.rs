@@ -161,11 +161,12 @@ async fn format_2_accepts_no_interleaved_or_staged_chunk() {
         let (mut insert, exclusion) = (plain.clone(), Exclusion::default());
         insert.manifest.stripes = stripes;
         assert_needs_format(client.reserve_key(insert.clone(), None).await, version);
-        let expected = KeyVersion::new(&plain.manifest, exclusion);
-        let change = client.reserve_change(expected, insert.clone(), exclusion);
+        let expected = KeyVersion::new(&plain.manifest, &exclusion);
+        let change = client.reserve_change(expected, insert.clone(), exclusion.clone());
         assert_needs_format(change.await, version);
         for (restored, replaced) in [(insert.clone(), None), (plain.clone(), Some(insert))] {
-            let restore = client.restore_manifest(1, restored, replaced, None, Some(exclusion));
+            let restore =
+                client.restore_manifest(1, restored, replaced, None, Some(exclusion.clone()));
             assert_needs_format(restore.await, version);
         }
     }

@@ -47,7 +47,7 @@ async fn reserve_key(client: &Client, insert: ManifestInsert) -> KeyState {
 
 async fn reserve_revision(client: &Client, state: &KeyState, offset: u64) -> KeyState {
     let insert = build_revision(state, offset);
-    let reservation = client.reserve_change(state.get_version(), insert, state.exclusion);
+    let reservation = client.reserve_change(state.get_version(), insert, state.exclusion.clone());
     reservation.await.unwrap()
 }
 
@@ -72,6 +72,7 @@ async fn begin_recovery(client: &Client, epoch: u32) -> GroupId {
 /// Returns the interval starts of the visible secondary rows.
 async fn list_row_starts(client: &Client) -> Vec<i64> {
     let selectors = [RowSelector {
+        as_of: None,
         patterns: [(); 4].map(|()| vec!["*".to_owned()]),
         interval: 0..=100,
     }];
@@ -154,8 +155,9 @@ async fn exclusion_takes_effect_at_its_publication() {
     let exclusion = Exclusion {
         is_excluded: true,
         revision: 1,
+        history: Vec::new(),
     };
-    let reservation = client.reserve_change(state.get_version(), insert, exclusion);
+    let reservation = client.reserve_change(state.get_version(), insert, exclusion.clone());
     let pending = reservation.await.unwrap();
     fixture.groups.replay_history();
     assert_eq!(list_row_starts(client).await, [1]);
@@ -235,7 +237,7 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     let stale_state = load_state().await;
     let revision = build_revision(&stale_state, 3);
     let copy = StoredCopy {
-        version: KeyVersion::new(&revision.manifest, Exclusion::default()),
+        version: KeyVersion::new(&revision.manifest, &Exclusion::default()),
         chunks: build_chunks([98]),
         is_shared: false,
     };
@@ -250,8 +252,10 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     let exclusion = Exclusion {
         is_excluded: true,
         revision: 1,
+        history: Vec::new(),
     };
-    let restoration = client.restore_exclusion(OPEN_SHARD_EPOCH, &stale_state.manifest, exclusion);
+    let restoration =
+        client.restore_exclusion(OPEN_SHARD_EPOCH, &stale_state.manifest, exclusion.clone());
     restoration.await.unwrap();
     let shard = client.compute_shard(BUCKET, "key");
     assert_eq!(
@@ -260,7 +264,7 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     );
     assert_eq!(
         load_state().await.get_version(),
-        KeyVersion::new(&revision.manifest, exclusion)
+        KeyVersion::new(&revision.manifest, &exclusion)
     );
 }
 

@@ -53,6 +53,7 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
     client.set_exclusion(BUCKET, "key-1", false).await.unwrap();
 
     let selectors = Vec::from_iter((0..600).map(|_| RowSelector {
+        as_of: None,
         patterns: [(); 4].map(|()| {
             PATTERNS
                 .choose_multiple(rng, 2)
@@ -87,6 +88,7 @@ async fn search_equals_a_filter_over_the_rows_of_included_objects() {
     let batcher = SearchBatcher::start(client.clone());
     let buckets = [[BUCKET.to_owned()], ["another".to_owned()]];
     let select_all = RowSelector {
+        as_of: None,
         patterns: [(); 4].map(|()| vec!["*".to_owned()]),
         interval: i64::MIN..=i64::MAX,
     };

@@ -150,6 +150,7 @@ pub async fn measure_queries(client: &MetadataClient, file_count: u64) -> anyhow
     measure_latency("Time query of one channel", 200, async || {
         let index = random_range(..file_count);
         let selector = RowSelector {
+            as_of: None,
             patterns: list_names(index, CHANNELS[0]).map(|name| vec![name]),
             interval: get_start_time(index)..=get_start_time(index) + FILE_DURATION_NS / 2,
         };

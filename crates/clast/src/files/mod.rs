@@ -1,6 +1,7 @@
 //! Commands that transfer and inspect files.
 
 mod comparison;
+mod corrections;
 mod durability;
 mod get;
 mod list;
@@ -12,6 +13,7 @@ mod transfer;
 mod url;
 mod verify;
 
+pub use corrections::{SupersedeArguments, WithdrawArguments};
 pub use get::{GetArguments, create_temporary_file};
 pub use list::ListArguments;
 pub use put::PutArguments;

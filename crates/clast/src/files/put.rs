@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ObjectUrl;
 use super::comparison::{ComparisonScope, FileState, compare_files};
+use super::corrections::supersede_file;
 use super::durability::{BatchInspector, ensure_durability};
 use super::local::SelectionArguments;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
@@ -37,6 +38,9 @@ pub struct PutArguments {
     /// Store nothing, and list each file as absent (to upload), identical (to skip) or different (a conflict)
     #[arg(long)]
     dry_run: bool,
+    /// Store a file that has changed as KEY#2, KEY#3 and so on, and replace its previous version in time queries
+    #[arg(long, conflicts_with = "dry_run")]
+    supersede: bool,
     #[command(flatten)]
     selection: SelectionArguments,
     #[command(flatten)]
@@ -65,6 +69,11 @@ impl PutArguments {
         let detector = UnservedDetector::default();
         let inspector = BatchInspector::new(&self.destination.bucket, entries.iter().flatten());
         let store_file = async |context: &TransferContext, file: &FileTransfer| {
+            if self.supersede {
+                let (outcome, url) = store_version(context, file).await?;
+                detector.examine_file(&context.client, &url).await;
+                return Ok(outcome);
+            }
             let key = &file.url.key;
             let report = inspector.fetch_report(&context.client, key).await;
             let outcome = if let Some(stored) = report.and_then(|report| report.durable.get(key)) {
@@ -138,6 +147,43 @@ async fn check_stored_file(
     );
     // A skip tells the user that the file is saved, so it needs P1 as an upload does.
     ensure_durability(client, &transfer.url).await
+}
+
+/// Stores `file` as the next version of its key, unless the latest has the same content. Returns the
+/// URL of the version that has the content.
+async fn store_version(
+    context: &TransferContext,
+    file: &FileTransfer,
+) -> anyhow::Result<(Outcome, ObjectUrl)> {
+    let (client, bucket) = (&context.client, &file.url.bucket);
+    let (mut versions, mut url) = (Vec::new(), file.url.clone());
+    while client.get_object_size(bucket, &url.key).await?.is_some() {
+        versions.push(url.clone());
+        url.key = format!("{}#{}", file.url.key, versions.len() + 1);
+    }
+    // An earlier run may have been interrupted after its upload.
+    if let [.., previous, latest] = &versions[..] {
+        supersede_file(client, previous, latest).await?;
+    }
+    if let Some(latest) = versions.last()
+        && has_same_content(&file.path, &latest.fetch_stat(client).await?).await?
+    {
+        url = latest.clone();
+        if let Some(outcome) = ensure_durability(client, &url).await? {
+            return Ok((outcome, url));
+        }
+        versions.pop();
+    }
+    let version = FileTransfer {
+        url,
+        path: file.path.clone(),
+        range: file.range.clone(),
+    };
+    let outcome = upload_file(context, &version).await?;
+    if let Some(previous) = versions.last() {
+        supersede_file(client, previous, &version.url).await?;
+    }
+    Ok((outcome, version.url))
 }
 
 async fn upload_file(

@@ -11,10 +11,11 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use clast_client::Request;
 use clast_gateway::waveform::{ExclusionCommand, IndexReport};
+use clast_metadata::CorrectionAction;
 use http::Method;
 use serde::Serialize;
 
-use crate::files::{ObjectUrl, create_temporary_file};
+use crate::files::{ObjectUrl, SupersedeArguments, create_temporary_file};
 use crate::operator::parse_bucket;
 use crate::output::{Report, ReportArguments};
 
@@ -25,9 +26,11 @@ const MAX_LISTED_COUNT: usize = 20;
 pub enum WaveformCommand {
     /// Download the miniSEED records of a time window
     Get(GetArguments),
+    /// Replace a file by a newer one in time queries; both stay readable through S3
+    Supersede(SupersedeArguments),
     /// Hide a file from time queries; its bytes stay readable through S3
     Exclude(FileArguments),
-    /// Show an excluded file in time queries again
+    /// Show an excluded or superseded file in time queries again
     Include(FileArguments),
     /// Read the files that an earlier release indexed, and correct their time indices
     Reindex(reindex::ReindexArguments),
@@ -37,6 +40,7 @@ impl WaveformCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Get(arguments) => arguments.run().await,
+            Self::Supersede(arguments) => arguments.run().await,
             Self::Exclude(arguments) => arguments.set_exclusion(true).await,
             Self::Include(arguments) => arguments.set_exclusion(false).await,
             Self::Reindex(arguments) => arguments.run().await,
@@ -203,6 +207,28 @@ impl Report for IndexReport {
             "Time index\t{} miniSEED records in {} bytes{state}",
             self.record_count, self.indexed_bytes
         )?;
+        if self.withdrawn {
+            writeln!(output, "State\twithdrawn")?;
+        }
+        for correction in &self.corrections {
+            let action = match &correction.action {
+                CorrectionAction::Exclude => "excluded".to_owned(),
+                CorrectionAction::Supersede(key) => format!("superseded by {key:?}"),
+                CorrectionAction::Include => "included".to_owned(),
+                CorrectionAction::Withdraw(reason) => format!("withdrawn because of {reason:?}"),
+                CorrectionAction::Reinstate => "withdrawal undone".to_owned(),
+            };
+            write!(output, "Correction\t{action}")?;
+            if correction.time.0 > 0 {
+                let time = humantime::format_rfc3339_millis(correction.time.into());
+                write!(
+                    output,
+                    " at {time} with access key {}",
+                    correction.access_key
+                )?;
+            }
+            writeln!(output)?;
+        }
         if self.index_version == Some(1) {
             writeln!(
                 output,

@@ -30,6 +30,7 @@ async fn restored_exclusion_applies_only_to_the_content_of_its_copy() {
     let exclusion = Some(Exclusion {
         is_excluded: true,
         revision: 1,
+        history: Vec::new(),
     });
     for has_same_content in [false, true] {
         for is_lost_write_first in [false, true] {
@@ -38,7 +39,10 @@ async fn restored_exclusion_applies_only_to_the_content_of_its_copy() {
             let client = &fixture.client;
             let (lost, mut later) = (build_write("key", [1]), build_write("key", [2]));
             later.manifest.content_hash.0[0] ^= u8::from(!has_same_content);
-            let mut copies = [(later, Some(lost.clone()), None), (lost, None, exclusion)];
+            let mut copies = [
+                (later, Some(lost.clone()), None),
+                (lost, None, exclusion.clone()),
+            ];
             if is_lost_write_first {
                 copies.reverse();
             }

@@ -1,0 +1,340 @@
+//! Excludes, supersedes and withdraws objects.
+//!
+//! A correction is reserved, copied and published like a manifest (I8). A withdrawal is also
+//! recorded in the `cluster` group, from whose view every gateway refuses reads.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
+
+use clast_metadata::{
+    ClusterWatcher, Correction, CorrectionAction, Exclusion, FileName, KeyState, MAX_PAGE_LENGTH,
+    Manifest, ManifestInsert, MetadataClient,
+};
+use clast_planner::Timestamp;
+use clast_rpc::FormatVersion;
+use clast_rpc::encoding::encode;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use super::{ObjectError, Objects};
+
+const MAX_REASON_LENGTH: usize = 1000;
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_LOOKUPS: usize = 128;
+
+/// Withdraws an object, or undoes that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WithdrawalCommand {
+    /// The object.
+    pub name: FileName,
+    /// Why the object is withdrawn. It is required unless `undo` is set.
+    pub reason: Option<String>,
+    /// Whether the object becomes readable again.
+    #[serde(default)]
+    pub undo: bool,
+}
+
+/// The result of a [`WithdrawalCommand`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WithdrawalReport {
+    /// The object.
+    #[serde(flatten)]
+    pub name: FileName,
+    /// Whether the object is now closed.
+    pub withdrawn: bool,
+    /// The readable objects that share stored chunks with a withdrawn one.
+    pub copies: Vec<FileName>,
+    /// The registered gateways that have not confirmed the change.
+    pub unconfirmed_gateways: Vec<String>,
+}
+
+/// Replaces one file of a bucket by another in time queries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SupersessionCommand {
+    /// The bucket of both files.
+    pub bucket: String,
+    /// The key that is no longer served.
+    pub old_key: String,
+    /// The key that replaces it.
+    pub new_key: String,
+}
+
+/// Why a correction failed.
+#[derive(Debug, thiserror::Error)]
+pub enum CorrectionError {
+    /// The request is refused, and nothing has changed.
+    #[error("{0}")]
+    Invalid(String),
+    /// The correction may have taken effect, and a retry is safe.
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+}
+
+/// Tells the `cluster` group whenever the view of the gateway `name` has a new withdrawal.
+pub(super) async fn acknowledge_withdrawals(
+    metadata: MetadataClient,
+    cluster: ClusterWatcher,
+    name: String,
+) {
+    let (mut views, mut acknowledged_number) = (cluster.subscribe(), 0);
+    loop {
+        let number = views.borrow_and_update().get_withdrawal_number();
+        if number == acknowledged_number {
+            if views.changed().await.is_err() {
+                return;
+            }
+        } else if metadata
+            .acknowledge_withdrawals(name.clone(), number)
+            .await
+            .is_ok()
+        {
+            acknowledged_number = number;
+        } else {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+impl Objects {
+    /// Returns whether the local view closes `key`. Authorization bounds the age of that view.
+    pub fn is_withdrawn(&self, bucket: &str, key: &str) -> bool {
+        self.context.cluster.get_view().is_withdrawn(bucket, key)
+    }
+
+    /// Applies `action` to the published key `name`, and returns once a copy in a volume records it.
+    pub async fn correct_object(
+        &self,
+        name: &FileName,
+        action: CorrectionAction,
+        access_key: &str,
+    ) -> Result<KeyState, CorrectionError> {
+        self.check_format()?;
+        let mut state = self.load_state(name).await?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            state = self.publish_state(state).await?;
+            let expected = state.get_version();
+            let correction = Correction {
+                time: Timestamp::now(),
+                access_key: access_key.to_owned(),
+                action: action.clone(),
+            };
+            let exclusion = self.build_exclusion(&state, correction)?;
+            let insert = ManifestInsert {
+                manifest: state.manifest,
+                owned_chunks: [].into(),
+                secondary_rows: Vec::new(),
+            };
+            let reservation =
+                (self.context.metadata).reserve_change(expected, insert, exclusion.clone());
+            state = self.authenticate_state(name, reservation.await.map_err(ObjectError::from)?)?;
+            if state.exclusion == exclusion {
+                tracing::info!(
+                    name.bucket,
+                    name.key,
+                    ?action,
+                    access_key,
+                    "corrected an object"
+                );
+                return Ok(self.publish_state(state).await?);
+            }
+        }
+        Err(describe_exhausted_attempts().into())
+    }
+
+    fn build_exclusion(
+        &self,
+        state: &KeyState,
+        correction: Correction,
+    ) -> Result<Exclusion, CorrectionError> {
+        let mut exclusion = state.exclusion.clone();
+        exclusion.revision = state.compute_next_revision(exclusion.revision);
+        if let Err(error) = self
+            .context
+            .metadata
+            .require_format(FormatVersion::CORRECTIONS)
+        {
+            exclusion.is_excluded = match (correction.action, exclusion.history.is_empty()) {
+                (CorrectionAction::Exclude, true) => true,
+                (CorrectionAction::Include, true) => false,
+                _ => return Err(ObjectError::from(error).into()),
+            };
+            return Ok(exclusion);
+        }
+        // Each segment of a manifest copy has the history. Writers must leave room for a withdrawal.
+        let divisor = if correction.action.get_exclusion().is_some() {
+            4
+        } else {
+            3
+        };
+        let max_length = self.context.profile.chunk_size() / divisor;
+        exclusion.add_correction(correction);
+        if encode(&exclusion.history).len() > max_length {
+            return Err(CorrectionError::Invalid(format!(
+                "the key's history of corrections would exceed {max_length} bytes"
+            )));
+        }
+        Ok(exclusion)
+    }
+
+    /// Excludes the old file, once it is certain that time queries serve the new one.
+    pub async fn supersede_object(
+        &self,
+        command: &SupersessionCommand,
+        access_key: &str,
+    ) -> Result<(), CorrectionError> {
+        let SupersessionCommand {
+            bucket,
+            old_key,
+            new_key,
+        } = command;
+        let (old_name, new_name) = (
+            FileName::new(bucket, old_key),
+            FileName::new(bucket, new_key),
+        );
+        let old = self
+            .publish_state(self.load_state(&old_name).await?)
+            .await?;
+        if old.exclusion.get_successor() == Some(new_key) {
+            return Ok(());
+        }
+        let new = self
+            .publish_state(self.load_state(&new_name).await?)
+            .await?;
+        let problem = if old_key == new_key {
+            "it is the same key"
+        } else if new.exclusion.is_excluded || new.exclusion.is_withdrawn() {
+            "it is itself excluded, superseded or withdrawn"
+        } else if new.manifest.attachments.is_empty() && !old.manifest.attachments.is_empty() {
+            "it has no miniSEED records"
+        } else {
+            let action = CorrectionAction::Supersede(new_key.clone());
+            return self
+                .correct_object(&old_name, action, access_key)
+                .await
+                .map(drop);
+        };
+        Err(CorrectionError::Invalid(format!(
+            "{new_key:?} cannot supersede {old_key:?}, because {problem}"
+        )))
+    }
+
+    /// Maps each superseded key of `bucket` from `first_key` to `last_key` to its successor.
+    pub async fn list_successors(
+        &self,
+        bucket: &str,
+        first_key: &str,
+        last_key: &str,
+    ) -> Result<BTreeMap<String, String>, ObjectError> {
+        let (first, last) = (
+            FileName::new(bucket, first_key),
+            FileName::new(bucket, last_key),
+        );
+        let keys = self
+            .context
+            .metadata
+            .list_corrected_keys(&first, Some(&last))
+            .await?;
+        Ok(keys
+            .into_iter()
+            .filter_map(|key| Some((key.name.key, key.successor?)))
+            .collect())
+    }
+
+    /// Applies `command`, and waits until every reachable gateway obeys it.
+    pub async fn withdraw_object(
+        &self,
+        command: WithdrawalCommand,
+        access_key: &str,
+    ) -> Result<WithdrawalReport, CorrectionError> {
+        let WithdrawalCommand { name, reason, undo } = command;
+        let action = match (reason, undo) {
+            (None, true) => CorrectionAction::Reinstate,
+            (Some(reason), false) if (1..=MAX_REASON_LENGTH).contains(&reason.len()) => {
+                CorrectionAction::Withdraw(reason)
+            }
+            _ => {
+                return Err(CorrectionError::Invalid(format!(
+                    "expected either undo or a reason of 1 to {MAX_REASON_LENGTH} bytes"
+                )));
+            }
+        };
+        let state = self.correct_object(&name, action, access_key).await?;
+        let unconfirmed_gateways = self.wait_for_acknowledgements().await?;
+        let copies = if undo {
+            Vec::new()
+        } else {
+            self.find_copies(&state.manifest).await?
+        };
+        Ok(WithdrawalReport {
+            name,
+            withdrawn: !undo,
+            copies,
+            unconfirmed_gateways,
+        })
+    }
+
+    /// Returns the gateways that have not acknowledged all withdrawals, after waiting for the live ones.
+    async fn wait_for_acknowledgements(&self) -> Result<Vec<String>, ObjectError> {
+        let number = self
+            .context
+            .cluster
+            .refresh()
+            .await?
+            .get_withdrawal_number();
+        let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
+        loop {
+            let numbers = self
+                .context
+                .metadata
+                .get_withdrawal_acknowledgements()
+                .await?;
+            let view = self.context.cluster.get_view();
+            let mut gateways = Vec::from_iter(view.gateways());
+            gateways.retain(|gateway| {
+                !gateway.is_removed() && numbers.get(&gateway.name) < Some(&number)
+            });
+            if !gateways.iter().any(|gateway| gateway.is_live) || Instant::now() >= deadline {
+                return Ok(gateways
+                    .iter()
+                    .map(|gateway| gateway.name.clone())
+                    .collect());
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the readable objects in the volumes of `manifest` that have any of its chunks.
+    async fn find_copies(&self, manifest: &Manifest) -> Result<Vec<FileName>, ObjectError> {
+        let metadata = &self.context.metadata;
+        let chunks = manifest.stripes.iter_chunks();
+        let (volumes, hashes): (BTreeSet<_>, HashSet<_>) = chunks
+            .map(|chunk| (chunk.address.volume, chunk.hash))
+            .unzip();
+        let mut names = BTreeSet::new();
+        for volume in volumes {
+            let mut start_after = Some(FileName::default());
+            while let Some(name) = start_after {
+                let page = metadata.list_volume_files(volume, name).await?;
+                start_after = page.get(MAX_PAGE_LENGTH - 1).cloned();
+                names.extend(page);
+            }
+        }
+        names.retain(|name| !self.is_withdrawn(&name.bucket, &name.key));
+        let lookups = stream::iter(names)
+            .map(|name| async move { metadata.get_manifest(&name.bucket, &name.key).await });
+        let (mut lookups, mut copies) = (lookups.buffered(MAX_CONCURRENT_LOOKUPS), Vec::new());
+        while let Some(other) = lookups.try_next().await? {
+            let copy = other.filter(|other| {
+                other
+                    .stripes
+                    .iter_chunks()
+                    .any(|chunk| hashes.contains(&chunk.hash))
+            });
+            copies.extend(copy.as_ref().map(Manifest::get_name));
+        }
+        Ok(copies)
+    }
+}

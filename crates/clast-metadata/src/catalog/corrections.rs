@@ -1,0 +1,196 @@
+//! What has been done to a key since its upload: exclusions from time queries, and withdrawals.
+
+use clast_planner::Timestamp;
+use clast_raft::{ReadView, Transaction};
+use clast_rpc::{FormatVersion, Identity};
+use serde::{Deserialize, Serialize};
+
+use super::schema::{CORRECTED_KEYS, EXCLUSIONS};
+use crate::error::Outcome;
+use crate::request::Query;
+use crate::versioned::Versioned;
+use crate::{FileName, MAX_PAGE_LENGTH, Withdrawal};
+
+/// Whether an object is hidden. Its manifest copy includes this value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// Whether the secondary rows are hidden from searches of the present.
+    pub is_excluded: bool,
+    /// Compare-and-swap token; increases with every change.
+    pub revision: u64,
+    /// The changes since [`FormatVersion::CORRECTIONS`], by ascending time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub history: Vec<Correction>,
+}
+
+/// One change of an [`Exclusion`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Correction {
+    /// When it was requested, or 0 if it precedes [`FormatVersion::CORRECTIONS`].
+    pub time: Timestamp,
+    /// The access key that requested it.
+    pub access_key: String,
+    /// What it did.
+    pub action: CorrectionAction,
+}
+
+/// The kinds of [`Correction`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CorrectionAction {
+    /// Hides the secondary rows.
+    Exclude,
+    /// Hides them in favour of this key of the same bucket.
+    Supersede(String),
+    /// Shows them again.
+    Include,
+    /// Closes the object to all reads, for this reason.
+    Withdraw(String),
+    /// Undoes a withdrawal.
+    Reinstate,
+}
+
+impl CorrectionAction {
+    /// Returns the value to which the action sets [`Exclusion::is_excluded`], if any.
+    pub fn get_exclusion(&self) -> Option<bool> {
+        match self {
+            Self::Exclude | Self::Supersede(_) => Some(true),
+            Self::Include => Some(false),
+            Self::Withdraw(_) | Self::Reinstate => None,
+        }
+    }
+}
+
+impl Exclusion {
+    /// Records `correction`, no earlier than the previous one.
+    pub fn add_correction(&mut self, mut correction: Correction) {
+        if self.is_excluded && self.history.is_empty() {
+            self.history.push(Correction {
+                time: Timestamp(0),
+                access_key: String::new(),
+                action: CorrectionAction::Exclude,
+            });
+        }
+        if let Some(previous) = self.history.last() {
+            correction.time = correction.time.max(previous.time);
+        }
+        self.is_excluded = correction
+            .action
+            .get_exclusion()
+            .unwrap_or(self.is_excluded);
+        self.history.push(correction);
+    }
+
+    /// Returns whether a search omits the object, in the present or `as_of` a past time.
+    pub(super) fn is_hidden(&self, as_of: Option<Timestamp>) -> bool {
+        let is_excluded = match as_of {
+            Some(time) if !self.history.is_empty() => {
+                let earlier = self
+                    .history
+                    .iter()
+                    .filter(|correction| correction.time <= time);
+                earlier
+                    .rev()
+                    .find_map(|correction| correction.action.get_exclusion())
+                    == Some(true)
+            }
+            _ => self.is_excluded,
+        };
+        is_excluded || self.is_withdrawn()
+    }
+
+    /// Returns whether the object is closed to all reads.
+    pub fn is_withdrawn(&self) -> bool {
+        matches!(
+            self.find_last_action(false),
+            Some(CorrectionAction::Withdraw(_))
+        )
+    }
+
+    /// Returns what the `cluster` group must know of the key `name`, if it was ever withdrawn.
+    pub fn to_withdrawal(&self, name: &FileName) -> Option<Withdrawal> {
+        self.find_last_action(false).map(|_| Withdrawal {
+            name: name.clone(),
+            revision: self.revision,
+            is_withdrawn: self.is_withdrawn(),
+        })
+    }
+
+    /// Returns the key that replaces this one in time queries.
+    pub fn get_successor(&self) -> Option<&str> {
+        match self.find_last_action(true)? {
+            CorrectionAction::Supersede(key) => Some(key),
+            _ => None,
+        }
+    }
+
+    fn find_last_action(&self, sets_exclusion: bool) -> Option<&CorrectionAction> {
+        let mut actions = self.history.iter().map(|correction| &correction.action);
+        actions.rfind(|action| action.get_exclusion().is_some() == sets_exclusion)
+    }
+}
+
+impl Versioned for Exclusion {
+    fn get_required_format(&self) -> FormatVersion {
+        match self.history.is_empty() {
+            true => FormatVersion::V1,
+            false => FormatVersion::CORRECTIONS,
+        }
+    }
+}
+
+/// The current state of a key that has a history of corrections.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorrectedKey {
+    /// The bucket and key.
+    pub name: FileName,
+    /// See [`Exclusion::to_withdrawal`].
+    pub withdrawal: Option<Withdrawal>,
+    /// See [`Exclusion::get_successor`].
+    pub successor: Option<String>,
+}
+
+pub(super) fn put_exclusion(
+    transaction: &mut Transaction,
+    name: &FileName,
+    exclusion: &Exclusion,
+) -> Outcome<()> {
+    if !exclusion.history.is_empty() {
+        let row = CorrectedKey {
+            name: name.clone(),
+            withdrawal: exclusion.to_withdrawal(name),
+            successor: exclusion.get_successor().map(str::to_owned),
+        };
+        CORRECTED_KEYS.put(transaction, name, &row)?;
+    }
+    EXCLUSIONS.put(transaction, name, exclusion)
+}
+
+pub(super) fn delete_exclusion(transaction: &mut Transaction, name: &FileName) -> Outcome<()> {
+    if CORRECTED_KEYS.contains(transaction, name)? {
+        CORRECTED_KEYS.delete(transaction, name)?;
+    }
+    EXCLUSIONS.delete(transaction, name)
+}
+
+/// Lists a page of the corrected keys from `first` to `last`, both included.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListCorrectedKeys {
+    pub first: FileName,
+    pub last: Option<FileName>,
+}
+
+impl Query for ListCorrectedKeys {
+    type Response = Vec<CorrectedKey>;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<CorrectedKey>> {
+        let rows = CORRECTED_KEYS
+            .scan_prefix(view, (), &self.first)?
+            .take(MAX_PAGE_LENGTH);
+        rows.take_while(
+            |row| !matches!((row, &self.last), (Ok(row), Some(last)) if row.name > *last),
+        )
+        .collect()
+    }
+}
