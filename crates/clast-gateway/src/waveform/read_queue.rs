@@ -34,7 +34,7 @@ pub(super) fn create_read_queue() -> Arc<Admission> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReadMode {
-    /// Starts at once, and is refused if the cluster is overloaded.
+    /// Starts at once, and is queued only if the cluster is overloaded.
     Immediate,
     /// Waits in the queue, which is fair between access keys, and is never refused.
     Queued,
@@ -49,7 +49,14 @@ impl Gateway {
         mode: ReadMode,
     ) -> Result<Bytes, ReadError> {
         if mode == ReadMode::Immediate {
-            return self.reader().read_bytes(stripes, range, access_key).await;
+            match self
+                .reader()
+                .read_bytes(stripes.clone(), range.clone(), access_key)
+                .await
+            {
+                Err(ReadError::SlowDown) => {}
+                result => return result,
+            }
         }
         let delay = self.context.peer_health.get_congestion_delay();
         let cost = estimate_cost(self.context.profile, &stripes, &range) as f64

@@ -52,7 +52,6 @@ impl Gateway {
             .await?;
         let mut batches = list_batches(plans);
         let first_batches = Vec::from_iter(batches.by_ref().take(2));
-        // A read may be refused only while no part of the answer has been sent.
         let mode = match &first_batches[..] {
             [reads] if reads.len() <= MAX_CONCURRENT_READS => ReadMode::Immediate,
             _ => ReadMode::Queued,
