@@ -9,7 +9,7 @@ use crate::Role;
 pub enum Lane {
     /// Small messages: consensus, metadata and probes.
     Control,
-    /// Fragment reads on behalf of clients.
+    /// Fragment reads on behalf of clients, and audit proofs.
     Read,
     /// Appends, recode chains and snapshots.
     Bulk,

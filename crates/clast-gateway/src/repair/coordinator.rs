@@ -16,7 +16,7 @@ use clast_planner::repair::{Newcomer, Target};
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
 use parking_lot::Mutex;
 
-use super::concurrency::SpanWindow;
+use super::concurrency::ChainWindow;
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
 use super::metrics::RepairMetrics;
 use super::omission::{Omissions, has_restored_nothing};
@@ -41,7 +41,7 @@ pub(super) struct Coordinator {
     pub unreported_traffic: Mutex<RepairCounters>,
     pub throttle: Throttle,
     /// Indexed by class.
-    pub span_windows: [SpanWindow; IoClass::ALL.len()],
+    pub chain_windows: [ChainWindow; IoClass::ALL.len()],
     pub planner: TargetPlanner,
     /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
     /// all correct the same imbalance.
@@ -54,7 +54,7 @@ impl Coordinator {
         Self {
             planner: TargetPlanner::new(context.clone()),
             context,
-            span_windows: Default::default(),
+            chain_windows: Default::default(),
             throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
             move_planning: tokio::sync::Mutex::default(),
             metrics,
@@ -85,6 +85,17 @@ impl Coordinator {
                 result => return result,
             }
             self.context.cluster.refresh().await?;
+        }
+    }
+
+    /// Certifies the rows of the next repair of volume `id`, and changes nothing in the cluster.
+    pub async fn prepare_repair(&self, id: VolumeId) {
+        let view = self.context.cluster.get_view();
+        if let Some(volume) = view.get_volume(id)
+            && let Some(assessment) = build_schedule(&self.context, &view).assess_volume(volume)
+        {
+            let slots = assessment.get_due_slots(assessment.start_time);
+            self.planner.certify_in_advance(&view, volume, &slots).await;
         }
     }
 

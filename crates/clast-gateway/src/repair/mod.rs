@@ -10,9 +10,10 @@
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
 //! | `throttle` | Bound the traffic per node and per pair of sites |
-//! | `concurrency` | Bound the running volumes and spans |
+//! | `concurrency` | Bound the running volumes and chains |
 //! | `coordinator` | One volume: begin, transfer, commit, and retry |
 //! | `planning` | Choose its newcomers and certified rows |
+//! | `receivers` | Spread concurrent repairs over the spare nodes |
 //! | `reverification` | Audit its lost, damaged and retained files, if the others do not suffice |
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
@@ -31,6 +32,7 @@ mod metrics;
 mod omission;
 mod planning;
 mod queue;
+mod receivers;
 mod reverification;
 mod salvage;
 mod scheduler;

@@ -8,12 +8,13 @@ use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
     ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target,
-    apply_targets, check_repairable, choose_newcomers, draw_targets, find_ranges_beyond_tolerance,
+    apply_targets, check_repairable, draw_targets, find_ranges_beyond_tolerance,
     find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use parking_lot::Mutex;
 
+use super::receivers::ReceiverLoads;
 use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
@@ -166,29 +167,35 @@ impl TargetPlanner {
         let (profile, topology) = (self.context.profile, view.topology());
         let space =
             SpaceRequirements::new(volume, view.volumes_with_transfers().map(AsRef::as_ref));
-        let newcomers = choose_newcomers(
-            profile,
-            topology,
+        let newcomers = ReceiverLoads::predict_loads(profile, view, volume.id).choose_newcomers(
             volume,
             &slots,
             |node| {
                 !failed_newcomers.contains(&node.id)
                     && can_store(node, space.get_required_bytes(node.id))
             },
-            |node| {
-                view.count_node_volumes(node)
-                    + if is_silent(&self.context, node) {
-                        SILENT_NODE_PENALTY
-                    } else {
-                        0
-                    }
-            },
-            &mut rand::rng(),
+            |node| usize::from(is_silent(&self.context, node)) * SILENT_NODE_PENALTY,
         );
         if newcomers.is_empty() {
             return Err(describe_missing_newcomer(topology, volume, slots[0]));
         }
         Ok(newcomers)
+    }
+
+    /// Fills the certifier's cache with the verdicts that a repair of `slots` will need.
+    pub async fn certify_in_advance(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        slots: &[SlotIndex],
+    ) {
+        // The rows do not depend on the newcomers.
+        let newcomers = Vec::from_iter(slots.iter().map(|&slot| Newcomer {
+            slot,
+            node: volume.slots[slot.as_usize()].node,
+        }));
+        self.draw_certified_targets(view, volume, &newcomers, Duration::MAX)
+            .await;
     }
 
     /// Restores the rows exactly if no draw is certified within `timeout`, or if a range is beyond the

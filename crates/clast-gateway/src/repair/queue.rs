@@ -74,6 +74,13 @@ impl RepairQueue {
         self.waiting.first().map(|&(start_time, _)| start_time)
     }
 
+    /// Iterates over the volumes that `pop_due_volume` has not seen due, and that are due at `time`.
+    pub fn iter_upcoming_volumes(&self, time: Timestamp) -> impl Iterator<Item = VolumeId> {
+        (self.waiting.iter())
+            .take_while(move |&&(start_time, _)| start_time <= time)
+            .map(|(_, priority)| priority.volume)
+    }
+
     /// Doubles the backoff that applies when `volume` is next inserted.
     pub fn record_failure(&mut self, volume: VolumeId, attempt_time: Timestamp, now: Timestamp) {
         let previous_delay_ms = self

@@ -15,7 +15,7 @@ use clast_planner::{Node, NodeId, Timestamp, VolumeId};
 use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
-use super::concurrency::get_volume_limit;
+use super::concurrency::{MAX_VOLUME_LIMIT, get_volume_limit};
 use super::coordinator::Coordinator;
 use super::planning::has_new_damage;
 use super::queue::RepairQueue;
@@ -30,7 +30,9 @@ const RESERVED_WORKER_COUNT: usize = 8;
 const MAX_MOVING_VOLUME_COUNT: usize = 4;
 
 /// Start times are on the wall clock, which may jump while the scheduler waits for one.
-const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Rows are certified this long before their repair is due. A node that reboots is back earlier.
+const PREPARATION_LEAD_MS: u64 = 4000;
 
 struct Scheduler {
     context: Arc<Context>,
@@ -43,6 +45,10 @@ struct Scheduler {
     stuck_reasons: StuckReasons,
     tasks: JoinSet<Result<(), RepairError>>,
     running_volumes: HashMap<task::Id, Attempt>,
+    /// At most one certification in advance.
+    preparation: JoinSet<()>,
+    /// The queued volumes that have had one since their last assessment.
+    prepared_volumes: HashSet<VolumeId>,
 }
 
 struct Attempt {
@@ -71,6 +77,8 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
         stuck_reasons,
         tasks: JoinSet::new(),
         running_volumes: HashMap::new(),
+        preparation: JoinSet::new(),
+        prepared_volumes: HashSet::new(),
     };
     scheduler.assess_volumes(volumes).await;
     let mut previous_time = Timestamp::now();
@@ -88,6 +96,7 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
             time.saturating_duration_since(now)
                 .min(CLOCK_CHECK_INTERVAL)
         });
+        scheduler.start_preparation(now);
         scheduler.update_metrics();
         let may_move = scheduler.tasks.len() < MAX_MOVING_VOLUME_COUNT;
         tokio::select! {
@@ -96,6 +105,7 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
                 Err(_) => return,
             },
             Some(result) = scheduler.tasks.join_next_with_id() => scheduler.finish_repair(result).await,
+            Some(_) = scheduler.preparation.join_next() => {}
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
             () = scheduler.sweep.wait_until_due(), if may_move => scheduler.start_move(),
         }
@@ -150,6 +160,7 @@ impl Scheduler {
         for id in volumes {
             consume_budget().await;
             self.queue.remove_volume(id);
+            self.prepared_volumes.remove(&id);
             let volume = view
                 .get_volume(id)
                 .filter(|_| is_assigned(context, view, id.0));
@@ -198,6 +209,19 @@ impl Scheduler {
             self.spawn_worker(volume);
         }
         self.queue.get_next_start_time()
+    }
+
+    fn start_preparation(&mut self, now: Timestamp) {
+        let upcoming = (self.queue).iter_upcoming_volumes(Timestamp(now.0 + PREPARATION_LEAD_MS));
+        if self.preparation.is_empty()
+            && let Some(volume) = upcoming
+                .take(MAX_VOLUME_LIMIT)
+                .filter(|volume| !self.stuck_reasons.lock().contains_key(volume))
+                .find(|&volume| self.prepared_volumes.insert(volume))
+        {
+            let coordinator = Arc::clone(&self.coordinator);
+            (self.preparation).spawn(async move { coordinator.prepare_repair(volume).await });
+        }
     }
 
     fn start_move(&mut self) {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, RepairCounters};
 use clast_node::protocol::{
-    BeginTrace, ChainError, ChainHop, ChainPlan, ChainTarget, EndTrace, IoClass, RecordSpan,
-    TraceId, run_chain,
+    BeginTrace, ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, EndTrace,
+    IoClass, RecordSpan, TraceId,
 };
 use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
-use super::concurrency::get_volume_limit;
+use super::concurrency::get_chain_limit;
 use super::coordinator::Coordinator;
 use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
@@ -26,6 +26,8 @@ use crate::context::get_peer;
 
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;
+/// A shorter span has too little data to cause a burst.
+const MIN_PACED_LENGTH: u64 = 1 << 20;
 
 /// Why a span must be streamed again.
 pub(super) struct SpanFailure {
@@ -84,7 +86,6 @@ impl Span<'_> {
         let Coordinator {
             context,
             throttle,
-            span_windows,
             metrics,
             ..
         } = self.coordinator;
@@ -97,36 +98,21 @@ impl Span<'_> {
                 self.get_length_limit(),
             )
             .await;
-        let window = &span_windows[self.class as usize];
-        // A chain across sites occupies the disks and the memory of several chains within one.
-        let hop_count: usize = chains.iter().map(|chain| chain.hops.len()).sum();
-        let weight = hop_count.div_ceil(context.profile.group_size()).max(1);
-        let permit = window
-            .acquire_permit(get_volume_limit(&self.view), weight)
-            .await;
-        let start_time = Instant::now();
         let runs = (0..chains.len()).map(|index| self.stream_chain(index, length_limit));
-        let (result, duration) = (try_join_all(runs).await, start_time.elapsed());
-        let length = (result.iter().flatten().zip(chains))
-            .map(|(end, chain)| (end - range.start) * chain.targets.len() as u64)
+        let reports = try_join_all(runs).await.inspect_err(|_| {
+            metrics.chain_failures.inc();
+        })?;
+        let (ends, durations): (Vec<u64>, Vec<Duration>) = reports.into_iter().unzip();
+        let duration = durations.into_iter().max().unwrap_or_default();
+        let length = (ends.iter().zip(chains))
+            .map(|(&end, chain)| self.get_output_length(chain, end))
             .sum();
-        permit.record_span(length, duration);
         tracing::debug!(volume = %self.volume.id, offset = range.start, length, ?duration, "span streamed");
-        match result {
-            Ok(ends) => Ok(StreamReport {
-                ends,
-                length,
-                duration,
-            }),
-            Err(failure) => {
-                metrics.chain_failures.inc();
-                let is_stall = duration >= MIN_HOP_TIMEOUT;
-                Err(SpanFailure {
-                    is_stall,
-                    ..failure
-                })
-            }
-        }
+        Ok(StreamReport {
+            ends,
+            length,
+            duration,
+        })
     }
 
     /// Audits every target up to the end of its own chain (I5), so that a false end fails only the
@@ -164,32 +150,22 @@ impl Span<'_> {
         }
     }
 
+    /// Returns the chain's end, and its duration without the wait for its window.
     async fn stream_chain(
         &self,
         chain_index: usize,
         length_limit: u64,
-    ) -> Result<u64, SpanFailure> {
-        let context = &self.coordinator.context;
+    ) -> Result<(u64, Duration), SpanFailure> {
         let chain = &self.plan.chains[chain_index];
         let mut plan = self.build_chain_plan(chain_index);
         plan.span.length_limit = length_limit;
-        let run = async {
-            self.begin_trace(chain_index, &plan).await?;
-            run_chain(
-                &context.rpc,
-                &context.keys.gateway,
-                &plan,
-                self.volume.committed_length,
-            )
-            .await
-            .map_err(|error| self.build_failure(chain_index, error))
-        };
-        let report = tokio::select! {
-            result = run => result?,
-            hop = self.wait_for_helper_failure(chain) => {
-                return Err(self.build_helper_failure(chain_index, hop, "node is silent or down".to_owned()));
-            }
-        };
+        let (start_time, mut queue_delay) = (Instant::now(), Duration::ZERO);
+        let result = self.run_chain(chain_index, &plan, &mut queue_delay).await;
+        let duration = start_time.elapsed() - queue_delay;
+        let report = result.map_err(|failure| SpanFailure {
+            is_stall: duration >= MIN_HOP_TIMEOUT,
+            ..failure
+        })?;
         *self.coordinator.unreported_traffic.lock() += RepairCounters {
             transferred_bytes: report.traffic.transferred_bytes,
             cross_site_bytes: report.traffic.cross_site_bytes,
@@ -197,7 +173,61 @@ impl Span<'_> {
             helper_count: chain.hops.len() as u64,
             ..RepairCounters::default()
         };
-        Ok(report.end)
+        Ok((report.end, duration))
+    }
+
+    /// Holds a permit of the window only while the helpers work, and stores the wait for it in
+    /// `queue_delay`.
+    async fn run_chain(
+        &self,
+        chain_index: usize,
+        plan: &ChainPlan,
+        queue_delay: &mut Duration,
+    ) -> Result<ChainReport, SpanFailure> {
+        let (context, chain) = (&self.coordinator.context, &self.plan.chains[chain_index]);
+        let to_failure = |error| self.build_failure(chain_index, error);
+        let run = ChainRun::begin_transfers(&context.rpc, plan, self.volume.committed_length)
+            .await
+            .map_err(to_failure)?;
+
+        let arrival_time = Instant::now();
+        // A chain across sites occupies the disks and the memory of several chains within one.
+        let weight = chain
+            .hops
+            .len()
+            .div_ceil(context.profile.group_size())
+            .max(1);
+        let get_limit = || get_chain_limit(&context.cluster.get_view(), context.session.gateway);
+        let window = &self.coordinator.chain_windows[self.class as usize];
+        let span_length = plan.span.range.end - plan.span.range.start;
+        let is_paced = weight > 1 && span_length >= MIN_PACED_LENGTH;
+        let permit = window.acquire_permit(get_limit, weight, is_paced).await;
+        let start_time = Instant::now();
+        *queue_delay = start_time - arrival_time;
+
+        let stream = async {
+            self.begin_trace(chain_index, plan).await?;
+            run.stream_records(&context.keys.gateway)
+                .await
+                .map_err(to_failure)
+        };
+        let result = tokio::select! {
+            result = stream => result,
+            hop = self.wait_for_helper_failure(chain) => {
+                Err(self.build_helper_failure(chain_index, hop, "node is silent or down".to_owned()))
+            }
+        };
+        let length =
+            (result.as_ref()).map_or(0, |report| self.get_output_length(chain, report.end));
+        permit.record_chain(length, start_time.elapsed());
+        let report = result?;
+        run.finish_transfers(report.end).await.map_err(to_failure)?;
+        Ok(report)
+    }
+
+    /// Returns the bytes that the targets of `chain` receive if it ends at `end`.
+    fn get_output_length(&self, chain: &Chain, end: u64) -> u64 {
+        (end - self.plan.range.start) * chain.targets.len() as u64
     }
 
     async fn begin_trace(&self, chain_index: usize, plan: &ChainPlan) -> Result<(), SpanFailure> {

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use clast_metadata::ClusterView;
 use clast_planner::VolumeId;
-use clast_planner::repair::list_draining_slots;
+use clast_planner::repair::{Newcomer, list_draining_slots};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::coordinator::Coordinator;
 use super::is_assigned;
+use super::receivers::list_repairing_sites;
 
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 /// The pause between sweeps grows with the volume table, so their share of the CPU does not.
@@ -57,6 +58,12 @@ impl Sweep {
             self.remaining_volumes.shuffle(rng);
         }
         let planner = coordinator.planner.build_move_planner(view);
+        // A move would take disk time from the repair, which also changes the balance.
+        let repairing_sites = list_repairing_sites(coordinator.context.profile, view);
+        let competes_with_repair = |newcomer: &Newcomer| {
+            (view.topology().get_node(newcomer.node))
+                .is_some_and(|node| repairing_sites.contains(&node.site))
+        };
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
             .take(BATCH_LENGTH * view.live_gateways().count().max(1))
             .filter(|id| is_assigned(&coordinator.context, view, id.0))
@@ -64,8 +71,11 @@ impl Sweep {
             .filter(|volume| volume.transfers.is_empty() && volume.has_all_slots(view.topology()))
             .find(|volume| {
                 // A drain without a destination is attempted too, so that it is reported as stuck.
-                !list_draining_slots(view.topology(), volume).is_empty()
-                    || !planner.plan_moves(volume, rng).is_empty()
+                if !list_draining_slots(view.topology(), volume).is_empty() {
+                    return true;
+                }
+                let moves = planner.plan_moves(volume, rng);
+                !moves.is_empty() && !moves.iter().any(competes_with_repair)
             });
         if self.remaining_volumes.is_empty() {
             self.resume_time = Instant::now() + get_sweep_pause(view);

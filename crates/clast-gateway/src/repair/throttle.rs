@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use clast_metadata::ClusterView;
 use clast_planner::repair::{Chain, RangePlan};
-use clast_planner::{GatewayId, NodeId, SiteId, Topology, rendezvous};
+use clast_planner::{GatewayId, NodeId, SiteId, Topology};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
+use super::concurrency::iter_coordinators;
 use crate::context::Context;
 
 /// An idle bucket holds the tokens of this many seconds.
@@ -156,6 +157,19 @@ impl Throttle {
         self.wait_for_tokens(&counts, max_length, get_rates).await
     }
 
+    /// Returns the nodes that have used over half of the tokens that they can save for receiving.
+    pub fn list_busy_receivers(&self) -> BTreeSet<NodeId> {
+        let buckets = &mut self.state.lock().nodes;
+        buckets.refill_tokens(buckets.rate);
+        let threshold = buckets.issued_tokens - buckets.rate * BURST_SECONDS / 2.0;
+        (buckets.paid_at.iter())
+            .filter(|&(&(_, direction), &paid_at)| {
+                direction == Direction::Receive && paid_at > threshold
+            })
+            .map(|(&(node, _), _)| node)
+            .collect()
+    }
+
     async fn wait_for_tokens(
         &self,
         counts: &FragmentCounts,
@@ -194,11 +208,7 @@ impl Throttle {
 }
 
 fn divide_rates(view: &ClusterView, own_gateway: GatewayId) -> Rates {
-    let coordinators: BTreeSet<_> = view
-        .volumes_with_transfers()
-        .flat_map(|volume| rendezvous::select_gateways(volume.id.0, view.live_gateways(), 1))
-        .chain([own_gateway])
-        .collect();
+    let coordinators = BTreeSet::from_iter(iter_coordinators(view).chain([own_gateway]));
     Rates {
         node: view.settings().node_repair_rate as f64 / coordinators.len() as f64,
         site_pair: view.settings().site_repair_rate as f64 / coordinators.len() as f64,
@@ -258,6 +268,7 @@ mod tests {
         let acquire_tokens = || throttle.wait_for_tokens(&counts, u64::MAX, || rates.get());
         let start_time = Instant::now();
         acquire_tokens().await;
+        assert_eq!(throttle.list_busy_receivers(), [NodeId(1)].into());
         futures::join!(acquire_tokens(), async {
             rates.set(Rates { node: 1e6, ..RATES })
         });

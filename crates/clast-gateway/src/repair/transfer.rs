@@ -266,6 +266,7 @@ impl<'a> GroupTransfer<'a> {
         };
         let mut exclusions = self.exclusions.clone();
         exclusions.excludes_sources |= is_traced;
+        exclusions.busy_receivers = self.coordinator.throttle.list_busy_receivers();
         for node in volume.iter_nodes() {
             let peers = view
                 .get_findings(node)

@@ -17,54 +17,70 @@ const TICKET_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// Only one process coordinates a volume epoch, so a per-process counter orders its transfers.
 static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 
-/// Runs `plan` once. On success every target durably holds unaudited records from the start of
-/// the span to the report's `end`, and accepts no more. Runs into one target must not overlap in
-/// time: the later one ends the earlier one.
+/// One run of a chain: [`Self::begin_transfers`], [`Self::stream_records`], [`Self::finish_transfers`].
+/// Runs into one target must not overlap in time: the later one ends the earlier one.
 ///
 /// An empty span needs no hops. It creates the targets' files and extends them to its start,
-/// which completes an empty volume or one that ends in a released range. `committed_length` is
-/// that of the volume.
-pub async fn run_chain(
-    client: &Client,
-    keys: &GatewayKeys,
-    plan: &ChainPlan,
-    committed_length: u64,
-) -> Result<ChainReport, ChainError> {
-    let has_records = !plan.span.range.is_empty();
-    if has_records {
-        plan.check_target_rows()?;
-    }
-    let transfer = TransferId {
-        epoch: plan.epoch,
-        sequence: NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed),
-    };
-    let sender = plan.hops.last().and_then(|hop| hop.peer.name.as_deref());
-    call_targets(client, plan, |target| BeginTransfer {
-        slot_file: target.slot_file,
-        transfer,
-        sender: sender.map(str::to_owned),
-        row: target.row.clone(),
-        span: plan.span.clone(),
-        committed_length,
-        class: plan.class,
-    })
-    .await?;
-    let report = if has_records {
-        call_last_hop(client, keys, plan, transfer).await?
-    } else {
-        ChainReport {
-            end: plan.span.range.start,
-            traffic: RepairTraffic::default(),
+/// which completes an empty volume or one that ends in a released range.
+pub struct ChainRun<'a> {
+    client: &'a Client,
+    plan: &'a ChainPlan,
+    transfer: TransferId,
+}
+
+impl<'a> ChainRun<'a> {
+    /// Opens the targets' files for the last hop. `committed_length` is that of the volume.
+    pub async fn begin_transfers(
+        client: &'a Client,
+        plan: &'a ChainPlan,
+        committed_length: u64,
+    ) -> Result<Self, ChainError> {
+        if !plan.span.range.is_empty() {
+            plan.check_target_rows()?;
         }
-    };
-    call_targets(client, plan, |target| FinishTransfer {
-        slot_file: target.slot_file,
-        transfer,
-        end: report.end,
-        class: plan.class,
-    })
-    .await?;
-    Ok(report)
+        let transfer = TransferId {
+            epoch: plan.epoch,
+            sequence: NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed),
+        };
+        let sender = plan.hops.last().and_then(|hop| hop.peer.name.as_deref());
+        call_targets(client, plan, |target| BeginTransfer {
+            slot_file: target.slot_file,
+            transfer,
+            sender: sender.map(str::to_owned),
+            row: target.row.clone(),
+            span: plan.span.clone(),
+            committed_length,
+            class: plan.class,
+        })
+        .await?;
+        Ok(Self {
+            client,
+            plan,
+            transfer,
+        })
+    }
+
+    /// Has the hops deliver the records from the start of the span to the report's `end`.
+    pub async fn stream_records(&self, keys: &GatewayKeys) -> Result<ChainReport, ChainError> {
+        if self.plan.span.range.is_empty() {
+            return Ok(ChainReport {
+                end: self.plan.span.range.start,
+                traffic: RepairTraffic::default(),
+            });
+        }
+        call_last_hop(self.client, keys, self.plan, self.transfer).await
+    }
+
+    /// On success every target durably holds unaudited records up to `end`, and accepts no more.
+    pub async fn finish_transfers(self, end: u64) -> Result<(), ChainError> {
+        call_targets(self.client, self.plan, |target| FinishTransfer {
+            slot_file: target.slot_file,
+            transfer: self.transfer,
+            end,
+            class: self.plan.class,
+        })
+        .await
+    }
 }
 
 async fn call_targets<M: Method<Error = SlotError>>(

@@ -31,7 +31,7 @@ mod survey;
 mod trace;
 
 pub use chain::*;
-pub use chain_client::run_chain;
+pub use chain_client::ChainRun;
 pub use combine::*;
 pub use directories::*;
 pub use disk::*;

@@ -229,8 +229,9 @@ pub struct Audit {
     pub omits_proof: bool,
     pub class: IoClass,
 }
+// A proof is as long as a run, and only the connection for reads has a congestion window for that.
 define_method!(Audit => Result<AuditReport, SlotError>,
-    id: 306, lane: Bulk, caller: Gateway, cancellable: true);
+    id: 306, lane: Read, caller: Gateway, cancellable: true);
 
 /// The answer to an [`Audit`]. From an honest node, `records` and `damaged` together tile
 /// `span.range.start..end`.

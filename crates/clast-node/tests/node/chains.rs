@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clast_codec::{combine_rows, solve_weights};
 use clast_node::protocol::{
-    ChainError, ChainHop, ChainPlan, ChainReport, ChainTarget, DeleteSlot, GetMetrics, IoClass,
-    ListSlots, Probe, Recode, RepairTraffic, SlotError, run_chain,
+    ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, DeleteSlot, GetMetrics,
+    IoClass, ListSlots, Probe, Recode, RepairTraffic, SlotError,
 };
 use clast_node::record::get_header_length;
 use clast_planner::{SiteId, VolumeEpoch, WriteEpoch};
@@ -116,13 +116,12 @@ impl TestChain {
 
     pub async fn run_plan(&self) -> Result<ChainReport, ChainError> {
         let keys = self.network.gateway.gateway_keys().unwrap();
-        run_chain(
-            &self.network.client,
-            keys,
-            &self.plan,
-            self.volume.get_span().range.end,
-        )
-        .await
+        let committed_length = self.volume.get_span().range.end;
+        let run =
+            ChainRun::begin_transfers(&self.network.client, &self.plan, committed_length).await?;
+        let report = run.stream_records(keys).await?;
+        run.finish_transfers(report.end).await?;
+        Ok(report)
     }
 
     /// Runs the plan with hop 0 replaced by a mock that gives `response`, or never answers.

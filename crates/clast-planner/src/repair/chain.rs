@@ -267,7 +267,8 @@ impl ChainPlanner<'_> {
                 };
                 // Sources give no hop more than half of the rows that decoding needs (I4).
                 let max_input_count = self.profile.symbol_count() / 2;
-                let chain = build_chain(&rotate_sites(&path, range.start), max_input_count)?;
+                let rotated = rotate_sites(&path, range.start, &self.exclusions.busy_receivers);
+                let chain = build_chain(&rotated, max_input_count)?;
                 return if self.allows_sources(&chain) {
                     Ok(chain)
                 } else {

@@ -15,6 +15,8 @@ pub struct Exclusions {
     pub ranges: BTreeMap<SlotIndex, RangeSet>,
     /// Whether every hop must combine, so that each has one sender.
     pub excludes_sources: bool,
+    /// Nodes that receive the fragments of sources only if no other helper of their site can.
+    pub busy_receivers: BTreeSet<NodeId>,
 }
 
 impl Exclusions {

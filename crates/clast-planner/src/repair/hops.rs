@@ -4,6 +4,8 @@
 //! fragment, to the next hop that combines, so the rows in transit pass one node of each site.
 //! That hop is in the source's group, so no number of chains shows it the fragments of another (I4).
 
+use std::collections::BTreeSet;
+
 use clast_codec::{RankTracker, solve_weights};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -35,12 +37,32 @@ impl Hop {
 
 /// Rotates the helpers of each site by a pseudorandom function of `offset`. The last one receives
 /// from all others, so successive spans spread that load over the links and rate limits of all.
-pub(super) fn rotate_sites(path: &[Helper], offset: u64) -> Vec<Helper> {
-    let mut rng = ChaCha8Rng::seed_from_u64(offset / ROTATION_LENGTH);
+///
+/// Chains across sites rank the nodes alike in every volume, and so reuse connections whose
+/// congestion windows have grown already.
+pub(super) fn rotate_sites(
+    path: &[Helper],
+    offset: u64,
+    busy_receivers: &BTreeSet<NodeId>,
+) -> Vec<Helper> {
+    let crosses_sites = path.iter().any(|helper| helper.site != path[0].site);
+    let get_rank = |helper: &Helper| {
+        let key = if crosses_sites {
+            helper.node.0
+        } else {
+            helper.slot.0.into()
+        };
+        let seed = ((offset / ROTATION_LENGTH) << u32::BITS) | u64::from(key);
+        (
+            busy_receivers.contains(&helper.node),
+            ChaCha8Rng::seed_from_u64(seed).random::<u32>(),
+        )
+    };
     let mut path = path.to_vec();
     let get_class = |helper: &Helper| (helper.site, helper.group, helper.is_quarantined);
     for helpers in path.chunk_by_mut(|left, right| get_class(left) == get_class(right)) {
-        helpers.rotate_left(rng.random_range(0..helpers.len()));
+        let last_index = (0..helpers.len()).min_by_key(|&index| get_rank(&helpers[index]));
+        helpers.rotate_left(last_index.expect("a chunk is not empty") + 1);
     }
     path
 }

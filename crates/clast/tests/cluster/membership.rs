@@ -304,6 +304,28 @@ async fn a_failed_disk_takes_out_only_its_own_slots() {
 }
 
 #[tokio::test]
+async fn concurrent_repairs_do_not_all_choose_the_emptiest_node() {
+    let fixture = Fixture::start("--nodes 15 --volume-size 1MiB --repair-delay 1s");
+    let cluster = &fixture.cluster;
+    cluster.disable_rebalancing();
+    fixture.store_objects().await;
+    let failed = fixture.find_node("node-0").await.unwrap();
+    cluster.run_dev("add", &["--site", &failed.site]);
+    cluster.run_dev("kill", &[&failed.name]);
+    wait_until("the failed node holds nothing", async || {
+        fixture.find_node(&failed.name).await.unwrap().slot_count == 0
+    })
+    .await;
+    let slot_count = fixture.find_node("node-15").await.unwrap().slot_count;
+    assert!(
+        (1..=failed.slot_count * 2 / 3).contains(&slot_count),
+        "the empty node received {slot_count} of {} slots",
+        failed.slot_count
+    );
+    fixture.verify_objects(1).await;
+}
+
+#[tokio::test]
 async fn a_throttled_transfer_survives_its_newcomer_a_helper_and_its_coordinator() {
     const RATE: u64 = 64 << 10;
     const SLOT_HEADER_LENGTH: usize = 4096;
