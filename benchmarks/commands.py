@@ -161,7 +161,7 @@ def time_reports(timer: Timer) -> None:
     volume = json.loads(timer.time_command("volume list --json", RUN_COUNT))[0]["id"]
     timer.time_commands(
         *["status", "bucket list", "key list", "integrity findings", "scrub --status"],
-        *["integrity unreadable", "cluster format", "cluster ok-to-stop node-0"],
+        *["integrity unreadable", "cluster format", "cluster nodes", "cluster ok-to-stop node-0"],
         *[f"volume show {volume}", f"volume files {volume}", f"ls s3://{BUCKET}"],
         run_count=RUN_COUNT,
     )

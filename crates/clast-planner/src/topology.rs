@@ -73,6 +73,9 @@ pub struct Node {
     /// The data directories, and the files that are down with one of them. Empty in format 1.
     #[serde(default, skip_serializing_if = "NodeDisks::is_empty")]
     pub disks: NodeDisks,
+    /// Until this time, slots that are down with the node or a disk are not due for repair.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maintenance_end: Option<Timestamp>,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
 }
@@ -92,6 +95,7 @@ impl Node {
             capacity_bytes: 0,
             free_bytes: 0,
             disks: NodeDisks::default(),
+            maintenance_end: None,
             revision: 0,
         }
     }
@@ -99,6 +103,11 @@ impl Node {
     /// Returns whether the node answers probes.
     pub fn is_up(&self) -> bool {
         self.liveness == Liveness::Up
+    }
+
+    /// Returns whether the node has a maintenance window that ends after `now`.
+    pub fn is_in_maintenance(&self, now: Timestamp) -> bool {
+        self.maintenance_end > Some(now)
     }
 
     /// Returns whether the node's slots count, and may serve reads and repairs.

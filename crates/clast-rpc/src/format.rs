@@ -55,12 +55,14 @@ impl FormatVersion {
     pub const ACCOUNTING: Self = Self(13);
     /// The history of a key's exclusions, supersessions, and withdrawals.
     pub const CORRECTIONS: Self = Self(14);
+    /// Maintenance windows in the node table.
+    pub const MAINTENANCE_WINDOWS: Self = Self(15);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::CORRECTIONS;
+    pub const LATEST: Self = Self::MAINTENANCE_WINDOWS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -1,6 +1,6 @@
-//! Drain, removal, run-time settings, and the files of a volume.
+//! The list of nodes, maintenance, drain, removal, run-time settings, and the files of a volume.
 
-use clast_gateway::membership::MembershipError;
+use clast_gateway::membership::{MembershipError, NodeRequestError};
 use clast_metadata::{FileName, MetadataError, Rejection};
 use clast_planner::{Membership, VolumeId};
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
@@ -20,6 +20,27 @@ impl ToErrorCode for MembershipError {
             Self::Metadata(error) => error.to_error_code(),
         }
     }
+}
+
+impl ToErrorCode for NodeRequestError {
+    fn to_error_code(&self) -> S3ErrorCode {
+        match self {
+            Self::NoSuchNode(_) | Self::NoSuchSite(_) => S3ErrorCode::NoSuchResource,
+            Self::InvalidSelection | Self::InvalidDuration(_) => S3ErrorCode::InvalidArgument,
+            Self::Metadata(error) => error.to_error_code(),
+        }
+    }
+}
+
+pub(super) async fn list_nodes(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let site = request.find_parameter("site");
+    let result = request.gateway.list_nodes(site.as_deref()).await;
+    encode_report(&result.map_s3_error()?)
+}
+
+pub(super) async fn set_maintenance(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let result = request.gateway.set_maintenance(request.parse_command()?);
+    encode_report(&result.await.map_s3_error()?)
 }
 
 pub(super) async fn change_membership(

@@ -59,10 +59,10 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
     }
 }
 
-/// Dispatches the routes that need an administrator key. A monitor key may use four of them.
+/// Dispatches the routes that need an administrator key. A monitor key may use some of them.
 async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let requirement = match (request.method(), &request.split_path()[..]) {
-        ("GET", ["disks" | "metrics" | "status"]) | ("POST", ["ok-to-stop"]) => {
+        ("GET", ["disks" | "metrics" | "nodes" | "status"]) | ("POST", ["ok-to-stop"]) => {
             Requirement::Monitor
         }
         _ => Requirement::Admin,
@@ -86,6 +86,8 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("GET", ["metrics"]) => Ok(status::encode_metrics(request.gateway)),
         ("POST", ["nodes", "activate"]) => change_membership(request, Membership::Active).await,
         ("POST", ["nodes", "drain"]) => change_membership(request, Membership::Draining).await,
+        ("GET", ["nodes"]) => membership::list_nodes(request).await,
+        ("POST", ["nodes", "maintenance"]) => membership::set_maintenance(request).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
         ("GET", ["disks"]) => disks::list_disks(request).await,
         ("POST", ["disks", "replace"]) => disks::replace_disk(request).await,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_node::protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
-use clast_planner::{GatewaySession, Membership, NodeId};
+use clast_planner::{GatewaySession, Membership, Node, NodeId};
 use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -185,19 +185,23 @@ async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError
 }
 
 async fn probe_nodes(context: &Context) -> ProbeResults {
+    let view = context.cluster.get_view();
+    let members = (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
+    probe_formats(context, members.collect()).await
+}
+
+/// Advertises this gateway's format to `nodes`, and returns their answers.
+pub(crate) async fn probe_formats(context: &Context, nodes: Vec<&Node>) -> ProbeResults {
     let advertisement = get_keys(context).sign_ticket(&FormatAdvertisement {
         session: context.session,
         supported_format: FormatVersion::LATEST,
     });
-    let (request, view) = (ProbeFormats { advertisement }, context.cluster.get_view());
-    let nodes = view.topology().nodes();
-    let probes = nodes
-        .filter(|node| node.membership != Membership::Removed)
-        .map(async |node| {
-            let peer = get_peer(node);
-            let call = (context.rpc).call(&peer, &request, Payload::empty(), PROBE_TIMEOUT);
-            (node.id, call.await.map(|(formats, _)| formats))
-        });
+    let request = ProbeFormats { advertisement };
+    let probes = nodes.into_iter().map(async |node| {
+        let peer = get_peer(node);
+        let call = (context.rpc).call(&peer, &request, Payload::empty(), PROBE_TIMEOUT);
+        (node.id, call.await.map(|(formats, _)| formats))
+    });
     join_all(probes).await.into_iter().collect()
 }
 

@@ -1,9 +1,10 @@
-//! What an operator does to a running cluster: drain and remove nodes, and change settings. Also
-//! the retirement of nodes that are gone.
+//! What an operator does to a running cluster: drain and remove nodes, postpone their repair, and
+//! change settings. Also the retirement of nodes that are gone.
 //!
 //! These operations only commit intent to the `cluster` group. The repair scheduler moves the data.
 
 mod drain;
+mod maintenance;
 mod report;
 mod retirement;
 mod settings;
@@ -13,6 +14,8 @@ use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 
 pub use self::drain::{MembershipError, MembershipReport, MembershipRequest, NodeEvacuation};
+pub use self::maintenance::{MaintenanceReport, MaintenanceRequest, NodeRequestError};
+pub(crate) use self::maintenance::{describe_maintenance, format_maintenance_end, list_members};
 pub use self::report::{StuckVolumeReport, TransferReport};
 pub(crate) use self::report::{describe_stuck_volumes, describe_transfers};
 pub(crate) use self::retirement::retire_nodes;

@@ -52,7 +52,9 @@ fn is_due(view: &ClusterView, node: &Node) -> bool {
     let is_gone = match (node.membership, node.liveness) {
         (Membership::Removing | Membership::Removed, _) => true,
         (_, Liveness::Down { since }) => {
-            Timestamp::now().saturating_duration_since(since) >= view.settings().retirement_delay
+            let now = Timestamp::now();
+            !node.is_in_maintenance(now)
+                && now.saturating_duration_since(since) >= view.settings().retirement_delay
         }
         (_, Liveness::Up) => false,
     };

@@ -99,7 +99,7 @@ fn may_omit_ranges(context: &Context) -> bool {
     context.rpc.get_active_format() >= FormatVersion::V2
 }
 
-fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
+pub(crate) fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
     let delays = RepairDelays {
         repair_delay: context.config.repair_delay,
         site_outage_delay: context.config.site_outage_delay,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
-use clast_planner::{Node, NodeId, Timestamp, VolumeId};
+use clast_planner::{Node, NodeId, Timestamp, Volume, VolumeId};
 use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
@@ -117,9 +117,15 @@ impl Scheduler {
         let previous = std::mem::replace(&mut self.view, self.context.cluster.get_view());
         let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
         for &id in &volumes {
-            if let Some((volume, previous)) = self.view.get_volume(id).zip(previous.get_volume(id))
-                && (has_new_damage(volume, previous)
-                    || volume.salvaged_files != previous.salvaged_files)
+            let Some((volume, previous)) = self.view.get_volume(id).zip(previous.get_volume(id))
+            else {
+                continue;
+            };
+            // A retry that advances may run for hours before it commits.
+            if has_new_checkpoint(volume, previous) {
+                self.stuck_reasons.lock().remove(&id);
+            }
+            if has_new_damage(volume, previous) || volume.salvaged_files != previous.salvaged_files
             {
                 self.queue.clear_backoff(id);
                 for attempt in self.running_volumes.values_mut() {
@@ -329,14 +335,28 @@ fn has_free_worker(
     running_count < volume_limit + reserved_count
 }
 
-/// Returns the nodes that are new in `view`, or whose liveness, membership or quarantine changed.
+/// Returns whether a transfer of `volume` has advanced since `previous`, and has not reached the end.
+fn has_new_checkpoint(volume: &Volume, previous: &Volume) -> bool {
+    (volume.transfers.iter().zip(&previous.transfers)).any(|(transfer, previous)| {
+        (previous.audited_length + 1..volume.committed_length).contains(&transfer.audited_length)
+    })
+}
+
+/// Returns the nodes that are new in `view`, or whose liveness, membership, quarantine or
+/// maintenance window changed.
 fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
     if Arc::ptr_eq(view.topology(), previous.topology()) {
         return Vec::new();
     }
     let get_state = |node: &Node| {
         let down_slots = node.disks.down_slots.clone();
-        (node.liveness, node.membership, node.quarantined, down_slots)
+        (
+            node.liveness,
+            node.membership,
+            node.quarantined,
+            node.maintenance_end,
+            down_slots,
+        )
     };
     view.topology()
         .nodes()

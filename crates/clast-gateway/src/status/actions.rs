@@ -25,6 +25,7 @@ pub(super) fn list_actions(
     }
     actions.extend(advise_on_unreadable_data(report));
     actions.extend(advise_on_disks(report));
+    actions.extend(advise_on_maintenance(report).filter(|_| safety >= Safety::AtRisk));
     actions.extend(advise_on_nodes(report, repair_delay));
     actions.extend(advise_on_voters(report));
     actions.extend(advise_on_replicas(report));
@@ -122,6 +123,18 @@ fn advise_on_replicas(report: &StatusReport) -> Option<String> {
     ))
 }
 
+fn advise_on_maintenance(report: &StatusReport) -> Option<String> {
+    let nodes = (report.nodes.iter()).filter(|node| !node.is_up && node.maintenance_end.is_some());
+    let names = format_names(nodes.map(|node| &node.name))?;
+    Some(format!(
+        "Interrupt the maintenance and restart {names} if possible."
+    ))
+}
+
+fn is_unexpectedly_down(node: &NodeReport) -> bool {
+    !node.is_up && node.maintenance_end.is_none()
+}
+
 fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterator<Item = String> {
     let find_nodes = |predicate: fn(&&NodeReport) -> bool| {
         format_names(report.nodes.iter().filter(predicate).map(|node| &node.name))
@@ -130,7 +143,7 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
     let slot_count = report.profile.slot_count();
     let missing_count = slot_count.saturating_sub(report.writable_node_count);
     [
-        find_nodes(|node| !node.is_up && node.slot_count > 0).map(|names| {
+        find_nodes(|node| is_unexpectedly_down(node) && node.slot_count > 0).map(|names| {
             format!(
                 "Restart {names} if possible. Otherwise repair begins {} after a failure, or \
                  later in a site outage.",
@@ -146,13 +159,13 @@ fn advise_on_nodes(report: &StatusReport, repair_delay: Duration) -> impl Iterat
         find_nodes(|node| node.is_quarantined).map(|names| {
             format!("Inspect {names}, in quarantine. `clast integrity findings` says why.")
         }),
-        find_nodes(|node| !node.is_up && node.slot_count + node.retained_file_count == 0)
-            .filter(|_| report.is_metadata_available())
-            .map(|names| {
-                format!(
-                    "No data depends on {names}. Restart each, or run `clast cluster remove NAME`."
-                )
-            }),
+        find_nodes(|node| {
+            is_unexpectedly_down(node) && node.slot_count + node.retained_file_count == 0
+        })
+        .filter(|_| report.is_metadata_available())
+        .map(|names| {
+            format!("No data depends on {names}. Restart each, or run `clast cluster remove NAME`.")
+        }),
         format_names(stopped_gateways.map(|gateway| &gateway.name)).map(|names| {
             format!("Restart {names} if clients still use it, or run `clast cluster remove NAME`.")
         }),

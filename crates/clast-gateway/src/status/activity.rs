@@ -9,11 +9,14 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::progress::{count_active_transfers, count_restored_bytes};
 use crate::context::Context;
 use crate::read::Reader;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SAMPLE_COUNT: usize = 360;
+/// An estimate rests on at most this many samples, which cover a dozen checkpoints of each transfer.
+const MAX_ESTIMATE_SAMPLE_COUNT: usize = 24;
 
 /// The rates, per second, in one interval. Reads are this gateway's, and repair is the cluster's.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -26,9 +29,12 @@ pub struct ActivitySample {
     /// Quantiles of the time to the first verified bytes, if any read succeeded.
     latency_p50_seconds: Option<f64>,
     latency_p99_seconds: Option<f64>,
+    /// Includes the checkpoints of transfers that have not been committed.
     restored_byte_rate: f64,
     repair_byte_rate: f64,
     cross_site_repair_byte_rate: f64,
+    /// The transfers under way at the end of the interval.
+    active_transfer_count: usize,
 }
 
 /// The latest samples, oldest first.
@@ -50,13 +56,14 @@ impl ActivityLog {
     async fn record_samples(self, context: Arc<Context>, reader: Reader) {
         let metrics = reader.metrics();
         let read_totals = || {
-            let repair = context.cluster.get_view().repair_counters();
+            let view = context.cluster.get_view();
+            let repair = view.repair_counters();
             [
                 metrics.requests.get(),
                 metrics.failures.get(),
                 metrics.served_bytes.get(),
                 metrics.cross_site_bytes.get(),
-                repair.restored_bytes,
+                count_restored_bytes(&view),
                 repair.transferred_bytes,
                 repair.cross_site_bytes,
             ]
@@ -79,6 +86,8 @@ impl ActivityLog {
                 totals[index].saturating_sub(previous[index]) as f64 / seconds
             });
             let [latency_p50_seconds, latency_p99_seconds] = metrics.take_latencies([0.5, 0.99]);
+            let active_transfer_count =
+                count_active_transfers(context.profile, &context.cluster.get_view());
             let mut samples = self.0.lock();
             if samples.len() == MAX_SAMPLE_COUNT {
                 samples.pop_front();
@@ -94,22 +103,23 @@ impl ActivityLog {
                 restored_byte_rate,
                 repair_byte_rate,
                 cross_site_repair_byte_rate,
+                active_transfer_count,
             });
         }
     }
 }
 
-/// Divides `missing_bytes` by the mean rate since the first of `samples` with a committed repair.
-pub(super) fn estimate_repair_seconds(
-    samples: &[ActivitySample],
-    missing_bytes: u64,
-) -> Option<u64> {
-    let start = samples
-        .iter()
-        .position(|sample| sample.restored_byte_rate > 0.0)?;
-    let rate_sum: f64 = samples.iter().map(|sample| sample.restored_byte_rate).sum();
-    let mean_rate = rate_sum / (samples.len() - start) as f64;
-    (missing_bytes > 0).then(|| (missing_bytes as f64 / mean_rate).ceil() as u64)
+/// Divides `due_bytes` by the mean rate of the latest `samples` in which repair worked without a pause.
+pub(super) fn estimate_repair_seconds(samples: &[ActivitySample], due_bytes: u64) -> Option<u64> {
+    let rates = Vec::from_iter(
+        (samples.iter().rev().take(MAX_ESTIMATE_SAMPLE_COUNT))
+            .take_while(|sample| {
+                sample.active_transfer_count > 0 || sample.restored_byte_rate > 0.0
+            })
+            .map(|sample| sample.restored_byte_rate),
+    );
+    let mean_rate = rates.iter().sum::<f64>() / rates.len().max(1) as f64;
+    (mean_rate > 0.0).then(|| (due_bytes as f64 / mean_rate).ceil() as u64)
 }
 
 #[cfg(test)]
@@ -117,13 +127,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn estimate_ignores_the_idle_time_before_a_repair() {
-        let samples = [0.0, 0.0, 30.0, 0.0, 0.0].map(|restored_byte_rate| ActivitySample {
-            restored_byte_rate,
-            ..Default::default()
-        });
+    fn estimate_ignores_earlier_repairs_and_the_idle_time_since() {
+        let samples = [(90.0, 0), (0.0, 0), (0.0, 1), (30.0, 1), (0.0, 1)].map(
+            |(restored_byte_rate, active_transfer_count)| ActivitySample {
+                restored_byte_rate,
+                active_transfer_count,
+                ..Default::default()
+            },
+        );
         assert_eq!(estimate_repair_seconds(&samples, 1000), Some(100));
-        assert_eq!(estimate_repair_seconds(&samples, 0), None);
-        assert_eq!(estimate_repair_seconds(&samples[..2], 1000), None);
+        assert_eq!(estimate_repair_seconds(&samples[..3], 1000), None);
     }
 }

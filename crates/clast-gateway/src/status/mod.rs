@@ -6,7 +6,9 @@ mod disks;
 mod durability;
 mod groups;
 mod metrics;
+mod nodes;
 mod notices;
+mod progress;
 mod readiness;
 mod report;
 mod slow_nodes;
@@ -21,7 +23,6 @@ use std::time::Duration;
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
-use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
 
 pub(crate) use self::activity::ActivityLog;
@@ -30,7 +31,9 @@ pub use self::disks::{DiskError, DiskReport, ReplaceDiskRequest};
 pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
+pub use self::nodes::NodeListEntry;
 pub use self::notices::{LOST_HISTORY_KIND, Notice};
+pub use self::progress::{RepairProgress, RepairState};
 pub use self::readiness::ReadinessError;
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
@@ -47,7 +50,8 @@ use crate::compute::run_blocking;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
-use crate::membership::describe_stuck_volumes;
+use crate::membership::{describe_stuck_volumes, format_maintenance_end};
+use crate::repair::build_schedule;
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -141,13 +145,7 @@ fn describe_cluster(
     let members = topology
         .nodes()
         .filter(|node| node.membership != Membership::Removed);
-    let mut retained_file_counts = HashMap::new();
-    for file in view.volumes().flat_map(|volume| &volume.retained_files) {
-        *retained_file_counts.entry(file.node).or_default() += 1;
-    }
-    let nodes = Vec::from_iter(
-        members.map(|node| describe_node(context, &view, node, &retained_file_counts)),
-    );
+    let nodes = describe_nodes(context, &view, members);
     let unhealthy_volumes =
         Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
     let unavailable_counts: Vec<_> = unhealthy_volumes
@@ -181,8 +179,6 @@ fn describe_cluster(
         view.volumes().map(AsRef::as_ref),
         find_loss,
     );
-    let remaining_seconds = activity::estimate_repair_seconds(activity, durability.missing_bytes)
-        .filter(|_| durability.count_unacknowledged_volumes() + unrepairable_volume_count == 0);
     let mut report = StatusReport {
         verdict: Verdict::default(),
         notices: notices::list_notices(context, &view),
@@ -207,7 +203,7 @@ fn describe_cluster(
         recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
         damaged_volume_count: damaged_volumes.count(),
         max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
-        repair: describe_repair(context.profile, &view, remaining_seconds),
+        repair: describe_repair(context.profile, &view),
         raft_groups: groups.into_iter().map(Into::into).collect(),
         nodes,
         gateways: view
@@ -216,6 +212,10 @@ fn describe_cluster(
             .map(|record| describe_gateway(topology, record))
             .collect(),
     };
+    let schedule = build_schedule(context, &view);
+    let volumes = unhealthy_volumes.into_iter().map(AsRef::as_ref);
+    report.repair.progress =
+        progress::describe_progress(&report, topology, &schedule, volumes, activity);
     report.verdict = Verdict::new(&report, context.config.repair_delay);
     #[cfg(feature = "fault-injection")]
     if clast_faults::is_fault_set("bug_always_safe") {
@@ -226,6 +226,19 @@ fn describe_cluster(
 
 fn get_site_name(topology: &Topology, site: SiteId) -> String {
     topology.get_site_name(site).unwrap_or_default().to_owned()
+}
+
+/// Visits every volume.
+fn describe_nodes<'a>(
+    context: &Context,
+    view: &ClusterView,
+    nodes: impl Iterator<Item = &'a Node>,
+) -> Vec<NodeReport> {
+    let mut retained_file_counts = HashMap::new();
+    for file in view.volumes().flat_map(|volume| &volume.retained_files) {
+        *retained_file_counts.entry(file.node).or_default() += 1;
+    }
+    Vec::from_iter(nodes.map(|node| describe_node(context, view, node, &retained_file_counts)))
 }
 
 fn describe_node(
@@ -242,6 +255,7 @@ fn describe_node(
         is_slow: context.node_latencies.is_slow(node),
         is_quarantined: node.quarantined,
         membership: node.membership.to_string(),
+        maintenance_end: format_maintenance_end(node),
         slot_count: view.count_node_volumes(node.id),
         retained_file_count: retained_file_counts.get(&node.id).copied().unwrap_or(0),
         capacity_bytes: node.capacity_bytes,
@@ -267,14 +281,10 @@ pub(crate) fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> O
     }
 }
 
-fn describe_repair(
-    profile: Profile,
-    view: &ClusterView,
-    remaining_seconds: Option<u64>,
-) -> RepairReport {
+fn describe_repair(profile: Profile, view: &ClusterView) -> RepairReport {
     let counters = view.repair_counters();
     RepairReport {
-        remaining_seconds,
+        progress: RepairProgress::default(),
         restored_bytes: counters.restored_bytes,
         transferred_bytes: counters.transferred_bytes,
         cross_site_bytes: counters.cross_site_bytes,
@@ -283,9 +293,6 @@ fn describe_repair(
         exact_slot_count: counters.exact_slot_count,
         helper_count: counters.helper_count,
         chain_count: counters.chain_count,
-        active_transfer_count: view
-            .volumes_with_transfers()
-            .map(|volume| list_active_transfers(profile, view.topology(), volume).len())
-            .sum(),
+        active_transfer_count: progress::count_active_transfers(profile, view),
     }
 }

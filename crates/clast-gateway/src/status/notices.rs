@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::slow_nodes::describe_slow_nodes;
 use crate::activation::describe_pending_activation;
 use crate::context::Context;
+use crate::membership::describe_maintenance;
 use crate::recovery::{describe_lost_history, describe_unreconciled_volumes};
 use crate::release::describe_marked_volumes;
 use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
@@ -19,6 +20,7 @@ pub const LOST_HISTORY_KIND: &str = "lost_history";
 /// The `kind` of each notice, and its source.
 const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
     (LOST_HISTORY_KIND, describe_lost_history),
+    ("maintenance", |_, view| describe_maintenance(view)),
     ("pending_activation", describe_pending_activation),
     ("slow_nodes", describe_slow_nodes),
     ("waveform_review", describe_unreviewed_marks),

@@ -8,7 +8,7 @@ use clast_codec::{Hash, Profile};
 use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
 
-use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, Verdict};
+use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, RepairProgress, Verdict};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 use crate::object::BackfillReport;
@@ -117,8 +117,9 @@ impl StatusReport {
 /// Repair work since the cluster was created.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RepairReport {
-    /// The time that the missing bytes will take at the recent rate, if repair is in progress.
-    pub remaining_seconds: Option<u64>,
+    /// What is left to do.
+    #[serde(flatten)]
+    pub progress: RepairProgress,
     /// Bytes of slot files that repair has committed.
     pub restored_bytes: u64,
     /// Bytes that nodes have sent in recode chains.
@@ -157,6 +158,9 @@ pub struct NodeReport {
     pub is_quarantined: bool,
     /// `active`, `draining` or `removing`.
     pub membership: String,
+    /// The end of the node's maintenance window in RFC 3339 format, unless it has passed.
+    #[serde(default)]
+    pub maintenance_end: Option<String>,
     /// The number of slots that the node holds or is receiving.
     pub slot_count: usize,
     /// The number of its superseded files that may have fragments which a volume lacks.

@@ -153,7 +153,7 @@ impl<T: Transport> MetadataClient<T> {
             .await
     }
 
-    async fn update_current_node(
+    pub(super) async fn update_current_node(
         &self,
         node: NodeId,
         set_fields: impl Fn(&mut NodeUpdate),

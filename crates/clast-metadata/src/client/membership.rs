@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use clast_planner::{GatewayId, GatewaySession, Node, VolumeId};
+use clast_planner::{GatewayId, GatewaySession, Node, NodeId, Timestamp, VolumeId};
 use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
@@ -14,7 +14,7 @@ use crate::cluster::gateways::RenewLease;
 use crate::cluster::retirement::{NeedsRegistration, RetireNode};
 use crate::cluster::settings::{GetSettings, ReplaceSettings};
 use crate::cluster::stuck_volumes::ReportStuckVolumes;
-use crate::{ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, StuckVolumes};
+use crate::{ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, NodeUpdate, StuckVolumes};
 
 impl<T: Transport> MetadataClient<T> {
     /// Applies `modify` to the current settings atomically, and returns the result.
@@ -38,6 +38,20 @@ impl<T: Transport> MetadataClient<T> {
             Ok(settings)
         })
         .await
+    }
+
+    /// Sets or removes the maintenance window of each of `nodes`.
+    pub async fn set_maintenance_end(
+        &self,
+        nodes: &[NodeId],
+        end_time: Option<Timestamp>,
+    ) -> Result<()> {
+        let set_fields =
+            |update: &mut NodeUpdate| update.maintenance_end = end_time.or(Some(Timestamp(0)));
+        let updates = nodes
+            .iter()
+            .map(|&node| self.update_current_node(node, set_fields));
+        futures::future::try_join_all(updates).await.map(drop)
     }
 
     /// Takes `node` out of the node table, unless its entry has changed or it holds or receives a

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use clast_codec::Profile;
 use clast_planner::{Liveness, Membership, Node, NodeId};
 use clast_raft::{Candidate, ReadView, Transaction};
-use clast_rpc::{Identity, Role};
+use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -118,6 +118,18 @@ pub(crate) struct UpdateNodes {
 impl Command for UpdateNodes {
     type Response = Vec<bool>;
 
+    fn get_required_format(&self) -> FormatVersion {
+        if self
+            .updates
+            .iter()
+            .any(|update| update.maintenance_end.is_some())
+        {
+            FormatVersion::MAINTENANCE_WINDOWS
+        } else {
+            FormatVersion::V1
+        }
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Vec<bool>> {
         self.updates
             .iter()
@@ -140,6 +152,10 @@ pub(super) fn update_node(transaction: &mut Transaction, update: &NodeUpdate) ->
             .clone(),
         membership: update.membership.unwrap_or(previous.membership),
         quarantined: update.quarantined.unwrap_or(previous.quarantined),
+        maintenance_end: update
+            .maintenance_end
+            .or(previous.maintenance_end)
+            .filter(|time| time.0 > 0),
         capacity_bytes: update
             .usage
             .map_or(previous.capacity_bytes, |usage| usage.capacity_bytes),

@@ -95,6 +95,9 @@ pub struct NodeUpdate {
     pub membership: Option<Membership>,
     /// Whether to impose or lift quarantine.
     pub quarantined: Option<bool>,
+    /// The new end of the maintenance window. Time 0 removes the window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maintenance_end: Option<Timestamp>,
 }
 
 impl NodeUpdate {
@@ -108,6 +111,7 @@ impl NodeUpdate {
             usage: None,
             membership: None,
             quarantined: None,
+            maintenance_end: None,
         }
     }
 }

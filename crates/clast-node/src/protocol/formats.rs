@@ -31,6 +31,9 @@ define_method!(ProbeFormats => Result<SupportedFormats, String>,
 pub struct SupportedFormats {
     /// The highest version that the node supports.
     pub supported_format: FormatVersion,
+    /// The version of its program. Earlier releases send none.
+    #[serde(default)]
+    pub program_version: Option<String>,
     /// The latest advertisement of each gateway that has probed the node.
     pub advertisements: Vec<Ticket<FormatAdvertisement>>,
 }
@@ -43,6 +46,7 @@ impl ProbeFormats {
             advertisements.insert(caller.name.clone(), request.advertisement);
             let response = SupportedFormats {
                 supported_format: FormatVersion::LATEST,
+                program_version: Some(env!("CARGO_PKG_VERSION").to_owned()),
                 advertisements: advertisements.values().cloned().collect(),
             };
             std::future::ready(Ok((response, Payload::empty())))

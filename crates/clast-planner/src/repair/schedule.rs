@@ -3,6 +3,7 @@
 //! A node or disk that is down may return with its data, so its slots wait for `repair_delay`. When
 //! much of a site fails together, the cause is usually power or network and repair would cross sites,
 //! so those slots wait for `site_outage_delay`. Lost and damaged slots have nothing to wait for.
+//! A maintenance window postpones both delays, unless the volume is critical.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -77,6 +78,11 @@ pub struct Assessment {
 }
 
 impl Assessment {
+    /// Returns each slot that needs repair, and when it is due.
+    pub fn due_times(&self) -> &[(SlotIndex, Timestamp)] {
+        &self.due_times
+    }
+
     /// Returns when repair should start for the slots that are not yet due at `time`.
     pub fn get_start_time_after(&self, time: Timestamp) -> Option<Timestamp> {
         let due_times = self.due_times.iter().map(|&(_, due_time)| due_time);
@@ -157,19 +163,20 @@ impl<'a> RepairSchedule<'a> {
                 && !matches!(node.membership, Membership::Removing | Membership::Removed)
                 && !node.quarantined
         });
-        let Some((site, since)) = returnable_holder
-            .and_then(|node| Some((node.site, node.get_down_time(slot.generation)?)))
+        let Some((holder, since)) =
+            returnable_holder.and_then(|node| Some((node, node.get_down_time(slot.generation)?)))
         else {
             return Some(IMMEDIATELY);
         };
         let mut delay = self.delays.repair_delay;
         if !is_critical
             && self.outage_nodes.contains(&slot.node)
-            && !self.is_repairable_within_site(volume, index, site)
+            && !self.is_repairable_within_site(volume, index, holder.site)
         {
             delay = delay.max(self.delays.site_outage_delay);
         }
-        Some(add_duration(since, delay))
+        let maintenance_end = holder.maintenance_end.filter(|_| !is_critical);
+        Some(add_duration(since, delay)).max(maintenance_end)
     }
 
     /// Returns whether `site` has all group neighbours of the slot at `index`, and a spare node.

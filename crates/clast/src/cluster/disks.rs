@@ -58,12 +58,13 @@ impl Report for Vec<DiskReport> {
     }
 }
 
+pub(super) fn format_usage((capacity_bytes, free_bytes): (u64, u64)) -> String {
+    let percent = capacity_bytes.saturating_sub(free_bytes) as f64 * 100.0 / capacity_bytes as f64;
+    format!("{percent:.0}% of {}", ByteSize(capacity_bytes))
+}
+
 fn write_row(disk: &DiskReport, output: &mut dyn Write) -> io::Result<()> {
     let format_time = |seconds: f64| format!("{:.1} ms", seconds * 1000.0);
-    let format_usage = |(capacity, free): (u64, u64)| {
-        let percent = capacity.saturating_sub(free) as f64 * 100.0 / capacity as f64;
-        format!("{percent:.0}% of {}", ByteSize(capacity))
-    };
     let measurements = [
         disk.service_seconds.map(format_time),
         disk.queue_seconds.map(format_time),

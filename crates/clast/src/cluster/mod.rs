@@ -5,6 +5,7 @@ mod format;
 mod init;
 mod issue;
 mod membership;
+mod nodes;
 mod recover;
 mod revoke;
 mod settings;
@@ -20,6 +21,10 @@ pub enum ClusterCommand {
     Issue(issue::IssueArguments),
     /// Exit with 0 only if live probes show that these nodes and gateways can be stopped now
     OkToStop(stop_check::StopCheckArguments),
+    /// Show the state, site, version and fullness of each node
+    Nodes(nodes::ListArguments),
+    /// Postpone the repair of nodes or a site that will be down for a known time
+    Maintenance(nodes::MaintenanceArguments),
     /// Move all slots off nodes, which stay in the cluster
     Drain(membership::EvacuationArguments),
     /// Move all slots off nodes, then remove the nodes permanently; or remove stopped gateways
@@ -49,6 +54,8 @@ impl ClusterCommand {
             Self::Recover(arguments) => arguments.run().await,
             Self::Issue(arguments) => arguments.run(),
             Self::OkToStop(arguments) => arguments.run().await,
+            Self::Nodes(arguments) => arguments.run().await,
+            Self::Maintenance(arguments) => arguments.run().await,
             Self::Drain(arguments) => arguments.run("nodes/drain").await,
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
             Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,

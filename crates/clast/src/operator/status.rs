@@ -66,15 +66,7 @@ impl Report for StatusReport {
             ByteSize(repair.cross_site_bytes)
         )?;
         if self.durability.missing_bytes > 0 {
-            write!(
-                output,
-                "Left to restore\t{}",
-                ByteSize(self.durability.missing_bytes)
-            )?;
-            if let Some(duration) = repair.remaining_seconds.map(Duration::from_secs) {
-                write!(output, ", about {}", humantime::format_duration(duration))?;
-            }
-            writeln!(output)?;
+            write_progress(self, output)?;
         }
         if self.stuck_volume_count > 0 {
             writeln!(
@@ -178,6 +170,38 @@ impl Report for RaftGroupReport {
             )
         })
     }
+}
+
+fn write_progress(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
+    let progress = &report.repair.progress;
+    let format_seconds = |seconds| humantime::format_duration(Duration::from_secs(seconds));
+    // A gateway of the previous release reports no `remaining_bytes`.
+    let remaining_bytes = report
+        .durability
+        .missing_bytes
+        .saturating_sub(progress.in_flight_bytes);
+    write!(output, "Left to restore\t{}", ByteSize(remaining_bytes))?;
+    if let Some(seconds) = progress.remaining_seconds {
+        write!(output, ", about {}", format_seconds(seconds))?;
+    }
+    if let Some(reason) = &progress.blocked_reason {
+        write!(output, "; blocked: {}", escape_controls(reason))?;
+    } else if let Some(seconds) = progress.next_start_seconds {
+        let (size, duration) = (ByteSize(progress.waiting_bytes), format_seconds(seconds));
+        write!(
+            output,
+            "; {size} of it waits, and the first slot is due in {duration}"
+        )?;
+    }
+    writeln!(output)?;
+    if let count @ 1.. = report.repair.active_transfer_count {
+        let size = ByteSize(progress.in_flight_bytes);
+        writeln!(
+            output,
+            "Slots in transfer\t{count}, with {size} already stored"
+        )?;
+    }
+    Ok(())
 }
 
 /// Lists the only nodes that a starting gateway knows.

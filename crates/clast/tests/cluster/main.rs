@@ -10,6 +10,7 @@ mod faults;
 mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
+mod maintenance;
 mod membership;
 #[cfg(feature = "fault-injection")]
 mod metadata_disks;

@@ -52,6 +52,29 @@ fn a_site_outage_delays_only_inter_site_repair_until_nine_slots_are_down() {
 }
 
 #[test]
+fn maintenance_of_a_whole_site_postpones_only_its_own_slots_until_nine_are_down() {
+    let mut cluster = Cluster::new(1);
+    for slot in &cluster.volume.slots[..8] {
+        let mut node = cluster.topology.get_node(slot.node).unwrap().clone();
+        node.maintenance_end = Some(Timestamp(FAILURE_TIME_MS + 90_000));
+        cluster.topology.insert_node(node);
+    }
+    cluster.fail_holders([0]);
+    cluster.volume.slots[1].state = SlotState::Lost;
+    let assessment = cluster.assess_volume().unwrap();
+    assert_eq!(
+        assessment.get_due_slots(Timestamp(FAILURE_TIME_MS + 60_000)),
+        [SlotIndex(1)]
+    );
+
+    cluster.volume.slots[1].state = SlotState::Active;
+    for (loss_count, expected_delay_ms) in [(1, 90_000), (8, 90_000), (9, 5000)] {
+        cluster.fail_holders(0..loss_count);
+        assert_eq!(cluster.get_delay_ms(), expected_delay_ms);
+    }
+}
+
+#[test]
 fn old_failures_do_not_add_up_to_a_site_outage() {
     let mut cluster = Cluster::new(2);
     for index in 0..5 {

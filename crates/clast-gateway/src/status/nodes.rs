@@ -1,0 +1,47 @@
+//! The list of nodes, with the versions that they report.
+
+use clast_rpc::FormatVersion;
+use serde::{Deserialize, Serialize};
+
+use super::{NodeReport, describe_nodes};
+use crate::Gateway;
+use crate::activation::probe_formats;
+use crate::compute::run_blocking;
+use crate::membership::{NodeRequestError, list_members};
+
+/// One row of `clast cluster nodes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeListEntry {
+    /// What the status report has about the node.
+    #[serde(flatten)]
+    pub node: NodeReport,
+    /// The version of its program, if it answered with one.
+    pub version: Option<String>,
+    /// The highest format version that it supports, if it answered.
+    pub supported_format: Option<FormatVersion>,
+}
+
+impl Gateway {
+    /// Lists the member nodes of `site`, or of all sites.
+    pub async fn list_nodes(
+        &self,
+        site: Option<&str>,
+    ) -> Result<Vec<NodeListEntry>, NodeRequestError> {
+        let (context, view) = (self.context.clone(), self.context.cluster.refresh().await?);
+        let nodes = Vec::from_iter(list_members(view.topology(), site)?.into_iter().cloned());
+        let mut results =
+            probe_formats(&context, nodes.iter().filter(|node| node.is_up()).collect()).await;
+        let describe = move || {
+            let reports = describe_nodes(&context, &view, nodes.iter());
+            Vec::from_iter(nodes.iter().zip(reports).map(|(node, report)| {
+                let formats = results.remove(&node.id).and_then(Result::ok);
+                NodeListEntry {
+                    node: report,
+                    supported_format: formats.as_ref().map(|formats| formats.supported_format),
+                    version: formats.and_then(|formats| formats.program_version),
+                }
+            }))
+        };
+        Ok(run_blocking(describe).await)
+    }
+}
