@@ -50,7 +50,7 @@ continuously busy, after which repair overtakes reads for its 20%. The weighted 
 
 The classes, the failure detector, the dropping of silent helpers and the planner's change were not measured by themselves.
 
-## What remains
+### Where the time went
 
 A single loss moves 9 bytes through the site's 9 disks per byte restored, so the limit is about 145 MB/s, or 30 MB/s at a share of 20%.
 The testbed's node holds only 170 MB, in slots of at most 8 MiB. These are the mean times of a volume in `repair-idle`, in ms:
@@ -62,4 +62,46 @@ The testbed's node holds only 170 MB, in slots of at most 8 MiB. These are the m
 
 Volumes overlap, but the steps of one do not, so the rate is that of the slowest volume: 3.1 s on 60 nodes and 2.1 s on 180. The steps outside the
 chain alone take as long as the target for 180 nodes allows. The means include moves: chains had 4 to 5 helpers on average instead of 7, so rebalancing
-ran in the same clusters. Holding it back while repairs are due was not tried.
+ran in the same clusters.
+
+## The steps around a transfer
+
+The guess was that the serial steps set the rate. Reading the code for the causes of the slowest volume gave these changes:
+
+| Cause | Change |
+|---|---|
+| Repairs that are planned from one view all chose the emptiest node | Each plan replays the choices of the volumes before it, and takes the node with the fewest transfers |
+| A proof has 1 MiB, and came over the connection for appends, which had never sent that much in that direction | Audits use the connection for reads |
+| Moves took disk time in the damaged site | No rebalancing starts into a site that receives a repair |
+| Gateways had equal windows, but unequal numbers of volumes | Windows are proportional to those numbers |
+| A permit covered the creation and the sync of the file | It covers only the streaming, and twice as many volumes run |
+| Chains across sites started together, each on new connections | They are paced, and prefer the same combining nodes |
+| Two spans of a gateway could wait for the tokens of one combining node | A node without tokens is the last choice |
+| Certification took up to a second | It runs in the last 4 s of the repair delay |
+
+One run each, on a 32-core VM at under 1% steal time. The three runs of `repair-idle` on 60 nodes shared the machine.
+
+| MB/s | Before | After | Target |
+|---|---|---|---|
+| `repair-idle` | 55 | 62 | 100 |
+| ... without the spreading of newcomers | | 59 | |
+| ... without early certification and the choice by tokens | | 72 | |
+| `repair-idle --nodes 180` | 78 | 107 | 200 |
+| `repair-saturated` | 18 | 24 | 25 |
+| `main --rate 500`, 30 s | 35, 33, 27 | 32 | 40 |
+| ... read p99, ms | 252, 205, 184 | 178 | 250 |
+
+"Before" is the older build of the first section. Without spreading, one node received 7 slots, and the last volume ended after 2.9 s instead of 2.3 s.
+Early certification and the choice by tokens gained nothing here: no span waited for tokens, and no plan took over 113 ms without them. The other changes were
+not measured by themselves. The rates differ by more than the durations, because the nodes held different amounts of data.
+
+## What remains
+
+The guess was wrong for 60 nodes: the steps outside the chain now take about 0.55 s of 2.3 s, and the disks take the rest.
+
+- **Idle, 60 nodes.** The chains of 150 MB take 1.5 s, where the model of the disks allows 1.1 s. Even at that limit the rate would be about 90 MB/s. The likely
+  cause of the difference is that a disk runs one repair operation at a time, and is idle while its node maps a buffer or checks a delivery.
+- **Idle, 180 nodes.** The target allows 0.8 s for 160 MB. Two Raft commands, three round trips and their disk operations take 0.5 s, and the chains 0.6 to 1 s.
+- **Saturated.** The share of 20% allows 30 MB/s.
+- **`main`.** All disks are about 80% busy during the repair. A chain of 32 helpers takes 4 to 6 s while the window is full, and 2.5 to 2.8 s even for an almost empty
+  volume, because each of its five sites asks its sources only after the previous site has answered.
