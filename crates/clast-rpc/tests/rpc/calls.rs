@@ -227,6 +227,7 @@ async fn a_replaced_connection_keeps_its_calls_and_its_failure_affects_no_others
         let mut client = proxy.accept().await.unwrap().0;
         let mut server = TcpStream::connect(server_address).await.unwrap();
         tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await })
+            .abort_handle()
     };
     let start_call = || {
         let (client, peer) = (fixture.client.clone(), fixture.peer.clone());
