@@ -39,3 +39,31 @@ shard answers, or else if enough holders of one volume do. That takes at most 48
 
 A starting gateway could have stored its last report. That would be stale exactly when it matters, and the operator's question is which voters
 to restart, so the gateway asks them instead.
+
+## The cluster's read and write rates
+
+The page showed only the reads of the gateway that served it. Gateways accept no calls, so one cannot ask the others.
+
+| Option | Problem |
+|---|---|
+| Counters in each lease renewal | A new logged field, and so a format version, for a number that nobody needs to keep |
+| The sum of all nodes' counters | 600 calls per sample, and they count fragments: no cache hit, but every hedge |
+| Write rate from the lengths of volumes | It gives no reads |
+| **Signed samples, exchanged through three nodes** | Three calls per gateway in 5 s. The report counts the gateways whose sample is missing |
+
+A sample carries the renewal count of its gateway's lease, so a replayed one is recognized without comparing clocks.
+
+## Advice that conflicted
+
+Each sentence had its own condition, so one node could appear in "restart it", "start the voters that are down" and "run `clast cluster remove`",
+below "do not remove any node". One function now selects at most one action per node. Without a quorum no node can be marked as down, so the advice
+named none; the report now asks every voter, and gives no advice that rests on the old state.
+
+Whether a site is indispensable is a question of rank. Counting slots would raise a false alarm as soon as three nodes are down, because 3 + 8 exceeds
+the tolerance of 10 while the rank is still full. An elimination for each volume and site would make 840,000 per report at 140,000 volumes. The report
+adds up the ranks that the groups can have, eliminates only where that leaves no spare dimension, and stops at a site's first such volume. It was not timed at that size.
+
+## A hung gateway
+
+A timeout of 5 s for the status request would have shown a hung gateway in time, but a report without a quorum can itself take that long, and the page would have
+been grey just when it is needed. While a report is pending, the page instead requests a static file each second, with a timeout of 3 s.

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from support.browser import get_texts, wait_for_text
 from support.cluster import REPOSITORY_ROOT, start_cluster, wait_until
 from support.monitoring import (
     count_series,
@@ -20,7 +21,6 @@ from support.records import MANIFEST_COPY, collect_new_records, corrupt_records
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--repair-delay=1h"]
 OBJECT_SIZE = 300_000
-MARKUP = '<img src="x" onerror="document.title=1"></section>&amp;'
 
 
 @pytest.fixture(scope="module")
@@ -44,18 +44,6 @@ def page(browser, small_cluster):
     yield browser
     # Script errors, failed requests and violations of the content security policy appear here.
     assert browser.get_log("browser") == []
-
-
-def get_texts(page, selector):
-    script = "return [...document.querySelectorAll(arguments[0])].map(item => item.textContent)"
-    return page.execute_script(script, selector)
-
-
-def wait_for_text(page, selector, expected):
-    wait_until(
-        lambda: any(expected in text for text in get_texts(page, selector)),
-        f"{selector} contains {expected!r}",
-    )
 
 
 def wait_for_status_output(cluster, pattern):
@@ -125,31 +113,9 @@ def test_page_shows_the_nodes_and_plots_a_read(page):
     assert get_texts(page, "#sites h3") == ["site-0", "site-1", "site-2"]
     assert len(get_texts(page, "#sites button.up")) == 9
     page.find_element("css selector", "#sites button").click()
-    wait_for_text(page, "#node-details", "node-0: up")
+    wait_for_text(page, "#node-name", "node-0: up")
     latency_line = '[aria-label="Time to first byte"] .series-0[d^="M"]'
     wait_until(lambda: get_texts(page, latency_line), "the latency plot has a point")
-
-
-def test_page_fits_600_nodes_and_treats_markup_as_text(page, small_cluster):
-    document = send_request("GET", f"{small_cluster.admin_endpoint}/status.json").json()
-    status = document["status"]
-    status["nodes"] = [
-        status["nodes"][0] | {"name": MARKUP, "site": f"{MARKUP}{index % 6}"}
-        for index in range(600)
-    ]
-    status["verdict"]["actions"] = [MARKUP]
-    page.execute_script("window.fetch = async () => Response.json(arguments[0])", document)
-    wait_for_text(page, "#actions li", MARKUP)
-    assert get_texts(page, "#sites h3") == [f"{MARKUP}{index}" for index in range(6)]
-    assert get_texts(page, "img") == []
-    assert len(get_texts(page, "#sites button")) == 600
-    assert page.find_element("id", "sites").rect["height"] < 350
-    assert page.execute_script("return document.documentElement.scrollWidth <= innerWidth")
-
-
-def test_page_says_when_it_is_out_of_date(page):
-    page.execute_script("window.fetch = async () => new Response('', {status: 503})")
-    wait_for_text(page, "#error:not([hidden])", "out of date")
 
 
 def test_node_losses_reach_the_page_the_alerts_and_the_status_command(

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import start_cluster, wait_until
 from support.processes import get_pid, read_log, stop_process
 from support.raw_http import send_request
 
@@ -84,3 +84,18 @@ def test_node_exits_without_a_quorum_to_announce_it_to(cluster):
         for pid in paused_pids:
             os.kill(pid, signal.SIGCONT)
     assert "stopping unannounced" in read_log(cluster, "node-8")
+
+
+def test_healthy_cluster_with_two_sites_is_advised_to_add_one(clast_binary, tmp_path):
+    options = ["--profile=small", "--nodes=9", "--sites=2", "--gateways=1", "--catalog-shards=1"]
+    with start_cluster(clast_binary, tmp_path, *options) as pilot:
+
+        def get_verdict():
+            return pilot.get_report("status")["verdict"]
+
+        expected = ["The loss of site site-0 would leave the metadata without a quorum."]
+        wait_until(lambda: get_verdict()["warnings"] == expected, "the larger site is named")
+        wait_until(
+            lambda: any("run 3 sites" in text for text in get_verdict()["actions"]),
+            "a site is advised",
+        )

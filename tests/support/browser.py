@@ -6,6 +6,8 @@ import shutil
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
+from support.cluster import wait_until
+
 BROWSER_OPTIONS = [
     "--headless",
     "--disable-gpu",
@@ -26,3 +28,21 @@ def start_browser() -> webdriver.Chrome:
     for option in BROWSER_OPTIONS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(option)
     return webdriver.Chrome(options, Service(paths["chromedriver"]))
+
+
+def set_viewport(page, width: int, height: int) -> None:
+    """Unlike a window, a viewport can be as narrow as a phone."""
+    metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 500}
+    page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+
+def get_texts(page, selector):
+    script = "return [...document.querySelectorAll(arguments[0])].map(item => item.textContent)"
+    return page.execute_script(script, selector)
+
+
+def wait_for_text(page, selector, expected):
+    wait_until(
+        lambda: any(expected in text for text in get_texts(page, selector)),
+        f"{selector} contains {expected!r}",
+    )

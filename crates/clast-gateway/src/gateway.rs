@@ -27,7 +27,9 @@ use crate::peers::PeerHealth;
 use crate::read::Reader;
 use crate::security::{self, AccessClock, KeyStore};
 use crate::session_lock::SessionLock;
-use crate::status::{ActivityLog, StartupMonitor, measure_node_latencies};
+use crate::status::{
+    ActivityLog, StartupMonitor, TrafficLog, TrafficSampler, measure_node_latencies,
+};
 use crate::usage::Accounting;
 use crate::waveform::QueryResources;
 use crate::write::Writer;
@@ -87,6 +89,7 @@ pub struct Gateway {
     pub(crate) context: Arc<Context>,
     pub(crate) activity: ActivityLog,
     pub(crate) accounting: Arc<Accounting>,
+    pub(crate) traffic: TrafficLog,
     pub(crate) reader: Reader,
     pub(crate) objects: Objects,
     pub(crate) queries: QueryResources,
@@ -165,6 +168,7 @@ impl UnregisteredGateway {
         health::spawn(&context, damage_receiver);
         let reader = Reader::new(context.clone());
         let writer = Writer::new(context.clone());
+        let traffic = spawn_traffic_sampler(&context, &reader, &writer);
         let objects = Objects::new(context.clone(), writer, reader.clone());
         crate::recovery::spawn_reconciler(&context, reader.clone(), objects.clone());
         crate::repair::spawn_range_examiner(&context, objects.clone());
@@ -174,12 +178,32 @@ impl UnregisteredGateway {
             accounting,
             queries: QueryResources::new(context.metadata.clone()),
             activity: ActivityLog::spawn(&context, reader.clone()),
+            traffic,
             context,
             reader,
             objects,
             _session_lock: self.session_lock,
         }))
     }
+}
+
+fn spawn_traffic_sampler(context: &Context, reader: &Reader, writer: &Writer) -> TrafficLog {
+    let (log, metrics) = (TrafficLog::default(), reader.metrics());
+    let sampler = TrafficSampler {
+        bundle: context.config.bundle.clone(),
+        session: context.session,
+        rpc: context.rpc.clone(),
+        cluster: context.cluster.clone(),
+        counters: [
+            &metrics.requests,
+            &metrics.failures,
+            &metrics.served_bytes,
+            &writer.written_bytes,
+        ]
+        .map(Clone::clone),
+    };
+    context.spawn(sampler.record_reports(log.clone()));
+    log
 }
 
 impl Gateway {

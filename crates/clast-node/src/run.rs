@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::disks::{follow_disks, maintain_disk_list, open_remaining_directories};
 use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
-use crate::protocol::{AddRevocations, ProbeFormats, ReplaceDisk};
+use crate::protocol::{AddRevocations, ExchangeTraffic, ProbeFormats, ReplaceDisk};
 use crate::released::deallocate_periodically;
 use crate::shutdown::prepare_shutdown;
 use crate::store::Store;
@@ -116,6 +116,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let host = &service.host;
     AddRevocations::register_handler(&mut router, bundle.clone());
     ProbeFormats::register_handler(&mut router);
+    ExchangeTraffic::register_handler(&mut router);
     ReplaceDisk::register_handler(&mut router, node.clone(), host.clone());
     node.register_methods(&mut router);
     node.raft.get_or_init(|| host.get_client());

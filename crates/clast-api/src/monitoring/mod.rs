@@ -10,6 +10,15 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
 
+const SCRIPTS: &[(&str, &str)] = &[
+    ("/dom.js", include_str!("dom.js")),
+    ("/format.js", include_str!("format.js")),
+    ("/nodes.js", include_str!("nodes.js")),
+    ("/panels.js", include_str!("panels.js")),
+    ("/plots.js", include_str!("plots.js")),
+    ("/status.js", include_str!("status.js")),
+];
+
 /// Returns the resource at `path`, if there is one.
 pub(crate) async fn get_resource(gateway: &Gateway, path: &str) -> Option<HttpResponse> {
     let (content_type, body): (_, String) = match path {
@@ -18,20 +27,27 @@ pub(crate) async fn get_resource(gateway: &Gateway, path: &str) -> Option<HttpRe
             include_str!("status.html").into(),
         ),
         "/status.css" => ("text/css; charset=utf-8", include_str!("status.css").into()),
-        "/status.js" => (
-            "text/javascript; charset=utf-8",
-            include_str!("status.js").into(),
-        ),
         "/status.json" => {
             let status = gateway.get_status().await;
-            let document =
-                serde_json::json!({ "status": status, "activity": gateway.list_activity() });
+            let document = serde_json::json!({
+                "status": status,
+                "activity": gateway.list_activity(),
+                "traffic": gateway.list_traffic(),
+            });
             ("application/json", document.to_string())
         }
         "/metrics" => (OPEN_METRICS, gateway.encode_metrics().await),
         "/metrics/gateway" => (OPEN_METRICS, gateway.encode_gateway_metrics()),
         "/metrics/nodes" => (OPEN_METRICS, gateway.encode_node_metrics().await),
-        _ => return None,
+        _ if let Some(name) = path.strip_prefix("/disks/") => {
+            let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
+            let disks = gateway.list_disks(Some(&name)).await.ok()?;
+            ("application/json", serde_json::json!(disks).to_string())
+        }
+        _ => {
+            let &(_, script) = SCRIPTS.iter().find(|(name, _)| *name == path)?;
+            ("text/javascript; charset=utf-8", script.into())
+        }
     };
     let headers = [
         (CONTENT_TYPE, content_type),

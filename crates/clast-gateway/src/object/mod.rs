@@ -110,6 +110,12 @@ impl Objects {
         Ok(self.context.metadata.require_format(FormatVersion::V2)?)
     }
 
+    /// Fails if this gateway's local state already rules out a write.
+    pub(crate) fn check_writable(&self) -> Result<(), ObjectError> {
+        self.check_format()?;
+        Ok(self.writer.check_ready()?)
+    }
+
     /// Fails unless the active format can store `attributes`, so that no body is received in vain.
     pub fn check_attributes(&self, attributes: &ObjectAttributes) -> Result<(), ObjectError> {
         let version = attributes.get_required_format();
@@ -118,8 +124,7 @@ impl Objects {
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
     pub async fn check_ready(&self) -> Result<(), ObjectError> {
-        self.check_format()?;
-        self.writer.check_ready()?;
+        self.check_writable()?;
         // A listing reads every catalog shard.
         let request = ListRequest {
             bucket: String::new(),

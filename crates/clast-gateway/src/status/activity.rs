@@ -13,17 +13,15 @@ use super::progress::{count_active_transfers, count_restored_bytes};
 use crate::context::Context;
 use crate::read::Reader;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_SAMPLE_COUNT: usize = 360;
 /// An estimate rests on at most this many samples, which cover a dozen checkpoints of each transfer.
 const MAX_ESTIMATE_SAMPLE_COUNT: usize = 24;
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const MAX_SAMPLE_COUNT: usize = 360;
 
 /// The rates, per second, in one interval. Reads are this gateway's, and repair is the cluster's.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct ActivitySample {
     time_ms: u64,
-    read_rate: f64,
-    failed_read_rate: f64,
     read_byte_rate: f64,
     cross_site_read_byte_rate: f64,
     /// Quantiles of the time to the first verified bytes, if any read succeeded.
@@ -59,8 +57,6 @@ impl ActivityLog {
             let view = context.cluster.get_view();
             let repair = view.repair_counters();
             [
-                metrics.requests.get(),
-                metrics.failures.get(),
                 metrics.served_bytes.get(),
                 metrics.cross_site_bytes.get(),
                 count_restored_bytes(&view),
@@ -75,8 +71,6 @@ impl ActivityLog {
             let seconds = start_time.elapsed().as_secs_f64();
             let previous = std::mem::replace(&mut totals, read_totals());
             let [
-                read_rate,
-                failed_read_rate,
                 read_byte_rate,
                 cross_site_read_byte_rate,
                 restored_byte_rate,
@@ -94,8 +88,6 @@ impl ActivityLog {
             }
             samples.push_back(ActivitySample {
                 time_ms: Timestamp::now().0,
-                read_rate,
-                failed_read_rate,
                 read_byte_rate,
                 cross_site_read_byte_rate,
                 latency_p50_seconds,

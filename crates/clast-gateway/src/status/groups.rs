@@ -21,6 +21,8 @@ pub struct RaftGroupReport {
     pub voters: Vec<String>,
     /// Those of them that are down, have not rejoined after a restart, or are far behind.
     pub inactive_voters: Vec<String>,
+    /// If no leader answered, the voters that did not answer either.
+    pub unreachable_voters: Vec<String>,
     /// The number of further voters that the group can lose. Gateways of 0.2.0 do not report it.
     pub quorum_margin: Option<i64>,
     /// The nodes whose replica is damaged and not rebuilt yet, with the cause.
@@ -48,6 +50,7 @@ impl From<GroupCheck> for RaftGroupReport {
             quorum_margin: Some(survey.compute_quorum_margin(|_| false)),
             leader: survey.description.leader,
             voters: survey.description.voters,
+            unreachable_voters: survey.unreachable_voters,
             damaged_replicas: survey.damaged_replicas,
             query_error,
         }

@@ -3,6 +3,7 @@
 mod actions;
 mod activity;
 mod disks;
+mod drains;
 mod durability;
 mod groups;
 mod metrics;
@@ -11,11 +12,14 @@ mod notices;
 mod progress;
 mod readiness;
 mod report;
+mod sites;
 mod slow_nodes;
 mod startup;
 mod stop_check;
+mod traffic;
 mod verdict;
 mod volume;
+mod warnings;
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -28,6 +32,7 @@ use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
 pub use self::disks::{DiskError, DiskReport, ReplaceDiskRequest};
+pub use self::drains::DrainReport;
 pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
@@ -39,11 +44,14 @@ pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
     StatusReport, VolumeReport,
 };
+pub use self::sites::SiteReport;
 pub(crate) use self::slow_nodes::{NodeLatencies, measure_node_latencies};
 pub use self::startup::{STARTING_MESSAGE, StartupMonitor};
 pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
 };
+pub use self::traffic::TrafficReport;
+pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
 pub use self::verdict::{Loss, Safety, Verdict};
 use self::volume::describe_volume;
 use crate::compute::run_blocking;
@@ -72,10 +80,24 @@ impl Gateway {
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (context, activity) = (context.clone(), self.list_activity());
         let accounting = self.accounting.clone();
+        let traffic = self.list_traffic().pop();
+        let write_error = self
+            .objects
+            .check_writable()
+            .err()
+            .map(|error| error.to_string());
         run_blocking(move || StatusReport {
+            traffic,
             space: Some(accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
-            ..describe_cluster(&context, is_current, groups, faulty_disks, &activity)
+            ..describe_cluster(
+                &context,
+                is_current,
+                groups,
+                faulty_disks,
+                write_error,
+                &activity,
+            )
         })
         .await
     }
@@ -83,6 +105,11 @@ impl Gateway {
     /// Returns the recent read and repair rates, oldest first.
     pub fn list_activity(&self) -> Vec<ActivitySample> {
         self.activity.list_samples()
+    }
+
+    /// Returns the recent read and write rates of the cluster, oldest first.
+    pub fn list_traffic(&self) -> Vec<TrafficReport> {
+        self.traffic.list_reports()
     }
 
     /// Reports every volume. The result is linearizable.
@@ -138,6 +165,7 @@ fn describe_cluster(
     is_current: bool,
     groups: Vec<GroupCheck>,
     faulty_disks: Vec<DiskReport>,
+    write_error: Option<String>,
     activity: &[ActivitySample],
 ) -> StatusReport {
     let view = context.cluster.get_view();
@@ -184,6 +212,10 @@ fn describe_cluster(
         notices: notices::list_notices(context, &view),
         durability,
         writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
+        write_error,
+        traffic: None,
+        sites: Vec::new(),
+        drains: Vec::new(),
         cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
         profile: context.profile,
         is_current,
@@ -216,6 +248,8 @@ fn describe_cluster(
     let volumes = unhealthy_volumes.into_iter().map(AsRef::as_ref);
     report.repair.progress =
         progress::describe_progress(&report, topology, &schedule, volumes, activity);
+    report.sites = sites::describe_sites(&report, &view);
+    report.drains = drains::describe_drains(&report, &view);
     report.verdict = Verdict::new(&report, context.config.repair_delay);
     #[cfg(feature = "fault-injection")]
     if clast_faults::is_fault_set("bug_always_safe") {
@@ -269,6 +303,10 @@ fn describe_gateway(topology: &Topology, record: &GatewayRecord) -> GatewayRepor
         site: get_site_name(topology, record.site),
         is_up: record.is_live,
     }
+}
+
+fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// Lists the first few of `names`, or returns `None` if there are none.

@@ -8,7 +8,10 @@ use clast_codec::{Hash, Profile};
 use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
 
-use super::{DiskReport, DurabilityReport, Notice, RaftGroupReport, RepairProgress, Verdict};
+use super::{
+    DiskReport, DrainReport, DurabilityReport, LOST_HISTORY_KIND, Notice, RaftGroupReport,
+    RepairProgress, SiteReport, TrafficReport, Verdict,
+};
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
 use crate::object::BackfillReport;
@@ -26,6 +29,12 @@ pub struct StatusReport {
     pub durability: DurabilityReport,
     /// The number of nodes that accept new data.
     pub writable_node_count: usize,
+    /// Why this gateway refuses writes although the metadata may answer.
+    #[serde(default)]
+    pub write_error: Option<String>,
+    /// The latest read and write rates of all gateways together.
+    #[serde(default)]
+    pub traffic: Option<TrafficReport>,
     /// The cluster ID in hexadecimal.
     pub cluster_id: String,
     /// The code parameters.
@@ -76,6 +85,12 @@ pub struct StatusReport {
     pub raft_groups: Vec<RaftGroupReport>,
     /// The member nodes.
     pub nodes: Vec<NodeReport>,
+    /// Their sites.
+    #[serde(default)]
+    pub sites: Vec<SiteReport>,
+    /// The nodes that are being drained or removed.
+    #[serde(default)]
+    pub drains: Vec<DrainReport>,
     /// Every gateway that has registered.
     pub gateways: Vec<GatewayReport>,
 }
@@ -91,6 +106,20 @@ impl StatusReport {
     /// Only a leader proves a quorum: voters that are up may have lost their replicas.
     pub(super) fn is_metadata_available(&self) -> bool {
         self.is_current && self.iter_leaderless_groups().next().is_none()
+    }
+
+    pub(super) fn has_lost_history(&self) -> bool {
+        self.notices
+            .iter()
+            .any(|notice| notice.kind == LOST_HISTORY_KIND)
+    }
+
+    /// Counts the Raft groups in which `node` is a voter.
+    pub(super) fn count_votes(&self, node: &NodeReport) -> usize {
+        self.raft_groups
+            .iter()
+            .filter(|group| group.voters.contains(&node.name))
+            .count()
     }
 
     /// Among the groups with a leader, returns the one with the lowest quorum margin, and that
@@ -170,6 +199,16 @@ pub struct NodeReport {
     pub capacity_bytes: u64,
     /// The last committed free space.
     pub free_bytes: u64,
+}
+
+impl NodeReport {
+    pub(super) fn is_active(&self) -> bool {
+        self.membership == "active"
+    }
+
+    pub(super) fn has_data(&self) -> bool {
+        self.slot_count + self.retained_file_count > 0
+    }
 }
 
 /// The state of one gateway.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::actions::list_actions;
+use super::warnings::list_warnings;
 use super::{StatusReport, format_names};
 
 /// A volume or a quorum that has lost redundancy is at risk below this margin.
@@ -25,6 +26,9 @@ pub struct Verdict {
     pub loss: Loss,
     /// A few words for `risk` and `loss`.
     pub headline: String,
+    /// Site outages, refused uploads, and the sites that the cluster cannot lose.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// The reasons for `risk` and `loss`.
     pub explanation: String,
     /// What to do, most urgent first.
@@ -122,6 +126,7 @@ impl Verdict {
             risk,
             loss,
             headline: format_headline(risk, loss),
+            warnings: list_warnings(report),
             explanation: sentences.join(" "),
             actions: list_actions(report, safety, repair_delay),
         }
@@ -172,7 +177,7 @@ fn assess_availability(report: &StatusReport) -> Option<Assessment> {
         let sentence = "The metadata does not answer. Last known state:";
         return Some((Safety::Unknown, sentence.into()));
     }
-    if (report.notices.iter()).any(|notice| notice.kind == super::LOST_HISTORY_KIND) {
+    if report.has_lost_history() {
         let sentence = "The metadata is older than the slot files; run `clast cluster recover`. As far as it knows:";
         return Some((Safety::Unknown, sentence.into()));
     }

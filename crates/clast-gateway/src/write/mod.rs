@@ -68,7 +68,7 @@ pub struct Writer {
     archive_pool: Arc<VolumePool>,
     staging_pool: Arc<VolumePool>,
     spool: Spool,
-    written_bytes: Counter,
+    pub(crate) written_bytes: Counter,
     retry_count: Counter,
 }
 

@@ -29,6 +29,7 @@ mod revocations;
 mod slot;
 mod survey;
 mod trace;
+mod traffic;
 
 pub use chain::*;
 pub use chain_client::ChainRun;
@@ -41,3 +42,4 @@ pub use revocations::*;
 pub use slot::*;
 pub use survey::*;
 pub use trace::*;
+pub use traffic::*;

@@ -30,6 +30,8 @@ pub struct VoterSurvey {
     /// For each voter's name, whether it runs under its seat's ID and follows a leader. A change of
     /// membership has two sets, and needs a majority of each. Without a leader, no voter counts.
     pub voter_sets: Vec<BTreeMap<String, bool>>,
+    /// The voters that did not answer. Empty if the group has a leader.
+    pub unreachable_voters: Vec<String>,
     /// The nodes whose replica is damaged, or on a stalled, full or failed disk, with the cause.
     pub damaged_replicas: BTreeMap<String, String>,
 }
@@ -67,7 +69,8 @@ impl VoterSurvey {
 }
 
 impl RaftClient {
-    /// Surveys the members of `group`. A node that `is_down` is not asked, and does not count.
+    /// Surveys the members of `group`. A node that `is_down` does not count, and is asked only if the
+    /// group has no leader, because `is_down` may then be out of date.
     pub async fn survey_voters(
         &self,
         group: GroupId,
@@ -83,13 +86,16 @@ impl RaftClient {
             voters: voters.map(|voter| voter.name).collect(),
         };
         let Some((_, leader)) = leader else {
-            let mut members = self.discovery.list_voters(group);
-            members.retain(|member| !is_down(&member.name));
+            let members = self.discovery.list_voters(group);
+            let reports = self.inspect_members(group, &members).await;
+            let mut unreachable_voters = description.voters.clone();
+            unreachable_voters.retain(|name| !reports.contains_key(name));
             let voters = description.voters.iter().map(|name| (name.clone(), false));
             return VoterSurvey {
                 voter_sets: vec![voters.collect()],
                 description,
-                damaged_replicas: collect_damage(&self.inspect_members(group, &members).await),
+                unreachable_voters,
+                damaged_replicas: collect_damage(&reports),
             };
         };
         let membership = &leader.log.effective;
@@ -114,6 +120,7 @@ impl RaftClient {
             voter_sets: voter_sets
                 .map(|ids| ids.iter().map(assess_voter).collect())
                 .collect(),
+            unreachable_voters: Vec::new(),
             damaged_replicas: collect_damage(&reports),
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clast_gateway::object::BackfillReport;
-use clast_gateway::status::{RaftGroupReport, StatusReport};
+use clast_gateway::status::{RaftGroupReport, StatusReport, TrafficReport};
 use clast_gateway::usage::SpaceReport;
 
 use crate::output::{Report, ReportArguments, escape_controls};
@@ -37,8 +37,11 @@ impl Report for StatusReport {
         }
         writeln!(
             output,
-            "Nodes\t{} up, {} down, {} quarantined",
-            self.nodes_up, self.nodes_down, self.nodes_quarantined
+            "Nodes\t{} up, {} down, {} quarantined{}",
+            self.nodes_up,
+            self.nodes_down,
+            self.nodes_quarantined,
+            if self.is_current { "" } else { " (last known)" }
         )?;
         writeln!(
             output,
@@ -54,6 +57,13 @@ impl Report for StatusReport {
         }
         if let Some(space) = &self.space {
             space.write_text(output)?;
+        }
+        if let Some(traffic) = &self.traffic {
+            traffic.write_text(output)?;
+        }
+        for drain in &self.drains {
+            let [node, summary] = [&drain.node, &drain.summary].map(|text| escape_controls(text));
+            writeln!(output, "Drain of {node}\t{summary}")?;
         }
         let repair = &self.repair;
         writeln!(
@@ -119,6 +129,22 @@ impl Report for SpaceReport {
     }
 }
 
+impl Report for TrafficReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        write!(
+            output,
+            "Traffic\t{}/s read in {:.1} requests/s, {}/s written",
+            ByteSize(self.rates.read_byte_rate as u64),
+            self.rates.read_rate,
+            ByteSize(self.rates.written_byte_rate as u64)
+        )?;
+        match self.missing_gateway_count {
+            0 => writeln!(output),
+            count => writeln!(output, "; {count} of the gateways did not report"),
+        }
+    }
+}
+
 impl Report for BackfillReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         if self.unfinished_shard_count == 0 {
@@ -152,6 +178,13 @@ impl Report for RaftGroupReport {
             self.name,
             self.voters.len()
         )?;
+        if !self.unreachable_voters.is_empty() {
+            write!(
+                output,
+                "; no answer from {}",
+                escape_controls(&self.unreachable_voters.join(", "))
+            )?;
+        }
         if self.leader.is_none() {
             return writeln!(output);
         }
@@ -222,12 +255,16 @@ fn write_verdict(report: &StatusReport, output: &mut dyn Write) -> io::Result<()
     let StatusReport {
         verdict, notices, ..
     } = report;
-    writeln!(
-        output,
-        "{}. {}\n",
-        verdict.headline,
-        escape_controls(&verdict.explanation)
-    )?;
+    let separator = if verdict.warnings.is_empty() {
+        " "
+    } else {
+        "\n"
+    };
+    write!(output, "{}.{separator}", verdict.headline)?;
+    for warning in &verdict.warnings {
+        writeln!(output, "  ! {}", escape_controls(warning))?;
+    }
+    writeln!(output, "{}\n", escape_controls(&verdict.explanation))?;
     if !verdict.actions.is_empty() {
         writeln!(output, "What to do:")?;
         for (number, action) in (1..).zip(&verdict.actions) {

@@ -33,6 +33,7 @@ impl Fixture {
                 leader: voters.last().cloned(),
                 voters,
             },
+            unreachable_voters: Vec::new(),
             damaged_replicas: Default::default(),
         };
         let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
