@@ -1,8 +1,13 @@
 """The commands of docs/migration.md."""
 
 import json
+import re
+import shlex
 
 import pytest
+
+from support.clients import run_client
+from support.cluster import REPOSITORY_ROOT
 
 DAY_FILES = [f"2025/CH/BALST/LHE.D/CH.BALST..LHE.D.2025.{day}" for day in (313, 314, 315)]
 EXCLUSIONS = [
@@ -68,3 +73,25 @@ def test_stat_shows_tags(cluster, client, bucket):
     url = f"s3://{bucket}/key"
     assert cluster.get_report("stat", url)["tags"] == {"project": "alps"}
     assert " project=alps\n" in cluster.run_command("stat", url).stdout
+
+
+def test_commands_of_the_guide_succeed(cluster, client, source_directory, tmp_path_factory):
+    (source_directory / "link").unlink()
+    guide = (REPOSITORY_ROOT / "docs/migration.md").read_text()
+    # The bucket of the first section takes the place of the MinIO server.
+    guide = re.sub("minio([/:])archive", r"clast\1waveforms", guide)
+    commands = re.findall("^(?:clast|mc|rclone) .*", guide, re.MULTILINE)
+    credentials = {
+        "aws_access_key_id": cluster.description["access_key"],
+        "aws_secret_access_key": cluster.description["secret_key"],
+    }
+    home_directory = tmp_path_factory.mktemp("home")
+    for command in commands:
+        program, *arguments = shlex.split(command.replace("/srv/sds", str(source_directory)))
+        if program == "clast":
+            result = cluster.run_command(*arguments)
+            assert result.returncode == 0, result.stderr
+        else:
+            run_client(cluster, credentials, home_directory, command)
+    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
+    assert keys == [*DAY_FILES[:2], "2025/XX/test"]
