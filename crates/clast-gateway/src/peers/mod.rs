@@ -1,6 +1,6 @@
 //! This gateway's own record of each node's health and load, shared by reads, writes and repair.
 //!
-//! It reacts within a third of a second, where the committed node table takes several seconds. It
+//! It reacts within a fifth of a second, where the committed node table takes several seconds. It
 //! only orders choices: a suspect is still asked when nothing else suffices, and is no reason to
 //! repair anything (I11).
 
@@ -28,9 +28,9 @@ use crate::context::get_peer;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
-/// A node is silent if a probe takes this long, and three times as long as the previous one and as
+/// A node is silent if a probe takes this long, and twice as long as the previous one and as
 /// the congestion delay.
-const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
+const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(110);
 const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(1800);
 /// Lets a gateway that was itself paused read the answers that arrived meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_millis(20);
@@ -311,7 +311,7 @@ impl PeerHealth {
         let get_due_time = || {
             let congestion_delay = self.get_congestion_delay();
             let state = record.state.lock();
-            let duration = (3 * state.probe_latency.max(congestion_delay))
+            let duration = (2 * state.probe_latency.max(congestion_delay))
                 .clamp(MIN_SUSPICION_TIMEOUT, MAX_SUSPICION_TIMEOUT);
             state.last_answer_time.unwrap_or(start_time).max(start_time) + duration
         };

@@ -37,8 +37,8 @@ pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// A gateway may always have this many reads at a node, which keeps a backlogged disk busy.
 const MIN_OPEN_REQUEST_COUNT: u32 = 4;
 /// The extra cost of a source in a site with an unavailable slot. Local recoveries have no other
-/// disks to choose, so those of that site are the bottleneck of an outage.
-const DAMAGED_SITE_COST: Duration = Duration::from_millis(100);
+/// disks to choose. It is about one read, because a higher cost leaves those disks underused.
+const DAMAGED_SITE_COST: Duration = Duration::from_millis(15);
 
 /// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {
