@@ -17,6 +17,7 @@ const GOLDEN_RATIO_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The default of boto3 and the AWS CLI.
 const CONCURRENT_PART_COUNT: usize = 10;
 const READ_BACK_ATTEMPT_COUNT: u64 = 10;
+const STORE_ATTEMPT_COUNT: usize = 10;
 const READ_BACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// `object_count` objects in `bucket`, whose sizes in bytes are spread evenly over `object_sizes`.
@@ -70,11 +71,23 @@ impl Dataset {
                     .await?
                 {
                     Some(_) => Ok(()),
-                    None => self.write_object(client, index, &mut Bytes::new()).await,
+                    None => self.write_with_retries(client, index).await,
                 }
             })
             .await
             .context("cannot store the dataset")
+    }
+
+    /// A gateway on a slow link refuses the uploads that wait too long for its memory.
+    async fn write_with_retries(&self, client: &Client, index: u64) -> Result<(), ClientError> {
+        let mut buffer = Bytes::new();
+        for _ in 1..STORE_ATTEMPT_COUNT {
+            match self.write_object(client, index, &mut buffer).await {
+                Err(error) if error.is_retryable() => {}
+                result => return result,
+            }
+        }
+        self.write_object(client, index, &mut buffer).await
     }
 
     /// Uploads the object at `index`, reusing the allocation of `buffer`.
