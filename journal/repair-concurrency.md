@@ -95,6 +95,9 @@ One run each, on a 32-core VM at under 1% steal time. The three runs of `repair-
 Early certification and the choice by tokens gained nothing here: no span waited for tokens, and no plan took over 113 ms without them. The other changes were
 not measured by themselves. The rates differ by more than the durations, because the nodes held different amounts of data.
 
+Two later runs of `main` failed on a busy host, and the older build did not run beside them. At 37% steal time, repair reached 8 MB/s and 1,428 reads were refused.
+At 23%, with windows half as large again, it reached 23 MB/s and 557 were refused.
+
 ## What remains
 
 The guess was wrong for 60 nodes: the steps outside the chain now take about 0.55 s of 2.3 s, and the disks take the rest.
@@ -104,4 +107,5 @@ The guess was wrong for 60 nodes: the steps outside the chain now take about 0.5
 - **Idle, 180 nodes.** The target allows 0.8 s for 160 MB. Two Raft commands, three round trips and their disk operations take 0.5 s, and the chains 0.6 to 1 s.
 - **Saturated.** The share of 20% allows 30 MB/s.
 - **`main`.** All disks are about 80% busy during the repair. A chain of 32 helpers takes 4 to 6 s while the window is full, and 2.5 to 2.8 s even for an almost empty
-  volume, because each of its five sites asks its sources only after the previous site has answered.
+  volume. The likely cause is that each of its five sites asks its sources only after the previous site has answered. Asking both at once is unmeasured, and would
+  need a smaller window.
