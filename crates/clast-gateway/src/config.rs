@@ -8,6 +8,7 @@ use clast_planner::repair::RepairMode;
 use clast_rpc::{Bundle, TransportConfig};
 
 use crate::access_keys::AccessKeyPair;
+use crate::read::DiskCacheConfig;
 
 /// The settings of a gateway. [`GatewayConfig::new`] gives the production defaults.
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct GatewayConfig {
     pub transport: TransportConfig,
     /// The capacity of the data cache in bytes. Zero disables the cache.
     pub cache_size: u64,
+    /// The data cache on a local disk, if there is one.
+    pub disk_cache: Option<DiskCacheConfig>,
     /// The bytes that reads in progress may hold. The default depends on the number of threads.
     pub read_memory: Option<usize>,
     /// The bytes that uncommitted stripes and their coded fragments may hold.
@@ -32,6 +35,8 @@ pub struct GatewayConfig {
     pub upload_expiry: Duration,
     /// The number of file bytes at which a volume is full.
     pub volume_size: u64,
+    /// The most volumes that are filled at once.
+    pub max_active_volumes: usize,
     /// How long a node is down before its slots are repaired on other nodes.
     pub repair_delay: Duration,
     /// The delay of inter-site repair while much of one site is down.
@@ -55,11 +60,13 @@ impl GatewayConfig {
             peer_cache: None,
             transport: TransportConfig::default(),
             cache_size: 1 << 30,
+            disk_cache: None,
             read_memory: None,
             write_memory: 288 << 20,
             spool_size: None,
             upload_expiry: Duration::from_hours(7 * 24),
             volume_size: 1 << 40,
+            max_active_volumes: 32,
             repair_delay: Duration::from_mins(15),
             site_outage_delay: Duration::from_hours(6),
             scrub_interval: Duration::from_hours(30 * 24),

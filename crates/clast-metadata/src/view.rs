@@ -100,7 +100,7 @@ impl ClusterView {
     }
 
     /// Iterates over the volumes that can hold the chunks and manifest copies of files.
-    pub fn archive_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
+    pub fn archive_volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
         let entries = self.volumes.range(..VolumeId::STAGING_BASE);
         entries.map(|(_, volume)| volume)
     }

@@ -14,6 +14,7 @@ pub mod rendezvous;
 pub mod repair;
 mod retained;
 pub mod simulation;
+pub mod spread;
 pub mod stripe;
 mod timestamp;
 mod topology;

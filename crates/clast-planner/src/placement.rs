@@ -14,6 +14,7 @@ use clast_codec::Profile;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::spread::UnitRowPreference;
 use crate::{Node, NodeId, SiteId, SlotIndex, Topology};
 
 /// A node keeps this fraction of its capacity free for metadata and appends in flight.
@@ -70,11 +71,38 @@ pub fn place_volume(
     get_slot_count: impl Fn(NodeId) -> usize,
     rng: &mut impl Rng,
 ) -> Result<Vec<NodeId>, PlacementError> {
+    let preference = &UnitRowPreference::default();
+    place_spread_volume(
+        profile,
+        topology,
+        is_usable,
+        get_slot_count,
+        preference,
+        rng,
+    )
+}
+
+/// Like [`place_volume`], and puts the unit rows on the nodes that `preference` favors.
+pub fn place_spread_volume(
+    profile: Profile,
+    topology: &Topology,
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    preference: &UnitRowPreference,
+    rng: &mut impl Rng,
+) -> Result<Vec<NodeId>, PlacementError> {
     let site_limit = topology.get_site_slot_limit(profile);
     let mut sites = collect_sites(topology, site_limit, is_usable, get_slot_count, rng);
     let group_size = profile.group_size();
     let mut groups: Vec<_> = (0..profile.group_count())
-        .map(|_| take_from_one_site(&mut sites, group_size))
+        .map(|group| {
+            let slots = profile.group_slots(group);
+            let unit_count = slots.filter(|&slot| preference.is_unit_slot(slot)).count();
+            for site in sites.values_mut() {
+                site.prefer_unsaturated_nodes(unit_count, preference);
+            }
+            take_from_one_site(&mut sites, group_size)
+        })
         .collect();
     for group in &mut groups {
         for _ in group.len()..group_size {
@@ -82,6 +110,7 @@ pub fn place_volume(
         }
         // The first slots of a group hold the unit rows, which serve all healthy reads.
         group.shuffle(rng);
+        group.sort_by_key(|&node| preference.get_rank(node));
     }
     let holders = groups.concat();
     if holders.len() < profile.slot_count() {
@@ -146,13 +175,25 @@ pub fn has_one_site_per_group(profile: Profile, topology: &Topology, holders: &[
 
 /// A site's share of the volume being placed.
 struct Site {
-    /// Unused candidates with their costs, cheapest first.
+    /// Unused candidates with their costs, best first.
     candidates: Vec<(u64, NodeId)>,
     slot_count: usize,
     slot_limit: usize,
+    /// The unit rows of the current group that would be on saturated nodes.
+    overlap_count: usize,
 }
 
 impl Site {
+    /// Moves the cheapest `unit_count` candidates that are not saturated before all others.
+    fn prefer_unsaturated_nodes(&mut self, unit_count: usize, preference: &UnitRowPreference) {
+        self.candidates.sort_unstable();
+        let unsaturated =
+            (self.candidates).extract_if(.., |(_, node)| !preference.is_saturated(*node));
+        let preferred = Vec::from_iter(unsaturated.take(unit_count));
+        self.overlap_count = unit_count - preferred.len();
+        self.candidates.splice(..0, preferred);
+    }
+
     fn count_vacancies(&self) -> usize {
         let allowed_count = self.slot_limit.saturating_sub(self.slot_count);
         allowed_count.min(self.candidates.len())
@@ -161,8 +202,13 @@ impl Site {
     /// Orders sites by their fitness for `slot_count` more slots, best first.
     fn get_rank(&self, slot_count: usize) -> impl Ord + use<> {
         let accepted_count = self.count_vacancies().min(slot_count);
-        let highest_cost = self.candidates[..accepted_count].last().copied();
-        (self.slot_count, Reverse(accepted_count), highest_cost)
+        let highest_cost = self.candidates[..accepted_count].iter().max().copied();
+        (
+            self.slot_count,
+            Reverse(accepted_count),
+            self.overlap_count,
+            highest_cost,
+        )
     }
 
     /// Assigns slots to the cheapest candidates, at most `slot_count` of them.
@@ -192,6 +238,7 @@ fn collect_sites(
             candidates: Vec::new(),
             slot_count: 0,
             slot_limit,
+            overlap_count: 0,
         });
         // Positive floating-point numbers are ordered like their bit patterns.
         site.candidates.push((cost.to_bits(), node.id));

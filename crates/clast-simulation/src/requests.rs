@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use clast_gateway::Gateway;
 use clast_gateway::object::Completion;
-use clast_gateway::write::{Content, ContentObserver, ContentTarget};
+use clast_gateway::write::{Content, ContentObserver, ContentTarget, FileId};
 use clast_harness::faults::Event;
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, Manifest, UniqueId, Upload, UploadRef};
 use clast_planner::{Timestamp, split_range};
@@ -135,7 +135,10 @@ pub async fn upload_part(
     let objects = gateway.objects();
     objects.get_upload(&upload).await?;
     let content = match source {
-        PartSource::Body(bytes) => write_body(&gateway, bytes, ContentTarget::Part).await?,
+        PartSource::Body(bytes) => {
+            let target = ContentTarget::Part(FileId::from_identity(upload.id.to_string()));
+            write_body(&gateway, bytes, target).await?
+        }
         PartSource::Copy { key, range } => {
             let source = require_manifest(&gateway, &key).await?;
             objects

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_gateway::object::{ObjectError, validate_part_number};
-use clast_gateway::write::{Content, ContentTarget};
+use clast_gateway::write::{Content, ContentTarget, FileId};
 use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
 use clast_planner::Timestamp;
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
@@ -102,11 +102,12 @@ pub(super) async fn upload_part(
     let input = &request.input;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
     let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
+    let file_id = FileId::from_identity(&input.upload_id);
     let (content, digests) = receive_body(
         gateway,
         &request,
         body,
-        ContentTarget::Part,
+        ContentTarget::Part(file_id),
         target.algorithm,
     )
     .await?;

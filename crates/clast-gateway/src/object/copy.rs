@@ -17,7 +17,7 @@ use crate::compute::run_job;
 use crate::read::ReadError;
 use crate::waveform::ingest::StoredIndex;
 use crate::waveform::read_directory;
-use crate::write::{Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError};
+use crate::write::{Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError};
 
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if `key` exists and either `requires_absent_key` is set or
@@ -105,7 +105,7 @@ impl Objects {
             .await
             .map_err(ReceiveError::Body)?;
         let request = ContentRequest {
-            target: ContentTarget::Part,
+            target: ContentTarget::Part(FileId::from_stripes(&source.stripes)),
             size: range.end - range.start,
             access_key,
             shared_stripes,

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{ObjectError, Objects};
 use crate::compute::run_job;
 use crate::release::PendingChunk;
-use crate::write::PendingStripe;
+use crate::write::{FileId, PendingStripe};
 
 const MAX_CONCURRENT_COPIES: usize = 4;
 
@@ -134,13 +134,14 @@ impl Objects {
             .writer
             .reserve_buffer(length, REWRITE_ACCESS_KEY)
             .await?;
-        let data = run_job(move || {
+        let mut data = run_job(move || {
             for block in blocks {
                 buffer.append_bytes(&block);
             }
             buffer.into_stripe(geometry)
         })
         .await;
+        data.file_id = Some(FileId::from_stripes(content)).filter(|_| kind == ChunkKind::FileData);
         drop((read_permit, memory_permit));
         Ok(self.writer.store_stripe(kind, data).await?)
     }

@@ -7,7 +7,6 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use bytes::Bytes;
 use clast_codec::{Buffer, Hash, Profile};
 use clast_planner::stripe::MAX_DEPTH;
 use futures::{
@@ -19,7 +18,7 @@ use quick_cache::{Weighter, sync::Cache};
 
 use super::{
     ReadError,
-    window::{ChunkRead, SymbolMap, copy_symbol, iter_indices},
+    window::{ChunkRead, Symbol, SymbolMap, copy_symbol, iter_indices},
 };
 
 /// Covers the record header and padding that share a symbol's buffer.
@@ -29,7 +28,7 @@ const ESTIMATED_SYMBOLS_PER_RUN: usize = 8;
 /// [`ChunkRead::stripe_key`] and a symbol index.
 type RunKey = (Hash, usize);
 /// Symbols with the hashes of their chunks.
-type CachedRun = Arc<[(Hash, Bytes)]>;
+type CachedRun = Arc<[(Hash, Symbol)]>;
 type FetchFuture = BoxFuture<'static, Result<Arc<SymbolMap>, ReadError>>;
 
 #[derive(Clone)]
@@ -39,9 +38,10 @@ impl Weighter<RunKey, CachedRun> for RunWeighter {
     fn weight(&self, _: &RunKey, run: &CachedRun) -> u64 {
         let length = run
             .iter()
-            .map(|(_, symbol)| symbol.len() + RECORD_OVERHEAD)
+            .map(|(_, symbol)| symbol.bytes.len() + RECORD_OVERHEAD)
             .sum();
-        Buffer::get_allocation_size(length) as u64
+        let hash_lengths = run.iter().map(|(_, symbol)| size_of_val(&*symbol.hashes));
+        (Buffer::get_allocation_size(length) + hash_lengths.sum::<usize>()) as u64
     }
 }
 
@@ -90,15 +90,11 @@ impl FetchRegistration {
             for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
                 let fetched = reads.iter().filter(|read| read.symbols & 1 << index != 0);
                 let mut run = Vec::from_iter(fetched.map(|read| {
-                    let symbol = &symbols[&(read.chunk.hash, index)];
-                    (
-                        read.chunk.hash,
-                        if needs_copy {
-                            copy_symbol(symbol)
-                        } else {
-                            symbol.clone()
-                        },
-                    )
+                    let mut symbol = symbols[&(read.chunk.hash, index)].clone();
+                    if needs_copy {
+                        symbol.bytes = copy_symbol(&symbol.bytes);
+                    }
+                    (read.chunk.hash, symbol)
                 }));
                 // Stripes that begin with equal chunks share an entry, which must not grow forever.
                 if let Some(cached) = self.cache.runs.peek(&(stripe_key, index))
@@ -243,7 +239,11 @@ mod tests {
         let keys = reads
             .iter()
             .flat_map(|read| iter_indices(read.symbols).map(|index| (read.chunk.hash, index)));
-        keys.map(|key| (key, format!("{key:?}").into())).collect()
+        let create_symbol = |key| Symbol {
+            bytes: format!("{key:?}").into(),
+            hashes: Arc::default(),
+        };
+        keys.map(|key| (key, create_symbol(key))).collect()
     }
 
     async fn read_symbols(cache: &Arc<RunCache>, log: &FetchLog, symbols: [IndexSet; 2]) {

@@ -1,4 +1,4 @@
-//! Gets the verified symbols of a segment from the cache or the nodes, and retries with a fresh
+//! Gets the verified symbols of a segment from the caches or the nodes, and retries with a fresh
 //! volume entry when the known holders do not suffice.
 
 use std::{sync::Arc, time::Duration};
@@ -13,6 +13,7 @@ use super::{
     attempt::{Attempt, AttemptError, ReadOrigin},
     budget::RecoveryBudget,
     cache::RunCache,
+    disk_cache::DiskCache,
     metrics::ReadMetrics,
     recoded_request::RecodingFailures,
     request::RecordSource,
@@ -36,6 +37,7 @@ pub(super) struct Fetcher {
     budget: RecoveryBudget,
     pub recoding_failures: RecodingFailures,
     cache: Option<Arc<RunCache>>,
+    disk_cache: Option<Arc<DiskCache>>,
 }
 
 fn count_symbols(reads: &[ChunkRead]) -> u64 {
@@ -54,6 +56,9 @@ impl Fetcher {
             budget: RecoveryBudget::new(recovery_memory_limit),
             recoding_failures: RecodingFailures::default(),
             cache: (cache_size > 0).then(|| Arc::new(RunCache::new(context.profile, cache_size))),
+            disk_cache: context.config.disk_cache.as_ref().map(|config| {
+                DiskCache::start(config, context.profile, &mut context.metrics.lock())
+            }),
             context,
         }
     }
@@ -99,17 +104,33 @@ impl Fetcher {
         let is_staged = reads
             .iter()
             .any(|read| read.chunk.address.volume.is_staging());
-        let Some(cache) = self.cache.as_ref().filter(|_| !is_staged) else {
+        if is_staged {
             return self.fetch_symbols(reads, origin).await;
+        }
+        let Some(cache) = &self.cache else {
+            return self.load_symbols(reads, origin).await;
         };
         let fetcher = self.clone();
         let fetch = move |reads: Arc<[ChunkRead]>| async move {
-            fetcher.fetch_symbols(&reads, origin).await
+            fetcher.load_symbols(&reads, origin).await
         };
         cache.get_or_fetch(reads, fetch).await
     }
 
-    /// Fetches the symbols of `reads`, bypassing the cache.
+    /// Gets the symbols of `reads` from the disk cache, or else from the nodes.
+    async fn load_symbols(
+        &self,
+        reads: &[ChunkRead],
+        origin: ReadOrigin,
+    ) -> Result<SymbolMap, ReadError> {
+        let Some(cache) = &self.disk_cache else {
+            return self.fetch_symbols(reads, origin).await;
+        };
+        let fetch = |reads: Vec<ChunkRead>| async move { self.fetch_symbols(&reads, origin).await };
+        cache.get_or_fetch(reads, fetch).await
+    }
+
+    /// Fetches the symbols of `reads`, bypassing the caches.
     pub async fn fetch_symbols(
         &self,
         reads: &[ChunkRead],

@@ -5,12 +5,15 @@
 //! while it is still in the CPU cache. Tags only attribute a mismatch after decoding to its inputs.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use clast_codec::{DecodePlan, Hash, Matrix, hash_chunk, hash_symbol};
 use clast_node::record::Record;
 
-use super::window::{IndexSet, SymbolMap, Window, collect_indices, copy_symbol, iter_indices};
+use super::window::{
+    IndexSet, Symbol, SymbolMap, Window, collect_indices, copy_symbol, iter_indices,
+};
 
 /// A record is malformed, belongs to another chunk, or does not match the hash tree.
 #[derive(Debug)]
@@ -40,7 +43,7 @@ pub(super) struct FragmentSet<'a> {
 struct ChunkFragments {
     missing_symbols: IndexSet,
     /// Empty until a header has matched the chunk hash.
-    symbol_hashes: Vec<Hash>,
+    symbol_hashes: Arc<[Hash]>,
     received_slots: IndexSet,
     /// One entry for each slot.
     records: Vec<Option<Record>>,
@@ -77,7 +80,7 @@ impl<'a> FragmentSet<'a> {
     pub fn new(window: Window<'a>, matrix: &'a Matrix) -> Self {
         let chunks = window.reads.iter().map(|read| ChunkFragments {
             missing_symbols: read.symbols,
-            symbol_hashes: Vec::new(),
+            symbol_hashes: Arc::default(),
             received_slots: 0,
             records: vec![None; matrix.row_count()],
             sums: Vec::new(),
@@ -185,7 +188,7 @@ impl<'a> FragmentSet<'a> {
             if hash_chunk(expected.address.length as usize, &symbol_hashes) != expected.hash {
                 return Err(VerificationError);
             }
-            self.chunks[chunk].symbol_hashes = symbol_hashes;
+            self.chunks[chunk].symbol_hashes = symbol_hashes.into();
         }
         Ok(record)
     }
@@ -200,12 +203,16 @@ impl<'a> FragmentSet<'a> {
         let fragments = &mut self.chunks[chunk];
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_skip_read_verification") {
-            fragments.symbol_hashes[index] = hash_symbol(&symbol);
+            Arc::make_mut(&mut fragments.symbol_hashes)[index] = hash_symbol(&symbol);
         }
         if hash_symbol(&symbol) != fragments.symbol_hashes[index] {
             return Err(VerificationError);
         }
         fragments.missing_symbols &= !(1 << index);
+        let symbol = Symbol {
+            bytes: symbol,
+            hashes: Arc::clone(&fragments.symbol_hashes),
+        };
         self.symbols
             .insert((self.window.reads[chunk].chunk.hash, index), symbol);
         Ok(())

@@ -7,6 +7,7 @@
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
 //! | `eviction` | Takes memory back from stalled downloads |
 //! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
+//! | `disk_cache` | Keeps runs on a local disk |
 //! | `window` | Groups the chunks that one request per holder can read |
 //! | `replacement` | Falls back to single chunks, and to another address of a lost or released one |
 //! | `attempt` | Gets the symbols of a window despite failed, late and corrupt holders |
@@ -18,6 +19,7 @@
 mod attempt;
 mod budget;
 mod cache;
+mod disk_cache;
 mod eviction;
 mod fetch;
 mod fragments;
@@ -45,6 +47,7 @@ use clast_metadata::{ChunkRef, Stripe, StripeList};
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
 
+pub use self::disk_cache::DiskCacheConfig;
 pub(crate) use self::replacement::is_released;
 pub(crate) use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};

@@ -34,7 +34,7 @@ impl Segment {
     pub fn assemble_buffers(&self, symbols: &SymbolMap) -> Vec<Bytes> {
         let blocks = self.blocks.iter();
         blocks
-            .map(|(key, range)| symbols[key].slice(range.clone()))
+            .map(|(key, range)| symbols[key].bytes.slice(range.clone()))
             .collect()
     }
 

@@ -1,6 +1,6 @@
 //! What a fetch needs from which chunks, and which of those chunks share their requests.
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use clast_codec::{Buffer, Hash, Profile};
@@ -11,8 +11,16 @@ use clast_planner::VolumeId;
 /// A set of symbols of a chunk, of slots of a volume or of chunks of a window, with one bit each.
 pub(super) type IndexSet = u64;
 
+/// A verified symbol.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Symbol {
+    pub bytes: Bytes,
+    /// The hashes of all symbols of its chunk, with which a stored copy can be verified again.
+    pub hashes: Arc<[Hash]>,
+}
+
 /// Verified symbols by chunk hash and symbol index.
-pub(super) type SymbolMap = HashMap<(Hash, usize), Bytes>;
+pub(super) type SymbolMap = HashMap<(Hash, usize), Symbol>;
 
 /// Iterates over `set` in ascending order.
 pub(super) fn iter_indices(mut set: IndexSet) -> impl Iterator<Item = usize> + Clone {
@@ -53,6 +61,17 @@ pub(super) struct ChunkRead {
     pub symbols: IndexSet,
     /// The hash of the first chunk of its stripe, under which the cache keeps the stripe's runs.
     pub stripe_key: Hash,
+}
+
+impl ChunkRead {
+    /// Returns this read without the symbols that are in `symbols`.
+    pub fn exclude_symbols(self, symbols: &SymbolMap) -> Self {
+        let is_missing = |&index: &usize| !symbols.contains_key(&(self.chunk.hash, index));
+        Self {
+            symbols: collect_indices(iter_indices(self.symbols).filter(is_missing)),
+            ..self
+        }
+    }
 }
 
 /// Chunks whose records are adjacent in one volume, so that one request per holder reads them.

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use super::body::Body;
 use super::retention::RetentionGuard;
 use super::stripe::{PendingStripe, StripeData};
-use super::{WriteError, Writer};
+use super::{FileId, WriteError, Writer};
 use crate::compute::{run_job, start_task};
 use crate::release::PendingChunk;
 use crate::waveform::ingest::{StoredIndex, get_index_version, store_index};
@@ -52,8 +52,8 @@ impl<O: ContentObserver> ContentObserver for (Digest, Indexer, O) {
 pub enum ContentTarget {
     /// A whole object.
     Object,
-    /// A part of a multipart upload.
-    Part,
+    /// A part of a multipart upload. Parts with the same ID share a volume.
+    Part(FileId),
 }
 
 /// Describes a body to store.
@@ -141,6 +141,10 @@ impl Writer {
         let profile = self.context.profile;
         let max_depth = if must_store { self.get_max_depth() } else { 1 };
         let class = must_store.then(|| self.select_volume_class(target, size, max_depth));
+        let file_id = match target {
+            ContentTarget::Object => FileId::generate_random(),
+            ContentTarget::Part(file_id) => file_id,
+        };
         let max_stripe_count = MAX_UNCOMMITTED_BYTES.div_ceil(max_depth * profile.chunk_size());
         let (store_sender, stores) = mpsc::channel(max_stripe_count);
         // MD5 is the slowest stage. It catches up while the stripes wait for their holders.
@@ -155,6 +159,7 @@ impl Writer {
                 let mut data = body
                     .receive_stripe(length, &mut memory, &self.spool)
                     .await?;
+                data.file_id = Some(file_id);
                 // Single chunks share commits: one half of them is committed while the other is received.
                 data.is_awaited = max_depth > 1
                     || range.end == size

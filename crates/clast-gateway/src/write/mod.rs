@@ -1,9 +1,9 @@
 //! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
 //! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
-//! (`memory`, `spool`, `retention`) and submits each stripe to an open volume (`pool`). A task per volume
-//! (`volume_task`) encodes and appends the stripes (`appender`) and advances the committed length
-//! (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
+//! (`memory`, `spool`, `retention`) and submits each stripe to an open volume (`pool`, `selector`).
+//! A task per volume (`volume_task`) encodes and appends the stripes (`appender`) and advances the
+//! committed length (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
 //!
 //! Every failure has the same remedy: the volume is sealed at its committed length, the stripes
 //! beyond it are submitted to another volume, and a replacement is opened (`opener`).
@@ -18,6 +18,7 @@ mod opener;
 mod pool;
 mod probe;
 mod retention;
+mod selector;
 mod spool;
 mod stripe;
 mod volume_task;
@@ -37,6 +38,7 @@ pub use self::content::{Content, ContentObserver, ContentTarget, MAX_CONTENT_SIZ
 use self::md5::Md5Scheduler;
 use self::memory::MemoryBudget;
 use self::pool::VolumePool;
+pub use self::selector::FileId;
 use self::spool::Spool;
 pub(crate) use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
@@ -130,7 +132,7 @@ impl Writer {
         size: u64,
         max_depth: usize,
     ) -> VolumeClass {
-        if target == ContentTarget::Part
+        if matches!(target, ContentTarget::Part(_))
             && max_depth > 1
             && size < (max_depth * self.context.profile.chunk_size()) as u64
             && self.context.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
@@ -167,6 +169,9 @@ impl Writer {
         io_class: IoClass,
     ) -> Result<Vec<PendingChunk>, WriteError> {
         let mut chunks = Vec::new();
+        // A recovery assembles a manifest copy from the chunks of one volume.
+        let file_id =
+            (bytes.len() > self.context.profile.chunk_size()).then(FileId::generate_random);
         for slice in bytes.chunks(self.context.profile.chunk_size()) {
             let mut buffer = self
                 .reserve_buffer(slice.len(), INTERNAL_ACCESS_KEY)
@@ -174,6 +179,7 @@ impl Writer {
             buffer.append_bytes(slice);
             let mut data = buffer.into_stripe(None);
             data.io_class = io_class;
+            data.file_id = file_id;
             chunks.extend(self.store_stripe(kind, data).await?.chunks);
         }
         Ok(chunks)

@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use clast_codec::{Matrix, TagKey};
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
-    PlacementError, accepts_data, has_one_site_per_group, place_volume,
+    PlacementError, accepts_data, has_one_site_per_group, place_spread_volume,
 };
+use clast_planner::spread::UnitRowPreference;
 use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 
 use super::appender::{Appender, HolderError};
 use super::probe::probe_nodes;
@@ -37,6 +37,20 @@ const MAX_FULL_VOLUMES_PER_NODE: usize = 16;
 const STARTUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
 
 const SEAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Unit rows are balanced over this many of the newest volumes, which bounds the time of a placement.
+const BALANCED_VOLUME_COUNT: usize = 256;
+
+/// The volume that a pool needs.
+pub(super) struct OpenRequest {
+    pub(super) class: VolumeClass,
+    /// Whether to create an archive volume even if enough others with room await repair.
+    pub(super) is_urgent: bool,
+    /// How many volumes the pool should fill at once.
+    pub(super) active_count: usize,
+    /// The volumes that the pool already has.
+    pub(super) open_volumes: Vec<Arc<Volume>>,
+}
 
 /// Why no volume was opened.
 #[derive(Debug, thiserror::Error)]
@@ -115,15 +129,10 @@ impl Opener {
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
     ///
-    /// Unless `is_urgent`, no archive volume is created while one with room awaits repair. A staging
-    /// volume is always new.
-    pub(super) async fn open_volume(
-        &self,
-        class: VolumeClass,
-        is_urgent: bool,
-    ) -> Result<Appender, OpenError> {
-        self.seal_orphaned_volumes(class);
-        let result = self.acquire_volume(class, is_urgent).await;
+    /// A staging volume is always new.
+    pub(super) async fn open_volume(&self, request: &OpenRequest) -> Result<Appender, OpenError> {
+        self.seal_orphaned_volumes(request.class);
+        let result = self.acquire_volume(request).await;
         let (view, volume) = result.inspect_err(|error| {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
             if !matches!(error, OpenError::Deferred) {
@@ -183,8 +192,7 @@ impl Opener {
     /// which it was chosen.
     async fn acquire_volume(
         &self,
-        class: VolumeClass,
-        is_urgent: bool,
+        request: &OpenRequest,
     ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
         let metadata = &self.context.metadata;
         self.context.confirm_history().await?;
@@ -197,7 +205,7 @@ impl Opener {
             let Candidate {
                 existing,
                 mut holders,
-            } = self.choose_candidate(class, &view)?;
+            } = self.choose_candidate(request, &view, &matrix)?;
             let reopened = existing.map(|(id, _)| id);
             let (reports, check) = tokio::join!(
                 probe_nodes(&self.context, view.topology(), &holders),
@@ -223,11 +231,11 @@ impl Opener {
             }
             let session = self.context.session;
             let Some((id, epoch)) = existing else {
-                if class.is_archive() && !is_urgent && self.has_reusable_volume(&view) {
+                if self.can_defer_creation(request, &view) {
                     return Err(OpenError::Deferred);
                 }
                 let volume = metadata
-                    .create_volume(session, class, matrix, holders)
+                    .create_volume(session, request.class, matrix, holders)
                     .await?;
                 return Ok((view, volume));
             };
@@ -258,12 +266,28 @@ impl Opener {
 
     fn choose_candidate(
         &self,
-        class: VolumeClass,
+        request: &OpenRequest,
         view: &ClusterView,
+        matrix: &Matrix,
     ) -> Result<Candidate, OpenError> {
+        let (profile, topology) = (self.context.profile, view.topology());
+        let open_volumes = request.open_volumes.iter().map(Arc::as_ref);
+        let recent_volumes = view
+            .archive_volumes()
+            .rev()
+            .take(BALANCED_VOLUME_COUNT)
+            .map(Arc::as_ref);
+        let preference = &UnitRowPreference::new(
+            profile,
+            topology,
+            matrix,
+            request.active_count,
+            open_volumes,
+            recent_volumes,
+        );
         let is_usable = self.build_node_filter();
-        if class.is_archive()
-            && let Some(volume) = self.choose_sealed_volume(view, &is_usable)
+        if request.class.is_archive()
+            && let Some(volume) = self.choose_sealed_volume(view, &is_usable, preference)
         {
             return Ok(Candidate {
                 existing: Some((volume.id, volume.epoch)),
@@ -275,9 +299,15 @@ impl Opener {
             true => usize::MAX,
             false => view.count_node_volumes(node),
         };
-        let (profile, topology) = (self.context.profile, view.topology());
         let rng = &mut rand::rng();
-        let placement = place_volume(profile, topology, is_usable, get_slot_count, rng);
+        let placement = place_spread_volume(
+            profile,
+            topology,
+            is_usable,
+            get_slot_count,
+            preference,
+            rng,
+        );
         let is_aligned = |holders: &Vec<_>| has_one_site_per_group(profile, topology, holders);
         // The first nodes to come up would otherwise get volumes with groups split across sites.
         if self.is_cluster_starting(view) && !placement.as_ref().is_ok_and(is_aligned) {
@@ -304,21 +334,31 @@ impl Opener {
             })
     }
 
+    /// Returns whether the volumes that await repair will bring the pool to its active count.
     /// A volume of this gateway with a failed holder counts before its seal has been committed.
-    fn has_reusable_volume(&self, view: &ClusterView) -> bool {
+    fn can_defer_creation(&self, request: &OpenRequest, view: &ClusterView) -> bool {
+        if request.is_urgent || !request.class.is_archive() {
+            return false;
+        }
         let is_usable = self.build_node_filter();
-        self.iter_reusable_volumes(view).any(|volume| {
+        let awaited_volumes = self.iter_reusable_volumes(view).filter(|volume| {
             volume.owner.is_none_or(|owner| {
                 owner == self.context.session && !has_usable_holders(view, volume, &is_usable)
             })
-        })
+        });
+        let missing_count = request
+            .active_count
+            .saturating_sub(request.open_volumes.len());
+        awaited_volumes.count() >= missing_count.max(1)
     }
 
-    /// Chooses at random, so that gateways seldom compete for one volume.
+    /// Chooses the least overlap with the pool's unit rows, and among equals at random, so that
+    /// gateways seldom compete for one volume.
     fn choose_sealed_volume<'view>(
         &self,
         view: &'view ClusterView,
         is_usable: impl Fn(&Node) -> bool,
+        preference: &UnitRowPreference,
     ) -> Option<&'view Arc<Volume>> {
         let is_reopenable = |volume: &&Arc<Volume>| {
             volume.owner.is_none()
@@ -330,7 +370,12 @@ impl Opener {
         };
         self.iter_reusable_volumes(view)
             .filter(is_reopenable)
-            .choose(&mut rand::rng())
+            .min_by_key(|volume| {
+                (
+                    preference.count_overlapping_rows(volume),
+                    rand::random::<u32>(),
+                )
+            })
     }
 
     fn is_cluster_starting(&self, view: &ClusterView) -> bool {

@@ -1,12 +1,14 @@
 //! Keeps volumes of one class open for stripes.
 //!
-//! An archive pool always has a volume, and another to succeed it. A staging pool has one only while
-//! it receives stripes, and replaces it regularly, because only a sealed volume can be deleted.
+//! An archive pool fills several *active* volumes at once, whose unit rows cover the cluster's disks.
+//! A staging pool has a volume only while it receives stripes, and replaces it regularly, because only
+//! a sealed volume can be deleted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_node::record::ChunkKind;
+use clast_planner::spread::compute_active_volume_count;
 use clast_planner::{VolumeClass, VolumeId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -15,14 +17,14 @@ use tokio::time::Instant;
 use super::WriteError;
 use super::appender::Appender;
 use super::committer::Committer;
-use super::opener::{OpenError, Opener};
+use super::opener::{OpenError, OpenRequest, Opener};
+use super::selector::VolumeSelector;
 use super::stripe::StripeData;
 use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
 use crate::context::Context;
 
-/// The volume that receives stripes, and its successor. With all stripes in one volume, each append,
-/// sync and length commit covers as many of them as possible.
-const OPEN_VOLUME_COUNT: usize = 2;
+/// A single active volume has a successor, so that no stripe waits when it is sealed.
+const MIN_OPEN_VOLUME_COUNT: usize = 2;
 
 /// A staging volume is sealed when it has received no stripe for this long.
 const STAGING_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,6 +45,7 @@ pub(super) struct VolumePool {
     opener: Arc<Opener>,
     committer: Arc<Committer>,
     state: Mutex<PoolState>,
+    selector: Mutex<VolumeSelector>,
     /// Notified when a volume is removed, or a stripe starts to wait for one.
     volume_needed: Notify,
     open_attempted: Notify,
@@ -50,8 +53,10 @@ pub(super) struct VolumePool {
 
 #[derive(Default)]
 struct PoolState {
-    /// Oldest first; the first receives the stripes.
+    /// Oldest first.
     volumes: Vec<VolumeHandle>,
+    /// How many volumes should receive stripes. Unless it exceeds 1, only the first does.
+    active_count: usize,
     /// When a volume was last opened.
     open_time: Option<Instant>,
     /// When a stripe was last submitted.
@@ -160,6 +165,7 @@ impl VolumePool {
                 opener: Arc::clone(&opener),
                 committer: Arc::clone(&committer),
                 state: Mutex::default(),
+                selector: Mutex::new(VolumeSelector::new(context.profile.chunk_size() as u64)),
                 volume_needed: Notify::new(),
                 open_attempted: Notify::new(),
             });
@@ -203,15 +209,21 @@ impl VolumePool {
     ) -> Result<Option<Receipt>, WriteError> {
         self.check_history()?;
         let mut state = self.lock_state();
-        let Some(volume) = state.volumes.first_mut() else {
+        if state.volumes.is_empty() {
             if state.is_unavailable {
                 return Err(state.describe_outage());
             }
             state.has_waiting_stripe = true;
             self.volume_needed.notify_one();
             return Ok(None);
+        }
+        let index = if state.active_count > 1 {
+            let ids = Vec::from_iter(state.volumes.iter().map(|handle| handle.volume.id));
+            (self.selector.lock()).select_volume(&ids, data.file_id, data.geometry().length())
+        } else {
+            0
         };
-        let receipt = volume.submit_stripe(kind, data.clone());
+        let receipt = state.volumes[index].submit_stripe(kind, data.clone());
         state.submission_time = Some(Instant::now());
         state.submitted_bytes += data.geometry().length();
         self.remove_closed_volumes(&mut state);
@@ -235,10 +247,28 @@ impl VolumePool {
 
     fn update_demand(&self) -> bool {
         match self.class {
-            VolumeClass::Archive => self.lock_state().volumes.len() < OPEN_VOLUME_COUNT,
+            VolumeClass::Archive => {
+                let view = self.context.cluster.get_view();
+                let active_count =
+                    compute_active_volume_count(self.context.profile, view.topology())
+                        .min(self.context.config.max_active_volumes);
+                let mut state = self.lock_state();
+                state.active_count = active_count;
+                state.volumes.len() < active_count.max(MIN_OPEN_VOLUME_COUNT)
+            }
             VolumeClass::Staging => self
                 .lock_state()
                 .update_staging_demand(self.context.config.volume_size),
+        }
+    }
+
+    fn build_open_request(&self) -> OpenRequest {
+        let state = self.lock_state();
+        OpenRequest {
+            class: self.class,
+            active_count: state.active_count.max(1),
+            is_urgent: state.is_volume_urgent(self.context.config.volume_size),
+            open_volumes: Vec::from_iter(state.volumes.iter().map(|handle| handle.volume.clone())),
         }
     }
 
@@ -250,10 +280,7 @@ impl VolumePool {
                 let demand = self.volume_needed.notified();
                 let _ = tokio::time::timeout(DEMAND_CHECK_INTERVAL, demand).await;
             }
-            let is_urgent = self
-                .lock_state()
-                .is_volume_urgent(self.context.config.volume_size);
-            let result = self.opener.open_volume(self.class, is_urgent).await;
+            let result = self.opener.open_volume(&self.build_open_request()).await;
             let has_failed = result.is_err();
             match result {
                 Ok(appender) => self.start_volume(appender),

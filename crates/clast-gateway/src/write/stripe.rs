@@ -13,6 +13,7 @@ use clast_node::protocol::IoClass;
 use clast_planner::stripe::{BlockPosition, StripeGeometry, StripeLayout};
 use futures::future::join_all;
 
+use super::FileId;
 use super::memory::Reservation;
 use crate::compute::run_job;
 use crate::release::PendingChunk;
@@ -96,6 +97,7 @@ impl StripeBuffer {
             layout: StripeLayout::new(profile, geometry),
             is_awaited: true,
             io_class: IoClass::Append,
+            file_id: None,
             shared: Arc::new(SharedBytes {
                 profile,
                 sections,
@@ -113,6 +115,8 @@ pub(crate) struct StripeData {
     /// Whether the stripe is committed at once, instead of waiting to share a later commit.
     pub(super) is_awaited: bool,
     pub(super) io_class: IoClass,
+    /// `None` for a manifest copy or time index of one chunk.
+    pub(crate) file_id: Option<FileId>,
     shared: Arc<SharedBytes>,
 }
 

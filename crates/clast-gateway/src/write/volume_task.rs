@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_node::record::{ChunkKind, get_record_length};
-use clast_planner::NodeId;
 use clast_planner::placement::accepts_data;
+use clast_planner::{NodeId, Volume};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -89,7 +89,8 @@ struct UncommittedStripe {
 pub(super) struct VolumeHandle {
     context: Arc<Context>,
     queue: mpsc::UnboundedSender<(PositionedStripe, Reply)>,
-    holders: Vec<NodeId>,
+    /// The table entry at the time of opening.
+    pub(super) volume: Arc<Volume>,
     next_offset: u64,
 }
 
@@ -99,7 +100,7 @@ impl VolumeHandle {
     }
 
     pub(super) fn has_any_holder(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().any(|node| self.holders.contains(node))
+        self.volume.iter_nodes().any(|node| nodes.contains(&node))
     }
 
     pub(super) fn submit_stripe(&mut self, kind: ChunkKind, data: StripeData) -> Receipt {
@@ -132,7 +133,7 @@ impl VolumeTask {
         let handle = VolumeHandle {
             context: Arc::clone(context),
             queue: sender,
-            holders: appender.volume.iter_nodes().collect(),
+            volume: Arc::new(appender.volume.clone()),
             next_offset: appender.volume.committed_length,
         };
         let task = Self {

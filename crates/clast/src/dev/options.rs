@@ -42,6 +42,9 @@ pub struct UpOptions {
     /// File bytes per volume [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     pub volume_size: Option<ByteSize>,
+    /// Limit on the volumes that each gateway fills at once [default: 32]
+    #[arg(long, value_name = "COUNT")]
+    pub max_active_volumes: Option<std::num::NonZeroUsize>,
     /// Time for which a node may be down before its slots are repaired [default: 5s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub repair_delay: Option<Duration>,
@@ -117,6 +120,7 @@ impl UpOptions {
         set_option(gateway, "encrypt_loopback", self.encrypt_loopback);
         set_option(gateway, "cache_size", self.cache_size.map(|size| size.0));
         set_option(gateway, "volume_size", self.volume_size.map(|size| size.0));
+        set_option(gateway, "max_active_volumes", self.max_active_volumes);
         set_option(gateway, "repair_delay", self.repair_delay);
         set_option(gateway, "site_outage_delay", self.site_outage_delay);
         set_option(gateway, "scrub_interval", self.scrub_interval);

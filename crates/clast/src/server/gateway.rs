@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgAction, Args};
 use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
+use clast_gateway::read::DiskCacheConfig;
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
@@ -91,7 +92,7 @@ pub struct GatewayArguments {
     /// File in which to keep known node addresses, so that a restart works without the seeds. Certificate revocations go to FILE.revocations
     #[arg(long, env = "CLAST_PEER_CACHE", value_name = "FILE")]
     peer_cache: Option<PathBuf>,
-    /// Size of the data cache; 0 turns it off
+    /// Size of the data cache in memory; 0 turns it off
     #[arg(
         long,
         env = "CLAST_CACHE_SIZE",
@@ -99,6 +100,12 @@ pub struct GatewayArguments {
         default_value = "1GiB"
     )]
     cache_size: ByteSize,
+    /// Directory of a second data cache, on a local SSD. It is kept across restarts
+    #[arg(long, env = "CLAST_DISK_CACHE_DIRECTORY", value_name = "DIR")]
+    disk_cache_directory: Option<PathBuf>,
+    /// Size of the cache in --disk-cache-directory
+    #[arg(long, env = "CLAST_DISK_CACHE_SIZE", value_name = "SIZE", value_parser = parse_capacity)]
+    disk_cache_size: Option<ByteSize>,
     /// Memory for reads in progress [default: 48MiB per thread, at least 256MiB]
     #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE", value_parser = parse_capacity)]
     read_memory: Option<ByteSize>,
@@ -114,6 +121,14 @@ pub struct GatewayArguments {
     /// File bytes per volume
     #[arg(long, env = "CLAST_VOLUME_SIZE", value_name = "SIZE", default_value = "1TiB", value_parser = parse_capacity)]
     volume_size: ByteSize,
+    /// Limit on the volumes that the gateway fills at once, which is otherwise about one for 32 disks
+    #[arg(
+        long,
+        env = "CLAST_MAX_ACTIVE_VOLUMES",
+        value_name = "COUNT",
+        default_value = "32"
+    )]
+    max_active_volumes: std::num::NonZeroUsize,
     /// Time for which a node may be down before its slots are repaired
     #[arg(long, env = "CLAST_REPAIR_DELAY", value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]
     repair_delay: Duration,
@@ -135,17 +150,20 @@ pub struct GatewayArguments {
 
 impl GatewayArguments {
     pub fn run(self) -> anyhow::Result<()> {
+        let disk_cache = check_disk_cache(self.disk_cache_directory, self.disk_cache_size)?;
         let config = GatewayConfig {
             bundle: Bundle::load(&self.server.bundle)?,
             seeds: self.server.seeds.clone(),
             peer_cache: self.peer_cache,
             transport: self.server.get_transport_config(),
             cache_size: self.cache_size.0,
+            disk_cache,
             read_memory: self.read_memory.map(|size| size.0 as usize),
             write_memory: self.write_memory.0 as usize,
             spool_size: self.spool_size.map(|size| size.0),
             upload_expiry: self.upload_expiry.into(),
             volume_size: self.volume_size.0,
+            max_active_volumes: self.max_active_volumes.get(),
             repair_delay: self.repair_delay.into(),
             site_outage_delay: self.site_outage_delay.into(),
             scrub_interval: self.scrub_interval.into(),
@@ -222,6 +240,22 @@ fn restart_process() -> std::io::Result<()> {
         .arg0(arguments.next().unwrap_or_default())
         .args(arguments);
     Err(command.exec())
+}
+
+fn check_disk_cache(
+    directory: Option<PathBuf>,
+    size: Option<ByteSize>,
+) -> anyhow::Result<Option<DiskCacheConfig>> {
+    ensure!(
+        directory.is_some() == size.is_some(),
+        "disk_cache_directory and disk_cache_size must be set together"
+    );
+    Ok(
+        (directory.zip(size)).map(|(directory, ByteSize(capacity))| DiskCacheConfig {
+            directory,
+            capacity,
+        }),
+    )
 }
 
 /// Reports an unusable certificate before the gateway waits for the cluster.

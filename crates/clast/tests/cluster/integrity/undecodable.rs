@@ -18,6 +18,7 @@ async fn start_cluster(repair_mode: &str) -> (Fixture, VolumeReport) {
     let options = [
         "--profile=small",
         "--nodes=21",
+        "--max-active-volumes=1",
         "--sites=3",
         "--site-outage-delay=3s",
         "--repair-mode",

@@ -70,7 +70,8 @@ pub async fn wait_for_verdict(cluster: &TestCluster, safety: &str) {
 /// Recovers without five holders of a volume that has a released range, and returns those holders.
 async fn recover_without_holders_of_released_range() -> (TestCluster, [String; 5]) {
     let layout = ["--nodes=16", "--sites=4", "--volume-size=64MiB"];
-    let cluster = start_cluster(&[OPTIONS, layout].concat()).await;
+    let cluster =
+        start_cluster(&[&OPTIONS[..], &layout, &["--max-active-volumes=1"]].concat()).await;
     cluster.disable_rebalancing();
     // The chunks of the repeated write are released.
     put_objects(&cluster, BUCKET, 3..5).await;

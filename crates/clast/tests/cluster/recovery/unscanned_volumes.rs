@@ -39,6 +39,7 @@ async fn wait_for_keys(cluster: &TestCluster, key_count: usize) {
 async fn files_of_unfinished_repairs_do_not_hide_a_loss() {
     let cluster = start_cluster(&[
         "--nodes=16",
+        "--max-active-volumes=1",
         "--sites=4",
         "--catalog-shards=1",
         "--volume-size=256MiB",
