@@ -90,10 +90,13 @@ class Testbed(Clast):
     ) -> dict[str, Any]:
         name, site = f"{role}-{index}", f"site-{locate_server(index)[0]}"
         bundle = self.authority_directory / f"bundles/{name}.toml"
-        self.run_authority("issue", f"--site={site}", f"--role={role}", name)
+        if not bundle.exists():
+            self.run_authority("issue", f"--site={site}", f"--role={role}", name)
         command = ["ip", "netns", "exec", site, self.program, role, f"--bundle={bundle}"]
         command += [f"--seeds={SEEDS}", *(option.replace("{name}", name) for option in options)]
-        variables = {f"CLAST_{key.upper()}": value for key, value in settings.items()}
+        variables = {
+            f"CLAST_{key.upper()}": value.replace("{name}", name) for key, value in settings.items()
+        }
         with (self.directory / f"{name}.log").open("a") as log:
             self.servers[name] = start_process(
                 self.stack,
@@ -133,6 +136,15 @@ class Testbed(Clast):
             "endpoint": f"http://{CLIENT_NETWORK}.{site_number}:{s3_port}",
             "admin_endpoint": f"http://127.0.0.1:{admin_port}",
         }
+
+    def restart_gateways(self) -> None:
+        description = self.load_cluster_file()
+        for index, gateway in enumerate(description["gateways"]):
+            self.servers[gateway["name"]].terminate()
+            self.servers[gateway["name"]].wait()
+            gateway.update(self.start_gateway(index))
+        (self.directory / "cluster.json").write_text(json.dumps(description))
+        wait_until("the restarted gateways are ready", self.is_ready)
 
     def fetch_admin_page(self, gateway: Any, path: str) -> str:
         """Fetch it from within the gateway's site, because the endpoint listens on loopback."""

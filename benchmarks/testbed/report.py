@@ -26,6 +26,7 @@ ROWS = {
     "read_max_ms": ("Read maximum, ms", ".0f"),
     "recovery_seconds": ("End of the burst to the last late second, s", ".0f"),
     "hedged_fragments_per_read": ("Hedged fragments per read", ".2f"),
+    "cache_hit_rate": ("Cache hit rate", ".1%"),
     "write_mb_per_second": ("Ingest, MB/s", ".1f"),
     "write_failure_count": ("Failed writes", "d"),
     "write_p50_ms": ("Upload p50, ms", ".0f"),
@@ -56,6 +57,8 @@ ROWS = {
     "highest_passing_rate": ("Highest passing rate, reads/s", ".0f"),
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
     "fraction_of_peak": ("Successful reads, relative to the peak", ".0%"),
+    "holder_count": ("Disks that hold the files", "d"),
+    "scan_seconds": ("Duration of the scan, s", ".0f"),
     "needless_repair_mb": ("Repaired without a failure, MB", ".0f"),
 }
 # The short names of the figures in the summary line.
@@ -69,6 +72,7 @@ SUMMARY_NAMES = {
     "recovery_seconds": "recovery_s",
     "write_mb_per_second": "ingest_MB/s",
     "repair_mb_per_second": "repair_MB/s",
+    "cache_hit_rate": "hits",
     "disk_ms": "disk_ms",
     "cross_site_mb": "cross_site_MB",
     "cpu_ms": "cpu_ms",

@@ -38,6 +38,8 @@ class Run:
     station_count: int
     sample_rate: int
     command: Sequence[str]
+    # Replaces the usual dataset.
+    dataset_options: str | None = None
     # One column of the report each.
     measurements: list[Figures] = field(default_factory=list)
     # Figures that follow from several measurements.
@@ -45,6 +47,8 @@ class Run:
     missed_targets: list[str] = field(default_factory=list)
 
     def build_dataset_options(self) -> str:
+        if self.dataset_options:
+            return self.dataset_options
         count = math.ceil(self.data_gibibytes * 2**30 / ((MIN_FILE_SIZE + MAX_FILE_SIZE) / 2))
         sizes = f"--object-size {MIN_FILE_SIZE} --max-object-size {MAX_FILE_SIZE}"
         if self.part_size:

@@ -14,6 +14,7 @@ from testbed.emulators import Links
 from testbed.load import MAX_P99_MS, measure_load
 from testbed.main_scenario import P99_TARGET, is_within_limit, run_burst, run_main
 from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, run_outage
+from testbed.quake import run_disk_cache, run_quake
 from testbed.run import OVERLOAD_CONCURRENCY, Run
 
 REPAIR_VOLUME_SIZE = "256MiB"
@@ -190,5 +191,7 @@ SCENARIOS = {
     "overload-links": Scenario(run_overload, seconds=60, site_mbit=500),
     "ingest": Scenario(run_ingest),
     "fdsn": Scenario(run_time_queries, seconds=10),
+    "quake": Scenario(run_quake, seconds=15, node_count=180),
+    "disk-cache": Scenario(run_disk_cache, seconds=15),
     "exec": Scenario(run_command),
 }
