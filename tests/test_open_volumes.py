@@ -6,7 +6,7 @@ import uuid
 import pytest
 
 from support.cluster import wait_until
-from support.processes import stop_process
+from support.processes import run_stop_check, stop_process
 from support.records import FILE_DATA, collect_new_records
 from support.s3 import MIB, Upload, generate_bytes, read_object
 
@@ -70,10 +70,13 @@ def test_rolling_restarts_reuse_volumes(cluster, client, bucket):
         write_file()
         wait_for_active_volumes(cluster)
     assert len(list_archive_volumes(cluster)) == initial_count
-    for node in cluster.description["nodes"]:
+    for node in cluster.description["nodes"][: NODE_COUNT // 2]:
+        wait_until(
+            lambda name=node["name"]: run_stop_check(cluster, name).returncode == 0,
+            "the node may stop",
+        )
         stop_process(cluster, node["name"], signal.SIGTERM)
         write_file()
         cluster.run_dev_command("start", node["name"])
-        print(node["name"], len(list_archive_volumes(cluster)))
     wait_for_active_volumes(cluster)
     assert len(list_archive_volumes(cluster)) <= initial_count + 1

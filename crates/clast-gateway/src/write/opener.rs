@@ -25,6 +25,7 @@ use crate::recovery::check_holders;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
+const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long a volume with a slot on a full disk is not reopened. Its holder may have other disks, and
 /// then still reports free space.
@@ -81,11 +82,13 @@ struct Startup {
     grown_at: Instant,
 }
 
+type Suspects = Mutex<HashMap<NodeId, Instant>>;
+
 /// Opens one volume of each class at a time.
 pub(super) struct Opener {
     context: Arc<Context>,
     /// The time of each node's latest failure.
-    suspects: Mutex<HashMap<NodeId, Instant>>,
+    suspects: Arc<Suspects>,
     /// The holder that refused an append to each volume for lack of space, and when.
     full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
     /// When the check of each volume's tail last failed, for example because a shard is unavailable.
@@ -99,7 +102,7 @@ impl Opener {
     pub(super) fn new(context: Arc<Context>) -> Self {
         Self {
             context,
-            suspects: Mutex::default(),
+            suspects: Arc::default(),
             full_volumes: Mutex::default(),
             unchecked_volumes: Mutex::default(),
             owned_volumes: Arc::default(),
@@ -112,8 +115,13 @@ impl Opener {
 
     /// Keeps `nodes` out of the next volumes, as long as there are enough other nodes.
     pub(super) fn suspect_nodes(&self, nodes: &[NodeId]) {
-        let failures = nodes.iter().map(|&node| (node, Instant::now()));
-        self.suspects.lock().extend(failures);
+        for &node in nodes {
+            let failure_time = Instant::now();
+            self.suspects.lock().insert(node, failure_time);
+            let (context, suspects) = (Arc::clone(&self.context), Arc::clone(&self.suspects));
+            self.context
+                .spawn(monitor_suspect(context, suspects, node, failure_time));
+        }
     }
 
     pub(super) fn record_full_disk(&self, volume: VolumeId, node: NodeId) {
@@ -387,6 +395,32 @@ impl Opener {
             }
             startup.grown_at.elapsed() < STARTUP_QUIET_PERIOD
         })
+    }
+}
+
+/// Ends the suspicion of a node that is unreachable and then returns. In a rolling restart, the recent
+/// suspects would otherwise rule out every sealed volume. A node that always answers stays suspect.
+async fn monitor_suspect(
+    context: Arc<Context>,
+    suspects: Arc<Suspects>,
+    node: NodeId,
+    failure_time: Instant,
+) {
+    let mut was_unreachable = false;
+    while failure_time.elapsed() < SUSPICION_PERIOD {
+        let view = context.cluster.get_view();
+        let is_reachable = !probe_nodes(&context, view.topology(), &[node])
+            .await
+            .is_empty();
+        if suspects.lock().get(&node) != Some(&failure_time) {
+            return;
+        }
+        if is_reachable && was_unreachable {
+            suspects.lock().remove(&node);
+            return;
+        }
+        was_unreachable = !is_reachable;
+        tokio::time::sleep(SUSPECT_PROBE_INTERVAL).await;
     }
 }
 
