@@ -1,4 +1,4 @@
-"""A gateway spreads files over volumes with disjoint unit rows, and restarts reuse those volumes."""
+"""A gateway spreads files over volumes with disjoint unit rows, and restarts reuse them."""
 
 import signal
 import uuid

@@ -34,7 +34,7 @@ def wait_until_volumes_are_open(testbed: Testbed) -> None:
 
 
 def run_quake(run: Run) -> None:
-    """Uncached reads of 16 files of 64 MiB that one gateway wrote to volumes of the default size."""
+    """Uncached reads of 16 files of 64 MiB that one gateway wrote to default-size volumes."""
     run.dataset_options = build_dataset_options(POPULAR_SEED, POPULAR_FILE_COUNT)
     with run.start_cluster(has_dataset=False, volume_size="1TiB") as testbed:
         wait_until_volumes_are_open(testbed)
@@ -51,7 +51,7 @@ def scan_dataset(testbed: Testbed, seed: int, file_count: int) -> float:
     """Download each file once through every gateway, and return the duration in seconds."""
 
     def download_files(gateway: dict[str, str]) -> None:
-        command = [testbed.config.load_generator, "get", "--endpoint", gateway["endpoint"]]
+        command = [str(testbed.config.load_generator), "get", "--endpoint", gateway["endpoint"]]
         path = testbed.directory / f"{gateway['name']}.download"
         for index in range(file_count):
             url = f"s3://clast-bench/{seed:016x}-{FILE_SIZE}/{index:08}"
