@@ -7,10 +7,10 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use clast_buffer::Buffer;
 use clast_codec::{
-    AuditProver, AuditSeed, Buffer, DecodePlan, Encoder, Kernel, Matrix, Profile, Tag, TagKey,
-    certify, certify_update, draw_certified_matrix, draw_combination, hash_symbol, multiply,
-    split_chunk,
+    AuditProver, AuditSeed, DecodePlan, Encoder, Kernel, Matrix, Profile, Tag, TagKey, certify,
+    certify_update, draw_certified_matrix, draw_combination, hash_symbol, multiply, split_chunk,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

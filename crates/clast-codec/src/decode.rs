@@ -1,8 +1,8 @@
 //! Recovery of selected symbols from any fragments that span them.
 
 use bytes::Bytes;
+use clast_buffer::fill_buffers;
 
-use crate::buffer::fill_buffers;
 use crate::span::Solver;
 use crate::{Matrix, multiply};
 

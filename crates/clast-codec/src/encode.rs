@@ -7,8 +7,8 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use clast_buffer::fill_buffers;
 
-use crate::buffer::fill_buffers;
 use crate::kernel::Product;
 use crate::{Kernel, Matrix, Profile, solve_weights};
 

@@ -9,10 +9,10 @@
 //! |---|---|
 //! | Choose a code | [`Profile`], [`draw_certified_matrix`] |
 //! | Prove that it survives any `tolerance` losses | [`certify`], [`certify_update`] |
-//! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`], [`Buffer`] |
+//! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`] |
 //! | Recode | [`draw_combination`], [`solve_weights`], [`RankTracker`], [`multiply`], [`multiply_add`] |
 //! | Detect forged fragments, even after recoding | [`TagKey`], [`combine_tags`], [`AuditProver`] |
-//! | Verify content | [`hash_symbol`], [`hash_chunk`], [`hash_file`], [`Md5`] |
+//! | Verify content | [`hash_symbol`], [`hash_chunk`], [`hash_file`] |
 //!
 //! # Example
 //!
@@ -68,7 +68,6 @@
 //! certification and the `verify_*` methods take untrusted input, and return an error or `false`.
 
 mod audit;
-mod buffer;
 mod certify;
 mod decode;
 mod draw;
@@ -78,16 +77,11 @@ mod hash;
 mod kernel;
 mod loss_search;
 mod matrix;
-mod md5;
 mod profile;
 mod span;
 mod tag;
 
 pub use audit::{AuditProver, AuditSeed};
-pub use buffer::{
-    Buffer, PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits,
-    trim_buffer_pool,
-};
 pub use certify::{CertifyError, certify, certify_update};
 pub use decode::{DecodeError, DecodePlan};
 pub use draw::{draw_certified_matrix, draw_combination, draw_matrix};
@@ -96,7 +90,6 @@ pub use hash::{Hash, hash_chunk, hash_chunk_bytes, hash_file, hash_symbol};
 pub use kernel::{Kernel, KernelError, multiply, multiply_add};
 pub use loss_search::search_fatal_loss;
 pub use matrix::Matrix;
-pub use md5::Md5;
 pub use profile::{Profile, ProfileError};
 pub use span::{RankTracker, combine_rows, solve_weights};
 pub use tag::{Tag, TagKey, combine_tags};

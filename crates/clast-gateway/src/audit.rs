@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
-use clast_node::protocol::{Audit, AuditReport, IoClass, RecordSpan, SlotError};
-use clast_node::record::{ChunkIdentity, get_record_length};
 use clast_planner::{Node, SlotFileId, SlotIndex, Volume};
+use clast_protocol::record::{ChunkIdentity, get_record_length};
+use clast_protocol::{Audit, AuditReport, IoClass, RecordSpan, SlotError};
 use clast_rpc::{CallError, Payload, Peer};
 
 use crate::context::{Context, get_peer};
@@ -212,8 +212,8 @@ mod tests {
     use std::sync::Arc;
 
     use clast_codec::{Hash, Matrix};
-    use clast_node::record::{ChunkIdentity, ChunkKind};
     use clast_planner::{ChunkAddress, VolumeId, WriteEpoch};
+    use clast_protocol::record::{ChunkIdentity, ChunkKind};
 
     use super::*;
 

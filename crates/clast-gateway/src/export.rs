@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use clast_codec::hash_file;
 use clast_metadata::{MetadataError, Stripe, StripeList};
-use clast_node::fragment::{Fragment, FragmentFileError, StripeDescriptor, StripePosition};
-use clast_node::protocol::{IoClass, Read, SlotError};
-use clast_node::record::get_record_length;
 use clast_planner::SlotIndex;
+use clast_protocol::fragment::{Fragment, FragmentFileError, StripeDescriptor, StripePosition};
+use clast_protocol::record::get_record_length;
+use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload};
 
 use crate::Gateway;

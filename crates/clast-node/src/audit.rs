@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use clast_codec::{AuditProver, AuditSeed};
+use clast_protocol::record::Record;
+use clast_protocol::{AuditReport, MAX_AUDIT_ENTRY_COUNT, SlotError};
 
-use crate::protocol::{AuditReport, MAX_AUDIT_ENTRY_COUNT, SlotError};
-use crate::record::Record;
 use crate::run_blocking;
 use crate::store::{RecordScanner, ScanEntry};
 

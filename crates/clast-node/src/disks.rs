@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::MetadataClient;
+use clast_protocol::ReplaceDisk;
 use clast_raft::{RaftClient, RaftHost};
 use clast_rpc::{Payload, Router};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::metadata::MetadataService;
-use crate::protocol::ReplaceDisk;
 use crate::store::disk_list::{read_disk_list, write_disk_list};
 use crate::store::{DirectoryEntry, Store};
 use crate::{DirectoryError, NodeConfig, StorageNode, run_blocking};
@@ -120,23 +120,21 @@ async fn update_directory(
     store.update_directory(entry, is_forced, admission).await
 }
 
-impl ReplaceDisk {
-    pub(crate) fn register_handler(
-        router: &mut Router,
-        node: Arc<StorageNode>,
-        host: Arc<RaftHost>,
-    ) {
-        router.register(move |_, Self { directory }, _| {
-            let (node, host) = (Arc::clone(&node), Arc::clone(&host));
-            async move {
-                let store = node.get_store().map_err(|error| error.to_string())?;
-                let mut entries = store.entries().iter();
-                let entry = (entries.find(|entry| entry.path == Path::new(&directory)))
-                    .ok_or_else(|| format!("{directory} is not one of its data directories"))?;
-                let result = update_directory(store, &host, entry, true).await;
-                result.map_err(|error| error.to_string())?;
-                Ok(((), Payload::empty()))
-            }
-        });
-    }
+pub(crate) fn register_replacement_handler(
+    router: &mut Router,
+    node: Arc<StorageNode>,
+    host: Arc<RaftHost>,
+) {
+    router.register(move |_, ReplaceDisk { directory }, _| {
+        let (node, host) = (Arc::clone(&node), Arc::clone(&host));
+        async move {
+            let store = node.get_store().map_err(|error| error.to_string())?;
+            let mut entries = store.entries().iter();
+            let entry = (entries.find(|entry| entry.path == Path::new(&directory)))
+                .ok_or_else(|| format!("{directory} is not one of its data directories"))?;
+            let result = update_directory(store, &host, entry, true).await;
+            result.map_err(|error| error.to_string())?;
+            Ok(((), Payload::empty()))
+        }
+    });
 }

@@ -13,11 +13,11 @@ use bytes::Bytes;
 use clast_codec::{Profile, Tag, combine_rows, combine_tags, hash_chunk};
 use clast_faults::{get_fault, is_fault_set, record_event};
 use clast_planner::Generation;
+use clast_protocol::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
+use clast_protocol::{ChainError, ChainPlan, ChainReport, SlotError, SourceError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{ChainError, ChainPlan, ChainReport, SlotError, SourceError};
-use crate::record::{RECORD_ALIGNMENT, Record, RecordBuilder, parse_records};
 use crate::store::{SlotFile, Store};
 
 /// Where a node lies. It answers audits of its slot files honestly.

@@ -2,10 +2,10 @@
 //! recovery has ended.
 
 use clast_metadata::{MetadataClient, MetadataError, Rejection};
+use clast_protocol::SlotError;
 use clast_raft::{BootstrapId, NodeData, RaftHost};
 
 use crate::StorageNode;
-use crate::protocol::SlotError;
 
 impl StorageNode {
     /// Describes what the node stores to its Raft layer.

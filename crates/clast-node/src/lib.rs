@@ -1,7 +1,7 @@
 //! A storage node: slot files, durable appends, range reads, recode chains and audit proofs.
 //!
-//! [`record`] and [`protocol`] are shared with gateways. [`StorageNode`] serves the protocol,
-//! and [`run_node`] runs it beside the Raft host as a member of a cluster.
+//! [`StorageNode`] serves [`clast_protocol`], and [`run_node`] runs it beside the Raft host
+//! as a member of a cluster.
 
 mod audit;
 mod chain;
@@ -9,12 +9,9 @@ mod combine;
 mod disks;
 #[cfg(feature = "fault-injection")]
 pub mod forgery;
-pub mod fragment;
 mod history;
 mod metadata;
 mod metrics;
-pub mod protocol;
-pub mod record;
 mod released;
 mod run;
 mod service;

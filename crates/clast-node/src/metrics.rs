@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use clast_rpc::{Method, Payload};
-use parking_lot::Mutex;
-
-use crate::protocol::{
+use clast_protocol::{
     Append, Audit, Combine, Deliver, Operation, OperationCounters, Read, ReadSource, Recode,
 };
+use clast_rpc::{Method, Payload};
+use parking_lot::Mutex;
 
 #[derive(Default)]
 pub(crate) struct RequestCounters(Mutex<BTreeMap<Operation, OperationCounters>>);

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use clast_metadata::{ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, Rejection};
 use clast_planner::Generation;
+use clast_protocol::Deallocate;
 use clast_raft::BootstrapId;
 
 use crate::StorageNode;
-use crate::protocol::Deallocate;
 
 const PASS_INTERVAL: Duration = Duration::from_hours(24);
 const RETRY_DELAY: Duration = Duration::from_secs(60);

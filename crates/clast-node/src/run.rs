@@ -12,6 +12,7 @@ use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
 };
 use clast_planner::{SlotFileId, WriteEpoch};
+use clast_protocol::{AddRevocations, ExchangeTraffic, ProbeFormats};
 use clast_raft::{HostError, RaftClient, RaftHost};
 use clast_rpc::{Bundle, Client, CredentialError, Role, TransportConfig};
 use tokio::net::TcpListener;
@@ -21,7 +22,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::disks::{follow_disks, maintain_disk_list, open_remaining_directories};
 use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
-use crate::protocol::{AddRevocations, ExchangeTraffic, ProbeFormats, ReplaceDisk};
 use crate::released::deallocate_periodically;
 use crate::shutdown::prepare_shutdown;
 use crate::store::Store;
@@ -117,7 +117,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     AddRevocations::register_handler(&mut router, bundle.clone());
     ProbeFormats::register_handler(&mut router);
     ExchangeTraffic::register_handler(&mut router);
-    ReplaceDisk::register_handler(&mut router, node.clone(), host.clone());
+    crate::disks::register_replacement_handler(&mut router, node.clone(), host.clone());
     node.register_methods(&mut router);
     node.raft.get_or_init(|| host.get_client());
     let server = clast_rpc::serve(

@@ -11,6 +11,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_planner::{SlotFileId, Timestamp};
+use clast_protocol::{
+    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
+    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
+    GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics,
+    NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic,
+    RunChain, SlotError, SurveySlot,
+};
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
@@ -18,13 +25,6 @@ use parking_lot::Mutex;
 use crate::chain::{self, TicketLog, TraceTable};
 use crate::combine::{self, ReadTicketLog};
 use crate::metrics::RequestCounters;
-use crate::protocol::{
-    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
-    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
-    GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics,
-    NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic,
-    RunChain, SlotError, SurveySlot,
-};
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
 use crate::{audit, run_blocking};
@@ -96,7 +96,7 @@ impl StorageNode {
         self.has_checked_slots.store(true, Ordering::Release);
     }
 
-    /// Registers every method of [`crate::protocol`].
+    /// Registers every method of [`clast_protocol`].
     pub fn register_methods(self: &Arc<Self>, router: &mut Router) {
         self.register_method(router, async |node, _, _: Probe, _| {
             add_empty_payload(Ok(node.build_report()))

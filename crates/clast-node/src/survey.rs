@@ -1,17 +1,17 @@
 //! Describes a slot file's records without a volume entry.
 
 use clast_planner::SlotFileId;
-
-use crate::StorageNode;
-use crate::protocol::{
+use clast_protocol::record::{Record, get_record_length};
+use clast_protocol::{
     CountHoleBytes, IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
 };
-use crate::record::{Record, get_record_length};
+
+use crate::StorageNode;
 use crate::store::{RecordScanner, ScanEntry, SlotFile};
 use crate::validator::RecordValidator;
 
 impl StorageNode {
-    /// Implements [`crate::protocol::ListSlotHeaders`] for the files that are `is_selected`.
+    /// Implements [`clast_protocol::ListSlotHeaders`] for the files that are `is_selected`.
     pub(crate) fn list_slot_headers(
         &self,
         is_selected: impl Fn(SlotFileId) -> bool,

@@ -3,9 +3,8 @@
 use bytes::{Buf, Bytes};
 use clast_codec::Profile;
 use clast_planner::{VolumeId, WriteEpoch};
-
-use crate::protocol::{Append, RecordSpan, SlotError};
-use crate::record::{Record, RecordError};
+use clast_protocol::record::{Record, RecordError};
+use clast_protocol::{Append, RecordSpan, SlotError};
 
 /// Checks records against what the volume table says about one slot.
 pub struct RecordValidator {

@@ -2,17 +2,17 @@
 
 use bytes::Bytes;
 use clast_codec::{Profile, Tag, hash_chunk, hash_symbol, split_chunk};
-use clast_node::fragment::{
-    Fragment, FragmentBasis, StripeDecoder, StripeDescriptor, StripePosition,
-};
-use clast_node::record::{
-    ChunkIdentity, ChunkKind, Record, RecordBuilder, parse_records, recode_records,
-};
 use clast_node::slot_header::{
     SECTOR_LENGTH, encode_header, format_file_name, parse_file_name, verify_header,
 };
 use clast_planner::stripe::StripeGeometry;
 use clast_planner::{ChunkAddress, SlotFileId, WriteEpoch};
+use clast_protocol::fragment::{
+    Fragment, FragmentBasis, StripeDecoder, StripeDescriptor, StripePosition,
+};
+use clast_protocol::record::{
+    ChunkIdentity, ChunkKind, Record, RecordBuilder, parse_records, recode_records,
+};
 use clast_rpc::{ClusterId, ClusterParameters};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

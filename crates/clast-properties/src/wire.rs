@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use clast_codec::{Hash, Matrix, Profile};
-use clast_node::protocol::AuditReport;
 use clast_planner::{Generation, NodeId, Slot, Volume, VolumeId};
+use clast_protocol::AuditReport;
 use clast_rpc::FrameReader;
 use clast_rpc::encoding::{decode, encode};
 use futures::executor::block_on;

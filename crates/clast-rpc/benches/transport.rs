@@ -4,12 +4,10 @@
 
 use std::{fs::File, hint::black_box, io::Write, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
+use clast_authority::Authority;
 use clast_codec::Profile;
-use clast_rpc::{
-    Authority, Client, Lane, Method, Payload, Peer, Role, Router, TransportConfig,
-    encoding::{decode, encode},
-    serve,
-};
+use clast_rpc::encoding::{decode, encode};
+use clast_rpc::{Client, Lane, Method, Payload, Peer, Role, Router, TransportConfig, serve};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -38,7 +36,7 @@ impl Method for ReadRecord {
 fn start_server(authority: &Authority, file: Arc<File>) -> Peer {
     let mut router = Router::new();
     router.register(move |_, request: ReadRecord, _| {
-        let mut buffer = clast_codec::Buffer::acquire(RECORD_LENGTH);
+        let mut buffer = clast_buffer::Buffer::acquire(RECORD_LENGTH);
         file.read_exact_at(&mut buffer, request.offset).unwrap();
         let payload = Payload::from(buffer.into_bytes());
         async { Ok(((), payload)) }

@@ -13,7 +13,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use clast_codec::Buffer;
+use clast_buffer::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::payload::Payload;

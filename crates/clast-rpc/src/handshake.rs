@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// The DNS name in every node certificate. Addresses change, so certificates name none.
-pub(crate) const NODE_SERVER_NAME: &str = "node.clast.invalid";
+pub const NODE_SERVER_NAME: &str = "node.clast.invalid";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;

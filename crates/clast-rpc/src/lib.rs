@@ -5,7 +5,7 @@
 //! and the receiver reads them into a recycled buffer.
 //!
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
-//! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's [`Authority`].
+//! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's certificate authority.
 
 mod blocking;
 mod byte_limit;
@@ -33,9 +33,9 @@ mod warm_up;
 pub use blocking::spawn_blocking;
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
-    Authority, Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys,
-    Identity, IssueOptions, KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET,
-    Ticket, TicketError, create_private_file, get_secret_generation, read_secret_file,
+    Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
+    KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET, Ticket, TicketError,
+    create_private_file, get_secret_generation, read_secret_file,
 };
 pub use error::{CallError, TransportError};
 pub use format::{Activation, ActivationError, ActiveFormat, FormatVersion};
@@ -45,3 +45,9 @@ pub use method::{Lane, Method};
 pub use payload::Payload;
 pub use server::{Router, serve};
 pub use tcp::bind_listener;
+
+/// The stored form of credentials, for the certificate authority.
+pub mod credential_format {
+    pub use crate::credentials::{BundleFile, MasterSecret, load_file, save_file, validate_name};
+    pub use crate::handshake::NODE_SERVER_NAME;
+}

@@ -13,8 +13,8 @@ use clast_harness::faults::ViolationKind::{
     DestroyedRecord, InvalidSlotFile, InvalidVolume, LostSlot,
 };
 use clast_metadata::{ChunkRef, ClusterView, KeyState};
-use clast_node::record::Record;
 use clast_planner::{SlotState, Volume, VolumeId};
+use clast_protocol::record::Record;
 
 use crate::cluster::Cluster;
 use crate::slot_files::{get_record_range, get_slot_path, list_holders, parse_record};

@@ -39,7 +39,7 @@ impl File {
     }
 
     pub fn generate_bytes(&self) -> Bytes {
-        clast_harness::Content::new(self.content_seed).generate_bytes(self.length as usize)
+        clast_load::Content::new(self.content_seed).generate_bytes(self.length as usize)
     }
 }
 

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::ClusterView;
 use clast_node::forgery::Forgery;
-use clast_node::record::{RECORD_ALIGNMENT, Record, get_record_length};
 use clast_node::slot_header::{HEADER_LENGTH, format_file_name};
 use clast_planner::{ChunkAddress, SlotIndex, Volume};
+use clast_protocol::record::{RECORD_ALIGNMENT, Record, get_record_length};
 
 use crate::cluster::get_data_directory;
 use crate::random::choose_items;

@@ -8,7 +8,7 @@ use clast_client::Client;
 use clast_codec::Profile;
 use clast_gateway::membership::{SettingsReport, SettingsUpdate};
 use clast_gateway::status::{StatusReport, VolumeReport};
-use clast_harness::Content;
+use clast_load::Content;
 use rustix::process::Signal;
 use tempfile::TempDir;
 

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use clast_codec::{
+use clast_buffer::{
     PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
 };
 use mimalloc::MiMalloc;

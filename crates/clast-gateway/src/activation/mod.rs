@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
 use clast_planner::{GatewaySession, Membership, Node, NodeId};
+use clast_protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
 use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
-use clast_node::protocol::IoClass;
 use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
+use clast_protocol::IoClass;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use clast_metadata::MetadataError;
-use clast_node::protocol::{DirectoryReport, NodeReport};
 use clast_planner::{Disk, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp};
+use clast_protocol::{DirectoryReport, NodeReport};
 use clast_rpc::FormatVersion;
 
 use crate::context::Context;

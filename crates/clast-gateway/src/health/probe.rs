@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{NodeUpdate, NodeUsage};
-use clast_node::protocol::Probe;
 use clast_planner::rendezvous::select_gateways;
 use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
+use clast_protocol::Probe;
 use clast_rpc::Payload;
 use tokio::sync::mpsc;
 use tokio::time::sleep;

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use clast_metadata::{ClusterView, Finding, FindingKind, MetadataError};
-use clast_node::protocol::IoClass;
 use clast_planner::{SlotIndex, Timestamp, Volume};
+use clast_protocol::IoClass;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;

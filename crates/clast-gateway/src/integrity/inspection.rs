@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_metadata::{FindingKind, MetadataError};
-use clast_node::protocol::{AuditReport, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use clast_planner::RangeSet;
+use clast_protocol::{AuditReport, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use clast_rpc::CallError;
 use tokio::time::Instant;
 

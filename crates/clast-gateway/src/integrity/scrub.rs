@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
-use clast_node::protocol::IoClass;
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{Node, SlotIndex, Timestamp, Volume, VolumeId};
+use clast_protocol::IoClass;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::{
     BackfillCursor, BackfillPage, BackfillProgress, BackfillState, ClusterSettings,
 };
-use clast_node::protocol::IoClass;
 use clast_planner::Timestamp;
+use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};

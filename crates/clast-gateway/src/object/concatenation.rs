@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use clast_codec::Profile;
 use clast_metadata::{Part, Stripe, StripeList};
-use clast_node::record::ChunkKind;
 use clast_planner::stripe::split_stripes;
+use clast_protocol::record::ChunkKind;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
 use clast_metadata::{ChunkRef, ClusterView};
-use clast_node::protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
 use clast_planner::{Node, NodeId, SlotIndex, Volume};
+use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Exclusion, KeyState, Manifest, StoredCopy};
-use clast_node::protocol::IoClass;
-use clast_node::record::ChunkKind;
+use clast_protocol::IoClass;
+use clast_protocol::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use clast_metadata::{FileName, KeyState, Manifest};
-use clast_node::protocol::IoClass;
+use clast_protocol::IoClass;
 
 use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use super::{ObjectError, Objects, describe_missing_key, mac};

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView};
-use clast_node::protocol::NodeReport;
 use clast_planner::{ChunkAddress, NodeId, Volume};
+use clast_protocol::NodeReport;
 use futures::future::{join, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use clast_metadata::{Manifest, Stripe, StripeList};
-use clast_node::record::ChunkKind;
 use clast_planner::ChunkAddress;
 use clast_planner::stripe::StripeGeometry;
+use clast_protocol::record::ChunkKind;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};

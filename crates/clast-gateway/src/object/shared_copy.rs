@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Exclusion, FileName, KeyState, MetadataError, Rejection};
-use clast_node::protocol::IoClass;
 use clast_planner::VolumeId;
+use clast_protocol::IoClass;
 use clast_rpc::encoding::{decode, encode};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};

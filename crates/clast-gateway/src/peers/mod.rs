@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterWatcher;
-use clast_node::protocol::{IoReport, Probe, Read, SlotError};
 use clast_planner::{Node, NodeId};
+use clast_protocol::{IoReport, Probe, Read, SlotError};
 use clast_rpc::{CallError, Client, Payload, Peer};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;

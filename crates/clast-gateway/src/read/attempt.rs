@@ -9,8 +9,8 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use clast_codec::Matrix;
-use clast_node::record::Record;
 use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
+use clast_protocol::record::Record;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::sleep;
 

@@ -7,7 +7,8 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use clast_codec::{Buffer, Hash, Profile};
+use clast_buffer::Buffer;
+use clast_codec::{Hash, Profile};
 use clast_planner::stripe::MAX_DEPTH;
 use futures::{
     FutureExt,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use clast_codec::{DecodePlan, Hash, Matrix, hash_chunk, hash_symbol};
-use clast_node::record::Record;
+use clast_protocol::record::Record;
 
 use super::window::{
     IndexSet, Symbol, SymbolMap, Window, collect_indices, copy_symbol, iter_indices,

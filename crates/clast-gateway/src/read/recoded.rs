@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use clast_node::protocol::MAX_COMBINE_LENGTH;
 use clast_planner::SiteId;
 use clast_planner::read::{ReadPlan, SlotStatus};
 use clast_planner::recoded_read::{SiteSums, plan_site_sums, reuse_sums};
+use clast_protocol::MAX_COMBINE_LENGTH;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
 use super::{

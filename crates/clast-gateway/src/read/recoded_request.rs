@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
-use clast_node::protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
 use clast_planner::{NodeId, SiteId};
+use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
 use clast_rpc::{CallError, FormatVersion, Payload, TransportError};
 use parking_lot::Mutex;
 use tokio::time::Instant;

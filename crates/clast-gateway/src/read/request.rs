@@ -3,11 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use clast_codec::Matrix;
-use clast_node::{
-    protocol::{IoClass, Read, SlotError},
-    record::Record,
-};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
+use clast_protocol::record::Record;
+use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
 use tokio::time::{Instant, sleep_until};
 

@@ -3,10 +3,12 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use clast_codec::{Buffer, Hash, Profile};
+use clast_buffer::Buffer;
+use clast_codec::{Hash, Profile};
 use clast_metadata::ChunkRef;
-use clast_node::{protocol::MAX_READ_LENGTH, record::get_record_length};
 use clast_planner::VolumeId;
+use clast_protocol::MAX_READ_LENGTH;
+use clast_protocol::record::get_record_length;
 
 /// A set of symbols of a chunk, of slots of a volume or of chunks of a window, with one bit each.
 pub(super) type IndexSet = u64;

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use clast_metadata::{ChunkRef, MetadataError};
-use clast_node::protocol::SURVEY_WINDOW_LENGTH;
-use clast_node::record::ChunkKind;
 use clast_planner::{RangeSet, Volume};
+use clast_protocol::SURVEY_WINDOW_LENGTH;
+use clast_protocol::record::ChunkKind;
 use clast_raft::GroupId;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;

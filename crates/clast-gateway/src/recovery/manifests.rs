@@ -12,7 +12,7 @@ use clast_metadata::{
     ChunkRef, Exclusion, FileName, KeyVersion, Manifest, ManifestInsert, MetadataClient,
     MetadataError, OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
 };
-use clast_node::record::ChunkIdentity;
+use clast_protocol::record::ChunkIdentity;
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
 use futures::{TryFutureExt, TryStreamExt, stream};

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
-use clast_node::record::get_record_length;
 use clast_planner::{ChunkAddress, VolumeId};
+use clast_protocol::record::get_record_length;
 
 use super::coverage::has_full_rank;
 use super::volumes::HoleTable;

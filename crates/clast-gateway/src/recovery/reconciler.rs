@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
-use clast_node::protocol::SlotHeader;
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
+use clast_protocol::SlotHeader;
 use clast_rpc::FormatVersion;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};

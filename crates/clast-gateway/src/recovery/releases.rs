@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_codec::{Matrix, Profile};
-use clast_node::protocol::CountHoleBytes;
-use clast_node::record::ChunkKind;
 use clast_planner::{RangeSet, SlotIndex, Volume};
+use clast_protocol::CountHoleBytes;
+use clast_protocol::record::ChunkKind;
 use clast_rpc::Payload;
 use futures::future::join_all;
 

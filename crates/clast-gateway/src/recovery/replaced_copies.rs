@@ -7,8 +7,8 @@ use std::collections::HashMap;
 
 use clast_codec::Hash;
 use clast_metadata::{ChunkRef, ClusterView};
-use clast_node::record::ChunkKind;
 use clast_planner::{ChunkAddress, Volume};
+use clast_protocol::record::ChunkKind;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use clast_codec::Matrix;
 use clast_metadata::ClusterView;
-use clast_node::protocol::{
-    IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
-};
 use clast_planner::{
     Generation, Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch,
+};
+use clast_protocol::{
+    IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
 use clast_rpc::{CallError, Payload};
 use futures::future::join_all;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::OpenSlot;
 use clast_planner::epochs::WRITE_EPOCHS_PER_EPOCH;
 use clast_planner::{Topology, Volume, VolumeId, WriteEpoch};
+use clast_protocol::OpenSlot;
 use clast_rpc::{FormatVersion, Payload};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MAX_PAGE_LENGTH, MetadataError};
-use clast_node::protocol::{Deallocate, SlotError};
-use clast_node::record::get_record_length;
 use clast_planner::{ChunkAddress, RangeSet, Volume, VolumeId};
+use clast_protocol::record::get_record_length;
+use clast_protocol::{Deallocate, SlotError};
 use clast_rpc::{CallError, Payload};
 use futures::future::{join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::record::get_record_length;
 use clast_planner::{GatewaySession, VolumeId, WriteEpoch};
+use clast_protocol::record::get_record_length;
 use clast_rpc::FormatVersion;
 use tokio::time::{Instant, sleep};
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::MetadataError;
-use clast_node::protocol::{DeleteSlot, ListSlots, SlotError};
 use clast_planner::{Node, NodeId, VolumeId};
+use clast_protocol::{DeleteSlot, ListSlots, SlotError};
 use clast_rpc::{CallError, Payload};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};

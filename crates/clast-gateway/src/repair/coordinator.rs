@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError, Rejection, RepairCounters, TransferTarget};
-use clast_node::protocol::IoClass;
 use clast_planner::repair::{Newcomer, Target};
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
+use clast_protocol::IoClass;
 use parking_lot::Mutex;
 
 use super::concurrency::ChainWindow;

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use clast_codec::AuditSeed;
 use clast_metadata::{Finding, FindingKind, MetadataError};
-use clast_node::protocol::{AuditTrace, ChainError, ChainPlan, InputFault, TraceId, TraceSide};
 use clast_planner::repair::{Chain, Hop};
 use clast_planner::{NodeId, SlotIndex};
+use clast_protocol::{AuditTrace, ChainError, ChainPlan, InputFault, TraceId, TraceSide};
 use clast_rpc::Payload;
 use futures::future::try_join_all;
 

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use clast_metadata::{MetadataError, Rejection};
-use clast_node::protocol::Deallocate;
 use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
+use clast_protocol::Deallocate;
 use clast_rpc::Payload;
 
 use super::stalls::HOP_TIMEOUT;

@@ -7,12 +7,12 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use clast_node::protocol::IoClass;
 use clast_planner::repair::{AuditedFiles, find_ranges_beyond_tolerance};
 use clast_planner::{
     NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Topology, Volume,
     VolumeId,
 };
+use clast_protocol::IoClass;
 use futures::future::join_all;
 use parking_lot::Mutex;
 

@@ -4,9 +4,9 @@
 //! neither the file nor its row. The node names the row, and an audit proves it.
 
 use clast_metadata::ClusterView;
-use clast_node::protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
 use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_ranges};
 use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
+use clast_protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
 use clast_rpc::{Payload, Peer};
 
 use super::collector::CollectError;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, RepairCounters};
-use clast_node::protocol::{
+use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
+use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
+use clast_protocol::{
     BeginTrace, ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, EndTrace,
     IoClass, RecordSpan, TraceId,
 };
-use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
-use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_rpc::Payload;
 use futures::StreamExt;
 use futures::future::try_join_all;

@@ -15,12 +15,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::{ChainError, IoClass, TraceId};
 use clast_planner::repair::{
     Chain, ChainPlanner, Exclusions, PartialPlan, RangePlan, RepairPriority, Target,
     find_ranges_beyond_tolerance,
 };
 use clast_planner::{NodeId, Transfer, Volume};
+use clast_protocol::{ChainError, IoClass, TraceId};
 use futures::future::OptionFuture;
 
 use super::coordinator::Coordinator;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, UpdateSecurity};
-use clast_node::protocol::AddRevocations;
 use clast_planner::{Membership, Node, Timestamp};
+use clast_protocol::AddRevocations;
 use clast_rpc::{Payload, Revocation};
 use futures::future::join_all;
 use prometheus_client::metrics::gauge::ConstGauge;

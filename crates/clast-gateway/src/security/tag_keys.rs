@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use clast_codec::TagKey;
 use clast_metadata::{MetadataError, UpdateSecurity};
-use clast_node::record::{ChunkIdentity, Record};
+use clast_protocol::record::{ChunkIdentity, Record};
 use clast_rpc::{TAG_KEYS_PER_SECRET, get_secret_generation};
 use serde::{Deserialize, Serialize};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use clast_metadata::{MetadataError, Rejection};
-use clast_node::protocol::{DirectoryReport, Probe, ReplaceDisk};
 use clast_planner::{Disk, DiskState, Membership, Node, Topology};
+use clast_protocol::{DirectoryReport, Probe, ReplaceDisk};
 use clast_rpc::{CallError, Payload};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -141,7 +141,7 @@ fn find_member<'a>(topology: &'a Topology, name: &str) -> Result<&'a Node, DiskE
     node.ok_or_else(|| DiskError::NoSuchNode(name.to_owned()))
 }
 
-async fn probe_node(context: &Context, node: &Node) -> Option<clast_node::protocol::NodeReport> {
+async fn probe_node(context: &Context, node: &Node) -> Option<clast_protocol::NodeReport> {
     let peer = get_peer(node);
     let call = (context.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
     call.await.ok().map(|(report, _)| report)

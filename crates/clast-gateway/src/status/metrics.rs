@@ -3,11 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
-use clast_node::protocol::{
+use clast_planner::{Membership, Timestamp};
+use clast_protocol::{
     ClassCounters, DirectoryReport, GetMetrics, NodeMetrics, NodeReport, NodeTimes,
     OperationCounters,
 };
-use clast_planner::{Membership, Timestamp};
 use clast_rpc::Payload;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};

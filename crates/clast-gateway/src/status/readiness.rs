@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use clast_node::protocol::Probe;
+use clast_protocol::Probe;
 use clast_raft::GroupId;
 use clast_rpc::Payload;
 use futures::StreamExt;

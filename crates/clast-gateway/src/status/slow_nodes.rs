@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
-use clast_node::protocol::Probe;
 use clast_planner::{Membership, Node, NodeId, SiteId};
+use clast_protocol::Probe;
 use clast_rpc::Payload;
 use futures::future::join_all;
 use parking_lot::Mutex;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, ClusterWatcher};
-use clast_node::protocol::{ExchangeTraffic, TrafficRates, TrafficSample};
 use clast_planner::{GatewaySession, Timestamp};
+use clast_protocol::{ExchangeTraffic, TrafficRates, TrafficSample};
 use clast_rpc::{Bundle, Client, Payload};
 use futures::future::join_all;
 use parking_lot::Mutex;

@@ -8,8 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
-use clast_node::protocol::IoClass;
-use clast_node::record::ChunkKind;
+use clast_protocol::IoClass;
+use clast_protocol::record::ChunkKind;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};

@@ -8,7 +8,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_codec::Md5;
+use clast_md5::Md5;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 

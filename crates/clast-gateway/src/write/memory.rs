@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::Stripe;
-use clast_node::record::get_record_length;
 use clast_planner::stripe::{StripeGeometry, StripeLayout};
+use clast_protocol::record::get_record_length;
 
 use super::WriteError;
 use super::retention::{RetainedStripes, RetentionGuard};

@@ -27,9 +27,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::Stripe;
-use clast_node::protocol::IoClass;
-use clast_node::record::{ChunkKind, get_record_length};
 use clast_planner::VolumeClass;
+use clast_protocol::IoClass;
+use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
 use prometheus_client::metrics::counter::Counter;
 

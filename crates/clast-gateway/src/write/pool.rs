@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_node::record::ChunkKind;
 use clast_planner::spread::compute_active_volume_count;
 use clast_planner::{VolumeClass, VolumeId};
+use clast_protocol::record::ChunkKind;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use clast_node::protocol::{NodeReport, Probe};
 use clast_planner::{NodeId, Topology};
+use clast_protocol::{NodeReport, Probe};
 use clast_rpc::Payload;
 use futures::future::join_all;
 

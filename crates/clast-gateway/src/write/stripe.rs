@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use clast_codec::{Buffer, Hash, Profile, hash_chunk_bytes, hash_symbol};
+use clast_buffer::Buffer;
+use clast_codec::{Hash, Profile, hash_chunk_bytes, hash_symbol};
 use clast_metadata::Stripe;
-use clast_node::protocol::IoClass;
 use clast_planner::stripe::{BlockPosition, StripeGeometry, StripeLayout};
+use clast_protocol::IoClass;
 use futures::future::join_all;
 
 use super::FileId;

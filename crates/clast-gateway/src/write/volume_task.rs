@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
-use clast_node::record::{ChunkKind, get_record_length};
 use clast_planner::placement::accepts_data;
 use clast_planner::{NodeId, Volume};
+use clast_protocol::record::{ChunkKind, get_record_length};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};

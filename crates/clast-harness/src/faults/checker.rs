@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use clast_load::Content;
 use crc_fast::CrcAlgorithm;
 
 use super::history::Event;
-use crate::Content;
 
 /// The promise that a run broke.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

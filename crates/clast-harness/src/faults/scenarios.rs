@@ -5,7 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::slice;
 use std::time::Duration;
 
-use clast_rpc::{Authority, Role};
+use clast_authority::Authority;
+use clast_rpc::Role;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

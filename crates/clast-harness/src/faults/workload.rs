@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_client::{Client, ClientConfig, ClientError, Request, UploadedPart};
+use clast_load::Content;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::future::join_all;
 use http::{Method, StatusCode};
@@ -18,7 +19,6 @@ use tokio::task::JoinSet;
 
 use super::history::{Event, History};
 use super::write_methods::WriteMethod;
-use crate::Content;
 
 pub(super) const BUCKET: &str = "faults";
 /// Every key is this prefix and a zero-padded number, `KEY_LENGTH` bytes in all.

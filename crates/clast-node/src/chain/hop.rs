@@ -4,8 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use clast_codec::Buffer;
+use clast_buffer::Buffer;
 use clast_planner::{SiteId, Timestamp};
+use clast_protocol::record::{Record, parse_records, recode_records};
+use clast_protocol::{
+    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
+};
 use clast_rpc::{Payload, Peer, Ticket};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -13,10 +17,6 @@ use tokio::sync::SemaphorePermit;
 
 use super::tickets::{VerifiedTicket, refuse_request};
 use super::trace::Trace;
-use crate::protocol::{
-    ChainClaims, ChainError, ChainHop, ChainPlan, InputFault, Recode, RepairTraffic, SlotError,
-};
-use crate::record::{Record, parse_records, recode_records};
 use crate::service::StorageNode;
 use crate::store::{RecordScanner, ScanEntry};
 use crate::validator::RecordValidator;

@@ -1,4 +1,4 @@
-//! A helper's side of a recode chain. [`crate::protocol::ChainPlan`] describes the chain.
+//! A helper's side of a recode chain. [`clast_protocol::ChainPlan`] describes the chain.
 //!
 //! Except for a trace, hops keep no records between batches. The last hop has several batches in
 //! flight, so all hops read, compute and send at the same time.
@@ -12,6 +12,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use clast_protocol::record::{Record, get_record_length};
+use clast_protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
 use clast_rpc::{FormatVersion, Identity, Payload};
 use futures::future::{self, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
@@ -20,8 +22,6 @@ use self::hop::{Hop, Inputs};
 pub use self::tickets::TicketLog;
 use self::tickets::refuse_request;
 pub use self::trace::TraceTable;
-use crate::protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
-use crate::record::{Record, get_record_length};
 use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::store::RecordScanner;

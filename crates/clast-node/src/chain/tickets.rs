@@ -6,10 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use clast_planner::{RangeSet, Timestamp};
+use clast_protocol::{ChainClaims, ChainError};
 use clast_rpc::{Bundle, Ticket};
 use tokio::sync::Semaphore;
-
-use crate::protocol::{ChainClaims, ChainError};
 
 /// More than the chain runs in which a node usually takes part at a time.
 const CACHED_TICKET_COUNT: usize = 16;

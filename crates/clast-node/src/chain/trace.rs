@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::AuditProver;
+use clast_protocol::record::Record;
+use clast_protocol::{AuditTrace, InputFault, SlotError, TraceId, TraceReport, TraceSide};
 use parking_lot::Mutex;
 
 use crate::audit::fold_records;
-use crate::protocol::{AuditTrace, InputFault, SlotError, TraceId, TraceReport, TraceSide};
-use crate::record::Record;
 
 /// Frees the trace of a gateway that died. It exceeds the timeouts of a run and its diagnosis.
 const TRACE_LIFETIME: Duration = Duration::from_mins(15);

@@ -6,17 +6,17 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_codec::Buffer;
+use clast_buffer::Buffer;
 use clast_planner::Timestamp;
+use clast_protocol::record::{Record, recode_records};
+use clast_protocol::{
+    Combine, CombineSource, IoClass, IoReport, MAX_COMBINE_LENGTH, ReadSource, SlotError,
+    SourceError,
+};
 use clast_rpc::{CallError, Identity, Payload};
 use futures::future::join_all;
 
 pub use self::tickets::ReadTicketLog;
-use crate::protocol::{
-    Combine, CombineSource, IoClass, IoReport, MAX_COMBINE_LENGTH, ReadSource, SlotError,
-    SourceError,
-};
-use crate::record::{Record, recode_records};
 use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::validator::RecordValidator;

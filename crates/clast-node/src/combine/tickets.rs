@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use clast_planner::{SlotFileId, Timestamp};
-
-use crate::protocol::ReadClaims;
+use clast_protocol::ReadClaims;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadTicketError {

@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_planner::WriteEpoch;
+use clast_protocol::{IoClass, IoReport, SlotError};
 use tokio::sync::oneshot;
 
 use super::header::HEADER_LENGTH;
 use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
-use crate::protocol::{IoClass, IoReport, SlotError};
 
 /// Bounds how long a payload stays in memory when an earlier append never arrives.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -77,7 +77,7 @@ impl Writer {
 }
 
 impl SlotFile {
-    /// Implements [`crate::protocol::OpenSlot`].
+    /// Implements [`clast_protocol::OpenSlot`].
     pub async fn open_write_epoch(
         self: &Arc<Self>,
         write_epoch: WriteEpoch,

@@ -1,8 +1,9 @@
 //! Frees the disk space of released ranges. They become holes, so offsets do not change.
 
+use clast_protocol::{Deallocate, SlotError};
+
 use super::header::HEADER_LENGTH;
 use super::slot_file::SlotFile;
-use crate::protocol::{Deallocate, SlotError};
 
 impl SlotFile {
     /// Implements [`Deallocate`]. Not synced, because a node repeats it after a restart. Blocks.

@@ -228,8 +228,9 @@ pub(super) fn compute_enforced_reserve(capacity_bytes: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use clast_authority::Authority;
     use clast_codec::Profile;
-    use clast_rpc::{Authority, Role};
+    use clast_rpc::Role;
 
     use super::*;
 

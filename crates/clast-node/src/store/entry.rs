@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use clast_planner::{Disk, DiskIdentity, MAX_DISK_TEXT_LENGTH};
+use clast_protocol::{DirectoryReport, DiskState};
 use parking_lot::Mutex;
 
 use super::DirectoryError;
 use super::directory::DataDirectory;
 use super::loading::{LoadPolicy, PendingLoad, check_mount};
-use crate::protocol::{DirectoryReport, DiskState};
 
 pub struct DirectoryEntry {
     /// Absolute.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::protocol::DiskState;
+use clast_protocol::DiskState;
 
 /// Why a node cannot use its data directories.
 #[derive(Debug, thiserror::Error)]

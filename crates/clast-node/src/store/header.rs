@@ -2,9 +2,8 @@
 
 use bytes::{Buf, BufMut};
 use clast_planner::{Generation, SlotFileId, SlotIndex, VolumeId, WriteEpoch};
+use clast_protocol::record::compute_crc;
 use clast_rpc::ClusterParameters;
-
-use crate::record::compute_crc;
 
 /// The file offset of the first record.
 pub const HEADER_LENGTH: u64 = 4096;

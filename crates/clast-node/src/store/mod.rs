@@ -31,6 +31,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use clast_protocol::{ClassCounters, DirectoryReport, DiskState, IoClass};
 use clast_rpc::Bundle;
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
@@ -46,7 +47,6 @@ pub use self::slot_file::SlotFile;
 pub use self::slots::SlotRequirement;
 use self::slots::SlotTable;
 use self::stamp::StampUpdate;
-use crate::protocol::{ClassCounters, DirectoryReport, DiskState, IoClass};
 
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CACHED_DESCRIPTOR_COUNT: u64 = 16_384;

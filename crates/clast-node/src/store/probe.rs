@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_planner::{Disk, SlotFileId};
+use clast_protocol::{DirectoryReport, DiskState};
 use futures::future::join_all;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -16,7 +17,6 @@ use super::header::HEADER_LENGTH;
 use super::queue::DiskQueue;
 use super::stamp;
 use super::uncached::read_probe_block;
-use crate::protocol::{DirectoryReport, DiskState};
 
 /// A probe fails after errors in this many files, so that a bad sector does not fail it.
 const MAX_ATTEMPT_COUNT: usize = 3;

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use clast_codec::Buffer;
+use clast_buffer::Buffer;
 use clast_planner::RangeSet;
+use clast_protocol::{IoClass, IoReport, SlotError};
 
 use super::disk::is_media_error;
 use super::header::HEADER_LENGTH;
 use super::queue::{Extent, MAX_OPERATION_LENGTH, ReadSource};
 use super::slot_file::SlotFile;
 use super::uncached::read_uncached;
-use crate::protocol::{IoClass, IoReport, SlotError};
 
 /// The unit in which errors are located, aligned in the file. It is the record size of ZFS.
 const BLOCK_LENGTH: u64 = 128 << 10;

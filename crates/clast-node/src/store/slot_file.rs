@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use clast_planner::{SlotFileId, WriteEpoch};
+use clast_protocol::{IoClass, SlotError};
 use clast_rpc::ClusterParameters;
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
@@ -22,7 +23,6 @@ use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, ve
 use super::queue::{DiskQueue, SYNC_COST, compute_transfer_cost};
 use super::read::ReadErrors;
 use super::transfer::Transfer;
-use crate::protocol::{IoClass, SlotError};
 
 /// A shorter buffer saves less by bypassing the page cache than a disk request of its own costs.
 const MIN_DIRECT_WRITE_LENGTH: usize = 64 << 10;

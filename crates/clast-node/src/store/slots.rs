@@ -5,10 +5,10 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use clast_planner::{SlotFileId, WriteEpoch};
+use clast_protocol::{SlotError, SlotSummary};
 
 use super::directory::DataDirectory;
 use super::{SlotFile, Store};
-use crate::protocol::{SlotError, SlotSummary};
 
 /// What the volume table requires of a slot file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_planner::{RangeSet, WriteEpoch};
+use clast_protocol::{BeginTransfer, Deliver, FinishTransfer, IoClass, SlotError, TransferId};
 use clast_rpc::Identity;
 
 use super::disk::DiskFile;
 use super::header::HEADER_LENGTH;
 use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
-use crate::protocol::{BeginTransfer, Deliver, FinishTransfer, IoClass, SlotError, TransferId};
 use crate::validator::RecordValidator;
 
 /// More than the batches that a chain has in flight.

@@ -1,7 +1,5 @@
-use clast_node::protocol::{
-    Append, DeleteSlot, IoClass, ListSlots, MAX_READ_LENGTH, Probe, SlotError,
-};
 use clast_planner::WriteEpoch;
+use clast_protocol::{Append, DeleteSlot, IoClass, ListSlots, MAX_READ_LENGTH, Probe, SlotError};
 use futures::future::try_join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -1,6 +1,6 @@
-use clast_node::protocol::{MAX_DAMAGE_SEARCH_LENGTH, RecordSpan};
-use clast_node::record::get_header_length;
 use clast_planner::{RangeSet, WriteEpoch};
+use clast_protocol::record::get_header_length;
+use clast_protocol::{MAX_DAMAGE_SEARCH_LENGTH, RecordSpan};
 
 use crate::support::{
     FILE_HEADER_LENGTH, PROFILE, TestNetwork, TestVolume, alter_record, create_slot_id,

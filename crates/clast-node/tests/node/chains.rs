@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_codec::{combine_rows, solve_weights};
-use clast_node::protocol::{
+use clast_planner::{SiteId, VolumeEpoch, WriteEpoch};
+use clast_protocol::record::get_header_length;
+use clast_protocol::{
     ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, DeleteSlot, GetMetrics,
     IoClass, ListSlots, Probe, Recode, RepairTraffic, SlotError,
 };
-use clast_node::record::get_header_length;
-use clast_planner::{SiteId, VolumeEpoch, WriteEpoch};
 use clast_rpc::{Activation, FormatVersion, Router};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};

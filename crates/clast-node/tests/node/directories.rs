@@ -1,8 +1,8 @@
 use std::fs::{self, File};
 
 use clast_node::SlotRequirement;
-use clast_node::protocol::{DiskState, Probe, SlotError};
 use clast_planner::WriteEpoch;
+use clast_protocol::{DiskState, Probe, SlotError};
 use clast_rpc::{Activation, FormatVersion};
 use rustix::fs::{CWD, Mode, mkfifoat};
 

@@ -1,5 +1,5 @@
-use clast_node::protocol::{Append, GetMetrics, IoClass, Read, SlotError};
 use clast_planner::WriteEpoch;
+use clast_protocol::{Append, GetMetrics, IoClass, Read, SlotError};
 use clast_rpc::Payload;
 
 use crate::support::{TestNetwork, TestVolume, call_peer, create_slot_id};

@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use clast_codec::combine_rows;
-use clast_node::protocol::{
+use clast_protocol::{
     Combine, CombineSource, IoReport, ReadClaims, ReadSource, SlotError, SourceError,
 };
 use clast_rpc::{CallError, Payload, Router, Ticket};

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use clast_codec::{Profile, combine_rows};
-use clast_node::record::{
+use clast_protocol::record::{
     Record, RecordError, get_header_length, get_record_length, parse_records, recode_records,
 };
 use proptest::prelude::*;

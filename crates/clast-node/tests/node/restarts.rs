@@ -2,9 +2,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use clast_node::protocol::{DeleteSlot, Probe, SlotError};
 use clast_node::{DirectoryError, SlotRequirement};
 use clast_planner::{SlotFileId, WriteEpoch};
+use clast_protocol::{DeleteSlot, Probe, SlotError};
 
 use crate::support::{FILE_HEADER_LENGTH, TestNetwork, TestNode, TestVolume, create_slot_id};
 

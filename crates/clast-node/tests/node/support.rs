@@ -8,19 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_authority::Authority;
 use clast_codec::{
     AuditSeed, Matrix, Profile, TagKey, draw_certified_matrix, hash_chunk, hash_symbol, multiply,
     split_chunk,
 };
-use clast_node::protocol::{
-    Append, Audit, AuditReport, IoClass, OpenSlot, Read, RecordSpan, SlotError,
-};
-use clast_node::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_node::{DirectoryError, SlotRequirement, StorageNode};
 use clast_planner::{ChunkAddress, Generation, SlotFileId, SlotIndex, VolumeId, WriteEpoch};
-use clast_rpc::{
-    Authority, Bundle, CallError, Client, Method, Payload, Peer, Role, Router, TransportConfig,
-};
+use clast_protocol::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
+use clast_protocol::{Append, Audit, AuditReport, IoClass, OpenSlot, Read, RecordSpan, SlotError};
+use clast_rpc::{Bundle, CallError, Client, Method, Payload, Peer, Role, Router, TransportConfig};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;

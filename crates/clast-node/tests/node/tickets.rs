@@ -1,10 +1,10 @@
 use std::time::SystemTime;
 
-use clast_node::protocol::{
+use clast_planner::VolumeEpoch;
+use clast_protocol::{
     BeginTransfer, ChainClaims, ChainError, Deliver, FinishTransfer, IoClass, Read, Recode,
     SlotError, TransferId,
 };
-use clast_planner::VolumeEpoch;
 use clast_rpc::{CallError, Payload};
 
 use crate::chains::TestChain;

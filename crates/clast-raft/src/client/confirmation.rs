@@ -90,7 +90,8 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use clast_rpc::{Authority, Client, Role};
+    use clast_authority::Authority;
+    use clast_rpc::{Client, Role};
 
     use crate::fences::FenceClaims;
     use crate::peers::tests::{create_leader_report, start_claimed_leader};

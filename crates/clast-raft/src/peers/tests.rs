@@ -1,6 +1,7 @@
 //! The right to vote, checked at both ends of a call.
 
-use clast_rpc::{Authority, Bundle, IssueOptions, Role, Router, TransportConfig};
+use clast_authority::{Authority, IssueOptions};
+use clast_rpc::{Bundle, Role, Router, TransportConfig};
 use tokio::net::TcpListener;
 
 use super::*;

@@ -6,14 +6,14 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use clast_authority::{Authority, IssueOptions};
 use clast_raft::{
     Candidate, GroupAssessment, GroupDescription, GroupId, HostConfig, Machines, RaftClient,
     RaftError, RaftHost, Timing,
 };
 use clast_rpc::encoding::encode;
 use clast_rpc::{
-    Activation, Authority, Bundle, Client, FormatVersion, Identity, IssueOptions, Role, Router,
-    TransportConfig,
+    Activation, Bundle, Client, FormatVersion, Identity, Role, Router, TransportConfig,
 };
 use futures::future::join_all;
 use tempfile::TempDir;

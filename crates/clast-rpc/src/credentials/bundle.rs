@@ -16,7 +16,7 @@ use crate::{ActiveFormat, handshake::TlsEndpoint};
 const FILE_FORMAT: &str = "clast-bundle/1";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct BundleFile {
+pub struct BundleFile {
     pub authority_certificate: String,
     pub certificate: String,
     pub private_key: String,
@@ -40,7 +40,7 @@ struct ParsedBundle {
 }
 
 impl Bundle {
-    pub(super) fn new(file: BundleFile) -> Result<Self, CredentialError> {
+    pub fn new(file: BundleFile) -> Result<Self, CredentialError> {
         let encoded_certificate = parse_pem("certificate", &file.certificate)?;
         let certificate = Certificate::parse(&encoded_certificate)?;
         let identity = &certificate.identity;

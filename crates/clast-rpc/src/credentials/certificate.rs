@@ -38,11 +38,6 @@ impl Certificate {
     }
 }
 
-/// Returns the serial number of a certificate that is issued now.
-pub(super) fn get_current_serial_number() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
 pub(super) fn parse_x509(encoded: &[u8]) -> Result<X509Certificate<'_>, CredentialError> {
     x509_parser::parse_x509_certificate(encoded)
         .map(|(_, certificate)| certificate)

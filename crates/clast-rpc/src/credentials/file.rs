@@ -18,7 +18,7 @@ struct FileHeader {
 }
 
 /// Fails if `path` exists.
-pub(super) fn save_file(
+pub fn save_file(
     path: &Path,
     format: &str,
     content: &impl Serialize,
@@ -88,7 +88,7 @@ pub fn read_secret_file(path: &Path) -> Result<String, CredentialError> {
     Ok(text)
 }
 
-pub(super) fn load_file<T: DeserializeOwned>(
+pub fn load_file<T: DeserializeOwned>(
     path: &Path,
     expected_format: &str,
 ) -> Result<T, CredentialError> {

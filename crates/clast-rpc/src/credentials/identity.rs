@@ -73,7 +73,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub(super) fn new(
+    pub fn new(
         cluster_id: ClusterId,
         role: Role,
         name: &str,
@@ -99,7 +99,7 @@ impl Identity {
         identity.ok_or_else(|| CredentialError::for_field("certificate", "no identity URI"))
     }
 
-    pub(super) fn to_uri(&self) -> String {
+    pub fn to_uri(&self) -> String {
         let is_restricted = self.role == Role::Node && !self.may_vote;
         let suffix = if is_restricted { NO_VOTE_SUFFIX } else { "" };
         format!(
@@ -131,7 +131,7 @@ impl Identity {
 }
 
 /// Names appear in URIs, file names and logs, so they are limited to what is literal in all three.
-pub(super) fn validate_name(field: &'static str, value: &str) -> Result<(), CredentialError> {
+pub fn validate_name(field: &'static str, value: &str) -> Result<(), CredentialError> {
     let is_valid = value.len() <= MAX_NAME_LENGTH
         && value.starts_with(|first: char| first.is_ascii_alphanumeric())
         && value

@@ -21,7 +21,7 @@ pub fn get_secret_generation(key_id: u32) -> u16 {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct MasterSecret(#[serde(with = "hex")] [u8; 32]);
+pub struct MasterSecret(#[serde(with = "hex")] [u8; 32]);
 
 impl MasterSecret {
     pub fn generate() -> Self {
@@ -71,7 +71,7 @@ pub struct GatewayKeys {
 }
 
 impl GatewayKeys {
-    pub(super) fn new(master_secret: MasterSecret, tag_secrets: Vec<MasterSecret>) -> Self {
+    pub fn new(master_secret: MasterSecret, tag_secrets: Vec<MasterSecret>) -> Self {
         let seed = master_secret.derive_key("clast v1 ticket signature", 0);
         let ticket_key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("seed has 32 bytes");
         Self {
@@ -114,7 +114,7 @@ impl GatewayKeys {
         }
     }
 
-    pub(super) fn get_verification_key(&self) -> TicketVerificationKey {
+    pub fn get_verification_key(&self) -> TicketVerificationKey {
         let public_key = self.ticket_key.public_key().as_ref();
         TicketVerificationKey(public_key.try_into().expect("public key has 32 bytes"))
     }
@@ -129,7 +129,7 @@ impl fmt::Debug for GatewayKeys {
 }
 
 #[derive(Clone, Serialize, Deserialize, PartialEq, Eq)]
-pub(crate) struct TicketVerificationKey(#[serde(with = "hex")] [u8; 32]);
+pub struct TicketVerificationKey(#[serde(with = "hex")] [u8; 32]);
 
 impl TicketVerificationKey {
     pub fn verify_ticket<T: DeserializeOwned>(&self, ticket: &Ticket<T>) -> Result<T, TicketError> {

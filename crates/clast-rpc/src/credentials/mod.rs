@@ -1,6 +1,5 @@
-//! The cluster's certificate authority, and the credentials that it issues to processes.
+//! The credentials of a process, which the cluster's certificate authority has issued.
 
-mod authority;
 mod bundle;
 mod certificate;
 mod file;
@@ -15,13 +14,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keys::TicketVerificationKey;
 pub use self::{
-    authority::{Authority, IssueOptions},
-    bundle::Bundle,
+    bundle::{Bundle, BundleFile},
     certificate::Certificate,
-    file::{create_private_file, read_secret_file},
-    identity::{ClusterId, Identity, Role},
+    file::{create_private_file, load_file, read_secret_file, save_file},
+    identity::{ClusterId, Identity, Role, validate_name},
     keys::{
-        GatewayKeys, KeyPurpose, TAG_KEYS_PER_SECRET, Ticket, TicketError, get_secret_generation,
+        GatewayKeys, KeyPurpose, MasterSecret, TAG_KEYS_PER_SECRET, Ticket, TicketError,
+        get_secret_generation,
     },
     revocation::{Revocation, RevocationList},
 };
@@ -66,13 +65,11 @@ pub enum CredentialError {
         /// The defect.
         reason: String,
     },
-    /// Key generation or signing failed.
-    #[error("cannot create a certificate")]
-    Certificate(#[from] rcgen::Error),
 }
 
 impl CredentialError {
-    fn for_field(field: &'static str, reason: impl ToString) -> Self {
+    /// Reports that `field` is invalid because of `reason`.
+    pub fn for_field(field: &'static str, reason: impl ToString) -> Self {
         Self::InvalidField {
             field,
             reason: reason.to_string(),

@@ -8,7 +8,6 @@ use std::{collections::BTreeMap, io, path::PathBuf, time::Duration};
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use parking_lot::Mutex;
-use rcgen::{KeyPair, SigningKey};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -34,15 +33,16 @@ pub struct Revocation {
 }
 
 impl Revocation {
-    pub(super) fn sign(
+    /// Creates a revocation. `sign` signs its statement with the authority's key.
+    pub fn sign<E>(
         name: &str,
         max_serial_number: u64,
-        key: &KeyPair,
-    ) -> Result<Self, rcgen::Error> {
+        sign: impl FnOnce(&[u8]) -> Result<Vec<u8>, E>,
+    ) -> Result<Self, E> {
         Ok(Self {
             name: name.into(),
             max_serial_number,
-            signature: key.sign(&encode_statement(name, max_serial_number))?,
+            signature: sign(&encode_statement(name, max_serial_number))?,
         })
     }
 

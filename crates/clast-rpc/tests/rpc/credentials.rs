@@ -2,10 +2,9 @@
 
 use std::{collections::HashSet, fs, os::unix::fs::PermissionsExt};
 
-use clast_rpc::{
-    Authority, Bundle, KeyPurpose, Role, Ticket, TicketError,
-    encoding::{decode, encode},
-};
+use clast_authority::Authority;
+use clast_rpc::encoding::{decode, encode};
+use clast_rpc::{Bundle, KeyPurpose, Role, Ticket, TicketError};
 
 use crate::fixture::generate_authority;
 

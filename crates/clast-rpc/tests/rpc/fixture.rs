@@ -3,9 +3,10 @@
 use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
+use clast_authority::Authority;
 use clast_codec::Profile;
 use clast_rpc::{
-    Authority, Bundle, CallError, Client, Identity, Lane, Method, Payload, Peer, Role, Router,
+    Bundle, CallError, Client, Identity, Lane, Method, Payload, Peer, Role, Router,
     TransportConfig, serve,
 };
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use clast_rpc::{Bundle, Client, IssueOptions, Lane, Method, Payload, Peer, Role, Router, serve};
+use clast_authority::IssueOptions;
+use clast_rpc::{Bundle, Client, Lane, Method, Payload, Peer, Role, Router, serve};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::{Fixture, PLAIN, Request, TIMEOUT, bind_listener, generate_authority};

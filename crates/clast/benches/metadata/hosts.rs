@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use clast_authority::Authority;
 use clast_metadata::{MetadataClient, MetadataError, NodeRegistration, create_machines};
-use clast_node::protocol::{ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic, SlotError};
 use clast_planner::NodeId;
+use clast_protocol::{ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic, SlotError};
 use clast_raft::{HostConfig, RaftClient, RaftHost, Timing};
-use clast_rpc::{Authority, Client, Lane, Method, Payload, Role, Router, TransportConfig};
+use clast_rpc::{Client, Lane, Method, Payload, Role, Router, TransportConfig};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;

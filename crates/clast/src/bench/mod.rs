@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use clast_client::{Client, ClientConfig};
-use clast_harness::load::{
+use clast_load::{
     Burst, Dataset, KeyDistribution, LoadReport, RangeSelection, ReadLoad, Target, Workload,
     WriteLoad, run_workload,
 };

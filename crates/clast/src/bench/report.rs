@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use clast_harness::load::{LatencyReport, LoadReport, OperationReport};
+use clast_load::{LatencyReport, LoadReport, OperationReport};
 use serde::Serialize;
 
 use super::outage::OutageReport;

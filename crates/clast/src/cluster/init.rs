@@ -5,9 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::{Args, value_parser};
+use clast_authority::Authority;
 use clast_codec::Profile;
 use clast_gateway::AccessKeyPair;
-use clast_rpc::Authority;
 use serde::Serialize;
 
 use crate::output::{OutputArguments, Report};

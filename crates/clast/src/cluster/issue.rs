@@ -7,7 +7,8 @@ use std::time::SystemTime;
 
 use anyhow::ensure;
 use clap::{Args, value_parser};
-use clast_rpc::{Authority, Identity, IssueOptions, Role};
+use clast_authority::{Authority, IssueOptions};
+use clast_rpc::{Identity, Role};
 use serde::Serialize;
 
 use super::init::AUTHORITY_FILE;

@@ -4,8 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use clap::Args;
+use clast_authority::Authority;
 use clast_gateway::security::{RevocationReport, RevokeCertificates, RotationReport};
-use clast_rpc::Authority;
 
 use super::init::AUTHORITY_FILE;
 use crate::output::{Report, ReportArguments};

@@ -4,7 +4,7 @@ mod export;
 mod offline;
 
 use clap::Subcommand;
-use clast_node::fragment::StripeDescriptor;
+use clast_protocol::fragment::StripeDescriptor;
 
 use crate::runtime::run_async;
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_codec::Hash;
-use clast_node::fragment::{
+use clast_protocol::fragment::{
     CombineError, Fragment, FragmentBasis, StripeDecoder, StripeDescriptor,
 };
 use serde::Serialize;

@@ -6,9 +6,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use clast_codec::Profile;
-use clast_harness::{Content, TestCluster, wait_until};
-use clast_node::protocol::Probe;
-use clast_node::record::Record;
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
+use clast_protocol::Probe;
+use clast_protocol::record::Record;
 use clast_rpc::{Bundle, Client, Payload, Peer, TransportConfig};
 use serde_json::Value;
 

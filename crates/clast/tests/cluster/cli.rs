@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::{Command, Output};
 
-use clast_harness::{Content, TestCluster};
+use clast_harness::TestCluster;
+use clast_load::Content;
 use serde_json::Value;
 
 use crate::PROGRAM;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use serde::Deserialize;
 
 use crate::PROGRAM;

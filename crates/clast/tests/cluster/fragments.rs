@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use clast_harness::{Content, TestCluster};
+use clast_harness::TestCluster;
+use clast_load::Content;
 use serde_json::Value;
 
 use crate::PROGRAM;

@@ -1,7 +1,8 @@
 //! Maintenance windows, the list of nodes, and the progress of repair.
 
 use clast_gateway::status::{NodeListEntry, RepairState, StatusReport};
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use clast_rpc::FormatVersion;
 
 const BUCKET: &str = "maintenance";

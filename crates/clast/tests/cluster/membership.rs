@@ -11,7 +11,8 @@ use bytes::Bytes;
 use clast_gateway::membership::{MembershipReport, SettingsReport, TransferReport};
 use clast_gateway::status::{NodeReport, StatReport, StatusReport, VolumeReport};
 use clast_harness::process::Signal;
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 
 use crate::PROGRAM;
 

@@ -20,7 +20,8 @@ use std::process::{Command, Stdio};
 use bytes::Bytes;
 use clast_client::{Client, ClientConfig, Request};
 use clast_gateway::AccessKeyPair;
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use http::Method;
 use serde_json::{Value, json};
 

@@ -9,7 +9,8 @@ use clast_client::{Client, Request};
 use clast_gateway::status::{SlotReport, StatusReport, VolumeReport};
 use clast_harness::faults::LinkRule;
 use clast_harness::process::Signal;
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use clast_planner::{GatewayId, rendezvous::select_gateways};
 use http::Method;
 

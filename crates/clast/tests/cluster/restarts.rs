@@ -7,7 +7,8 @@ use std::process::Command;
 use bytes::Bytes;
 use clast_gateway::status::{SlotStatus, VolumeReport};
 use clast_harness::process::{Signal, send_signal};
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use serde_json::Value;
 
 const BUCKET: &str = "restarts";

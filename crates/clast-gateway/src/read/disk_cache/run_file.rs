@@ -9,7 +9,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use clast_codec::{Buffer, Hash, Profile, hash_chunk, hash_symbol};
+use clast_buffer::Buffer;
+use clast_codec::{Hash, Profile, hash_chunk, hash_symbol};
 
 use crate::read::window::{ChunkRead, Symbol, SymbolMap, copy_symbol, iter_indices};
 

@@ -2,8 +2,8 @@
 
 use std::{future::pending, time::Duration};
 
-use clast_node::record::{get_header_length, parse_records, recode_records};
 use clast_planner::SiteId;
+use clast_protocol::record::{get_header_length, parse_records, recode_records};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 

@@ -5,9 +5,9 @@ use std::{collections::HashMap, future::pending, ops::Range, time::Duration};
 use bytes::Bytes;
 use clast_codec::{Matrix, Profile, Tag, combine_rows, hash_chunk, hash_symbol, solve_weights};
 use clast_metadata::{ChunkRef, Stripe, StripeList};
-use clast_node::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder, get_header_length};
 use clast_planner::stripe::{StripeGeometry, StripeLayout, split_stripes};
 use clast_planner::{ChunkAddress, read::SlotStatus};
+use clast_protocol::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder, get_header_length};
 use parking_lot::Mutex;
 
 use crate::read::{

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
+use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;

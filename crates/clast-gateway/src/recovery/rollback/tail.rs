@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use clast_codec::Matrix;
 use clast_metadata::MetadataError;
-use clast_node::fragment::{Fragment, FragmentBasis};
-use clast_node::protocol::{AuditReport, IoClass, Read, SlotHeader};
-use clast_node::record::{ChunkIdentity, ChunkKind};
 use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
+use clast_protocol::fragment::{Fragment, FragmentBasis};
+use clast_protocol::record::{ChunkIdentity, ChunkKind};
+use clast_protocol::{AuditReport, IoClass, Read, SlotHeader};
 use clast_raft::GroupId;
 use clast_rpc::{FormatVersion, Payload};
 use futures::StreamExt;

@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_node::protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_planner::{Membership, Node, Topology};
+use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_rpc::{CallError, Payload, TransportError};
 use futures::StreamExt;
 use futures::future::join_all;

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
+use clast_protocol::{ClassCounters, DiskHealth, DiskState, IoClass, IoReport, SlotError};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -24,7 +25,6 @@ use self::scheduler::{QueueId, Scheduler};
 pub use self::scheduler::{SYNC_COST, compute_transfer_cost};
 use self::statistics::Statistics;
 use super::disk::{self, FaultKind};
-use crate::protocol::{ClassCounters, DiskHealth, DiskState, IoClass, IoReport, SlotError};
 
 /// Longer than the 7 s for which a disk with limited error recovery retries a sector.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);

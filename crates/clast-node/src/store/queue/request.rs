@@ -8,9 +8,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use clast_planner::RangeSet;
+use clast_protocol::{IoReport, SlotError};
 use tokio::sync::oneshot;
-
-use crate::protocol::{IoReport, SlotError};
 
 /// Merged reads, scans and groups of appends stay within this length. A hard disk takes 30 ms for it.
 pub const MAX_OPERATION_LENGTH: u64 = 4864 << 10;

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::protocol::IoClass;
+use clast_protocol::IoClass;
 
 pub const SEEK_COST: Duration = Duration::from_millis(8);
 pub const SYNC_COST: Duration = Duration::from_millis(8);

@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use clast_protocol::{ClassCounters, IoClass};
+
 use super::scheduler::Operation;
-use crate::protocol::{ClassCounters, IoClass};
 
 /// The weight of a new sample in the moving averages.
 const SAMPLE_WEIGHT: f64 = 1.0 / 32.0;

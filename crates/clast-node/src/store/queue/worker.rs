@@ -4,12 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use clast_protocol::{IoClass, IoReport};
 use parking_lot::MutexGuard;
 
 use super::request::{Output, Work};
 use super::scheduler::{MAX_RUNNING_COUNT, QueueId, compute_transfer_cost};
 use super::{DiskQueue, State};
-use crate::protocol::{IoClass, IoReport};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A probe must find a worker while the scheduler has the most operations running.

@@ -6,9 +6,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_codec::{Buffer, Profile};
+use clast_authority::Authority;
+use clast_buffer::Buffer;
+use clast_codec::Profile;
 use clast_planner::{Generation, RangeSet, SlotIndex, VolumeId};
-use clast_rpc::{Authority, Role};
+use clast_rpc::Role;
 use tempfile::TempDir;
 
 use super::*;

@@ -1,6 +1,7 @@
 //! The lifetime of a leader's confirmation.
 
-use clast_rpc::{Authority, Client, Role};
+use clast_authority::Authority;
+use clast_rpc::{Client, Role};
 
 use super::*;
 use crate::RaftClient;

@@ -9,8 +9,9 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use clast_authority::Authority;
 use clast_codec::Profile;
-use clast_rpc::{Authority, Role};
+use clast_rpc::Role;
 use rustix::process::Signal;
 
 use super::https;

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_gateway::integrity::{FindingsReport, ScrubReport};
 use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
-use clast_harness::{Content, TestCluster, wait_until};
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
 use clast_node::forgery::Forgery;
-use clast_node::record::{Record, parse_records};
+use clast_protocol::record::{Record, parse_records};
 
 use super::oracle::compute_records;
 use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path, overwrite_records, read_records};

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use clast_codec::{Profile, Tag};
-use clast_node::record::{Record, RecordBuilder};
+use clast_protocol::record::{Record, RecordBuilder};
 
 /// The multiplication table of GF(2^8) with the polynomial 0x11B.
 static PRODUCTS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {

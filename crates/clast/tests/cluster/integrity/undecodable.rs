@@ -8,7 +8,7 @@ use clast_codec::RankTracker;
 use clast_gateway::integrity::UnreadableFile;
 use clast_gateway::status::{Loss, Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
-use clast_node::record::{ChunkKind, parse_records};
+use clast_protocol::record::{ChunkKind, parse_records};
 use http::Method;
 
 use super::fixture::{BUCKET, Fixture};

@@ -2,8 +2,8 @@
 
 use clast_harness::process::Signal;
 use clast_metadata::MetadataClient;
-use clast_node::protocol::{Deallocate, DeleteSlot, OpenSlot, SlotError};
 use clast_planner::{SlotIndex, VolumeId, WriteEpoch};
+use clast_protocol::{Deallocate, DeleteSlot, OpenSlot, SlotError};
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, CallError, Payload, Peer, TransportConfig};
 

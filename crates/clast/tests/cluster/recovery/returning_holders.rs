@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use clast_gateway::status::VolumeReport;
-use clast_node::protocol::ListSlotHeaders;
+use clast_protocol::ListSlotHeaders;
 use clast_rpc::Payload;
 
 use super::histories::{RaftBackup, connect_as_gateway, lose_metadata};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{ClassCounters, IoClass, NodeReport, SlotError};
+use crate::{ClassCounters, IoClass, NodeReport, SlotError};
 
 /// Asks for a node's counters. Answered before the node is ready too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,6 +1,8 @@
 //! An open- and closed-loop load generator for any S3 endpoint. It checks every byte that it reads, and reads back
 //! every file that it writes.
 
+mod content;
+mod cpu;
 mod dataset;
 mod reads;
 mod recorder;
@@ -13,7 +15,8 @@ use clast_client::Client;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::process::CpuMeter;
+pub use content::Content;
+use cpu::CpuMeter;
 pub use dataset::Dataset;
 pub use reads::{Burst, KeyDistribution, RangeSelection, ReadLoad};
 use recorder::Recorder;

@@ -139,7 +139,7 @@ pub fn count_acquired_bytes() -> u64 {
 }
 
 /// Returns `count` buffers of `length` bytes, after `fill` has overwritten them.
-pub(crate) fn fill_buffers(
+pub fn fill_buffers(
     count: usize,
     length: usize,
     fill: impl FnOnce(&mut [&mut [u8]]),

@@ -13,7 +13,7 @@ define_method!(AddRevocations => Result<(), String>,
     id: 380, lane: Control, caller: Gateway, cancellable: false);
 
 impl AddRevocations {
-    pub(crate) fn register_handler(router: &mut Router, bundle: Bundle) {
+    pub fn register_handler(router: &mut Router, bundle: Bundle) {
         router.register(move |_, request: Self, _| {
             let bundle = bundle.clone();
             let task = tokio::task::spawn_blocking(move || {

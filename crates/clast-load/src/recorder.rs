@@ -47,7 +47,7 @@ pub struct OperationReport {
     pub histograms_by_second: Vec<Vec<(Option<f64>, u32)>>,
 }
 
-pub(super) struct Recorder {
+pub(crate) struct Recorder {
     start: Instant,
     /// Latencies in microseconds, indexed by the second in which the request was scheduled.
     histograms: Vec<Histogram<u32>>,

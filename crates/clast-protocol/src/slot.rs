@@ -8,8 +8,8 @@ use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
 use clast_raft::BootstrapId;
 use serde::{Deserialize, Serialize};
 
-use super::{IoClass, IoReport};
 use crate::record::ChunkIdentity;
+use crate::{IoClass, IoReport};
 
 /// The largest `length` of a [`Read`].
 pub const MAX_READ_LENGTH: u64 = 16 << 20;

@@ -11,7 +11,7 @@ use clast_planner::{SlotFileId, Timestamp};
 use clast_rpc::{Peer, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::{IoReport, SlotError};
+use crate::{IoReport, SlotError};
 
 /// The largest total length of the sums of a [`Combine`].
 pub const MAX_COMBINE_LENGTH: u64 = 32 << 20;

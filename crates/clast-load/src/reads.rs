@@ -12,7 +12,7 @@ use rand_distr::{Exp1, Zipf};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{Dataset, OperationReport, Recorder, Target};
+use crate::{Dataset, OperationReport, Recorder, Target};
 
 /// How reads choose an object. The offset within the object is always uniform.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +62,7 @@ struct SharedState {
 
 impl ReadLoad {
     /// Schedules reads during `period`, and returns their report and the count of wrong bytes.
-    pub(super) async fn run(
+    pub(crate) async fn run(
         &self,
         target: &Target,
         period: Range<Instant>,

@@ -39,7 +39,7 @@ pub struct SupportedFormats {
 }
 
 impl ProbeFormats {
-    pub(crate) fn register_handler(router: &mut Router) {
+    pub fn register_handler(router: &mut Router) {
         let advertisements = Mutex::new(BTreeMap::new());
         router.register(move |caller, request: Self, _| {
             let mut advertisements = advertisements.lock();

@@ -38,7 +38,7 @@ define_method!(ExchangeTraffic => Result<Vec<Ticket<TrafficSample>>, String>,
     id: 391, lane: Control, caller: Gateway, cancellable: false);
 
 impl ExchangeTraffic {
-    pub(crate) fn register_handler(router: &mut Router) {
+    pub fn register_handler(router: &mut Router) {
         let samples = Mutex::new(BTreeMap::new());
         router.register(move |caller, request: Self, _| {
             let mut samples = samples.lock();

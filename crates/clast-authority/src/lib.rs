@@ -7,23 +7,30 @@ use std::{fmt, path::Path, time::SystemTime};
 
 use aws_lc_rs::{encoding::AsBigEndian, signature::Ed25519KeyPair};
 use clast_codec::Profile;
+use clast_rpc::credential_format::{
+    BundleFile, MasterSecret, NODE_SERVER_NAME, load_file, save_file, validate_name,
+};
+use clast_rpc::{
+    Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity, Revocation, Role,
+};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ED25519, SanType,
+    KeyUsagePurpose, PKCS_ED25519, SanType, SigningKey,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Bundle, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity, Revocation, Role,
-    bundle::BundleFile,
-    certificate::get_current_serial_number,
-    file::{load_file, save_file},
-    identity::validate_name,
-    keys::MasterSecret,
-};
-use crate::handshake::NODE_SERVER_NAME;
-
 const FILE_FORMAT: &str = "clast-authority/1";
+
+/// The authority could not create a credential.
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    /// A parameter or a stored key is invalid.
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    /// Key generation or signing failed.
+    #[error("cannot create a certificate")]
+    Certificate(#[from] rcgen::Error),
+}
 
 /// Issues bundles. No running process needs it.
 pub struct Authority(AuthorityFile);
@@ -49,12 +56,11 @@ pub struct IssueOptions {
 
 impl Authority {
     /// Creates a cluster: a new ID, CA key and master secret.
-    pub fn generate(profile: Profile, catalog_shard_count: u32) -> Result<Self, CredentialError> {
+    pub fn generate(profile: Profile, catalog_shard_count: u32) -> Result<Self, AuthorityError> {
         if catalog_shard_count == 0 {
-            return Err(CredentialError::for_field(
-                "catalog_shard_count",
-                "must be at least 1",
-            ));
+            return Err(
+                CredentialError::for_field("catalog_shard_count", "must be at least 1").into(),
+            );
         }
         let cluster_id = ClusterId(rand::random());
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
@@ -93,7 +99,7 @@ impl Authority {
 
     /// Creates a key and certificate for the process `name` in `site`. Only a gateway's bundle
     /// contains the master secret.
-    pub fn issue(&self, role: Role, name: &str, site: &str) -> Result<Bundle, CredentialError> {
+    pub fn issue(&self, role: Role, name: &str, site: &str) -> Result<Bundle, AuthorityError> {
         self.issue_with_options(role, name, site, IssueOptions::default())
     }
 
@@ -104,7 +110,7 @@ impl Authority {
         name: &str,
         site: &str,
         options: IssueOptions,
-    ) -> Result<Bundle, CredentialError> {
+    ) -> Result<Bundle, AuthorityError> {
         let authority = &self.0;
         let cluster_id = authority.parameters.cluster_id;
         let identity = Identity::new(cluster_id, role, name, site, !options.no_vote)?;
@@ -120,7 +126,7 @@ impl Authority {
         let issuer = Issuer::from_ca_cert_pem(&authority.certificate, authority_key)?;
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let gateway_keys = GatewayKeys::new(authority.master_secret.clone(), Vec::new());
-        Bundle::new(BundleFile {
+        Ok(Bundle::new(BundleFile {
             authority_certificate: authority.certificate.clone(),
             certificate: template.signed_by(&key, &issuer)?.pem(),
             private_key: key.serialize_pem(),
@@ -129,14 +135,15 @@ impl Authority {
             tag_secrets_hash: MasterSecret::hash_secrets(&tag_secrets),
             tag_secrets,
             parameters: authority.parameters,
-        })
+        })?)
     }
 
     /// Signs the revocation of every certificate issued so far for the process `name`.
-    pub fn revoke_certificates(&self, name: &str) -> Result<Revocation, CredentialError> {
+    pub fn revoke_certificates(&self, name: &str) -> Result<Revocation, AuthorityError> {
         validate_name("name", name)?;
         let key = KeyPair::from_pem(&self.0.private_key)?;
-        Ok(Revocation::sign(name, get_current_serial_number(), &key)?)
+        let sign = |statement: &[u8]| key.sign(statement);
+        Ok(Revocation::sign(name, get_current_serial_number(), sign)?)
     }
 }
 
@@ -177,4 +184,12 @@ fn build_template(identity: &Identity) -> Result<CertificateParams, rcgen::Error
             .push(ExtendedKeyUsagePurpose::ServerAuth);
     }
     Ok(template)
+}
+
+/// Returns the serial number of a certificate that is issued now.
+fn get_current_serial_number() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_micros() as u64
 }

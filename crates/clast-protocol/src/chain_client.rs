@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use clast_rpc::{Client, GatewayKeys, Method, Payload};
 use futures::future::try_join_all;
 
-use super::{
+use crate::{
     BeginTransfer, ChainClaims, ChainError, ChainPlan, ChainReport, ChainTarget, FinishTransfer,
     RepairTraffic, RunChain, SlotError, TransferId,
 };

@@ -9,8 +9,8 @@ use bytes::{Bytes, BytesMut};
 use clast_client::{Client, ClientError, Request};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Target;
 use crate::Content;
+use crate::Target;
 
 /// 2^64 divided by the golden ratio. Its multiples cover the range of `u64` evenly.
 const GOLDEN_RATIO_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -32,13 +32,13 @@ pub struct Dataset {
 }
 
 /// The result of one checked read. A failed read may have delivered wrong bytes before it failed.
-pub(super) struct CheckedRead {
+pub(crate) struct CheckedRead {
     pub result: Result<(), ClientError>,
     pub wrong_bytes: u64,
 }
 
 #[derive(Default)]
-pub(super) struct Verification {
+pub(crate) struct Verification {
     pub wrong_bytes: u64,
     pub lost_file_count: u64,
 }
@@ -51,7 +51,7 @@ impl Dataset {
     }
 
     /// Returns the size of the object at `index`. It does not depend on the seed, so that runs are comparable.
-    pub(super) fn get_object_size(&self, index: u64) -> u64 {
+    pub(crate) fn get_object_size(&self, index: u64) -> u64 {
         let (min_size, max_size) = self.object_sizes.clone().into_inner();
         let fraction = u128::from(!index.wrapping_mul(GOLDEN_RATIO_STEP));
         min_size + ((fraction * u128::from(max_size - min_size + 1)) >> u64::BITS) as u64
@@ -91,7 +91,7 @@ impl Dataset {
     }
 
     /// Uploads the object at `index`, reusing the allocation of `buffer`.
-    pub(super) async fn write_object(
+    pub(crate) async fn write_object(
         &self,
         client: &Client,
         index: u64,
@@ -140,7 +140,7 @@ impl Dataset {
     }
 
     /// Reads `range` of the object at `index`. Missing or surplus bytes of a successful response count as wrong.
-    pub(super) async fn check_range(
+    pub(crate) async fn check_range(
         &self,
         client: &Client,
         index: u64,
@@ -166,7 +166,7 @@ impl Dataset {
     }
 
     /// Reads back the objects at `indices`, each starting at another endpoint than the one that stored it.
-    pub(super) async fn verify_objects(&self, target: &Target, indices: Vec<u64>) -> Verification {
+    pub(crate) async fn verify_objects(&self, target: &Target, indices: Vec<u64>) -> Verification {
         let mut results = stream::iter(indices)
             .map(|index| self.verify_object(target, index))
             .buffer_unordered(target.get_untimed_concurrency());

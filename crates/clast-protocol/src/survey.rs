@@ -7,7 +7,7 @@ use std::ops::Range;
 use clast_planner::{Generation, SlotFileId, VolumeId, WriteEpoch};
 use serde::{Deserialize, Serialize};
 
-use super::SlotError;
+use crate::SlotError;
 
 /// Lists the slot files that are not lost.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ define_method!(FindSlotHeaders => Result<Vec<SlotHeader>, SlotError>,
     id: 373, lane: Control, caller: Gateway, cancellable: true);
 
 impl FindSlotHeaders {
-    pub(crate) fn matches_file(&self, id: SlotFileId) -> bool {
+    pub fn matches_file(&self, id: SlotFileId) -> bool {
         id.generation >= self.min_generation || self.volumes.contains(&id.volume)
     }
 }

@@ -128,7 +128,7 @@ fn read_array<const LENGTH: usize>(mut bytes: &[u8]) -> [u8; LENGTH] {
 }
 
 /// Returns the little-endian CRC-32C of the concatenated `parts`.
-pub(crate) fn compute_crc(parts: &[&[u8]]) -> [u8; 4] {
+pub fn compute_crc(parts: &[&[u8]]) -> [u8; 4] {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     for part in parts {
         digest.update(part);

@@ -1,4 +1,4 @@
-//! The RPC methods of a storage node.
+//! The RPC methods of a storage node, and the [`record`]s that they carry.
 //!
 //! Offsets and lengths are in record space: 0 is the first record, and the slot file's header is
 //! not addressable.
@@ -24,7 +24,9 @@ mod combine;
 mod directories;
 mod disk;
 mod formats;
+pub mod fragment;
 mod metrics;
+pub mod record;
 mod revocations;
 mod slot;
 mod survey;

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub use clast_planner::DiskState;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeReport, SlotError};
+use crate::{NodeReport, SlotError};
 
 /// How long a node waits for its disks in a [`ProbeDisks`].
 pub const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(2);

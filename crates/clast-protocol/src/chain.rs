@@ -22,7 +22,7 @@ use clast_planner::{SiteId, SlotFileId, Timestamp, VolumeEpoch};
 use clast_rpc::{CallError, Peer, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::{IoClass, RecordSpan, RepairTraffic, SlotError, TraceId};
+use crate::{IoClass, RecordSpan, RepairTraffic, SlotError, TraceId};
 
 /// The class of a request from a process of format 2.
 fn get_default_class() -> IoClass {
@@ -180,7 +180,7 @@ pub enum ChainError {
 impl ChainError {
     /// Converts a failed call to hop `hop` of `plan`. A refused ticket, or an error about
     /// something that this hop cannot have observed, becomes the hop's own failure.
-    pub(crate) fn from_hop_call(plan: &ChainPlan, hop: usize, error: CallError<Self>) -> Self {
+    pub fn from_hop_call(plan: &ChainPlan, hop: usize, error: CallError<Self>) -> Self {
         let message = error.to_string();
         match error {
             CallError::Remote(error) if error.is_observable_by(plan, hop) => error,
@@ -193,7 +193,7 @@ impl ChainError {
     }
 
     /// Converts a failed call to target `target`.
-    pub(crate) fn from_target_call(target: usize, error: CallError<SlotError>) -> Self {
+    pub fn from_target_call(target: usize, error: CallError<SlotError>) -> Self {
         match error {
             CallError::Remote(SlotError::InvalidRecord { message }) => {
                 Self::BadDelivery { target, message }
@@ -207,7 +207,7 @@ impl ChainError {
     }
 
     /// Converts the last hop's failed delivery to target `target`.
-    pub(crate) fn from_delivery(target: usize, error: CallError<SlotError>) -> Self {
+    pub fn from_delivery(target: usize, error: CallError<SlotError>) -> Self {
         let message = error.to_string();
         match Self::from_target_call(target, error) {
             error @ Self::BadDelivery { .. } => error,

@@ -211,7 +211,7 @@ fn apply_step<const LANE_COUNT: usize, const STEP: usize>(
 
 #[cfg(test)]
 mod tests {
-    use ::md5::Digest;
+    use md5::Digest;
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -220,7 +220,7 @@ mod tests {
     fn lanes_of_any_lengths_match_the_reference() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for update_count in (0..5).cycle().take(500) {
-            let mut streams: [(Md5, ::md5::Md5); Md5::MAX_LANE_COUNT] = Default::default();
+            let mut streams: [(Md5, md5::Md5); Md5::MAX_LANE_COUNT] = Default::default();
             for _ in 0..update_count {
                 let inputs = streams.each_mut().map(|(_, reference)| {
                     let mut bytes = vec![0; rng.random_range(0..400)];

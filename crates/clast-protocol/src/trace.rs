@@ -6,7 +6,7 @@
 use clast_codec::AuditSeed;
 use serde::{Deserialize, Serialize};
 
-use super::SlotError;
+use crate::SlotError;
 use crate::record::ChunkIdentity;
 
 /// Identifies one traced run. Random.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::{Dataset, OperationReport, Recorder, Target};
+use crate::{Dataset, OperationReport, Recorder, Target};
 
 /// A stream of PutObject requests. It ends with the workload, or when the whole dataset is written.
 #[derive(Clone)]
@@ -62,7 +62,7 @@ impl WriteLoad {
     }
 
     /// Schedules writes during `period`, and returns their report and the indices of the acknowledged objects.
-    pub(super) async fn run(
+    pub(crate) async fn run(
         &self,
         target: &Target,
         period: Range<Instant>,
