@@ -1,45 +1,12 @@
 //! S3 access keys. The `cluster` group stores their secrets encrypted.
 
-use std::fmt;
+use std::sync::Arc;
 
 use clast_metadata::{AccessKey, KeyScope, MetadataError};
 use clast_planner::Timestamp;
-use rand::distr::{Alphanumeric, SampleString};
-use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
-use crate::gateway::Gateway;
-use crate::security::CreateKey;
-
-/// An access key ID with its secret in plain text.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccessKeyPair {
-    /// The public identifier.
-    pub access_key: String,
-    /// The secret that signs requests.
-    pub secret_key: String,
-}
-
-impl AccessKeyPair {
-    /// Generates a random pair with the lengths that AWS uses: 20 and 40 characters.
-    pub fn generate() -> Self {
-        let mut rng = rand::rng();
-        let suffix = Alphanumeric.sample_string(&mut rng, 15).to_uppercase();
-        Self {
-            access_key: format!("CLAST{suffix}"),
-            secret_key: Alphanumeric.sample_string(&mut rng, 40),
-        }
-    }
-}
-
-impl fmt::Debug for AccessKeyPair {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("AccessKeyPair")
-            .field("access_key", &self.access_key)
-            .finish_non_exhaustive()
-    }
-}
+use crate::cluster::ClusterHandle;
+use crate::security::{AccessClock, AccessKeyPair, CreateKey, KeyStore};
 
 /// The reason why an access key cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -63,11 +30,18 @@ pub enum AccessKeyError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+/// Finds and decrypts the access keys of requests.
+pub struct AccessKeys {
+    pub(crate) cluster: Arc<ClusterHandle>,
+    pub(crate) access_clock: Arc<AccessClock>,
+    pub(crate) initial_key: Option<AccessKeyPair>,
+}
+
+impl AccessKeys {
     /// Returns the authenticated record of `access_key`, unless it has expired or was revoked more
     /// than `access_cache_ttl` ago. A known key normally costs no metadata request.
     pub async fn get_access_key(&self, access_key: &str) -> Result<AccessKey, AccessKeyError> {
-        self.context.require_recent_view().await?;
+        self.access_clock.require_recent_view().await?;
         Ok(self.decrypt_access_key(access_key).await?.0)
     }
 
@@ -92,20 +66,21 @@ impl Gateway {
         access_key: &str,
     ) -> Result<(AccessKey, String), AccessKeyError> {
         let key = self
+            .cluster
             .find_in_view(|view| view.get_access_key(access_key).cloned())
             .await?
             .ok_or_else(|| self.describe_missing_key(access_key))?;
         if key.is_expired(Timestamp::now()) {
             return Err(AccessKeyError::Expired(key.id));
         }
-        match self.context.keys.secret_cipher.decrypt_secret(&key) {
+        match self.cluster.keys.secret_cipher.decrypt_secret(&key) {
             Some(secret_key) => Ok((key, secret_key)),
             None => Err(AccessKeyError::Undecryptable(key.id)),
         }
     }
 
     fn describe_missing_key(&self, access_key: &str) -> AccessKeyError {
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         let mut keys = view.access_keys();
         if !keys.any(|key| key.suspended && key.id == access_key) {
             AccessKeyError::NotFound(access_key.to_owned())
@@ -118,15 +93,18 @@ impl Gateway {
     }
 
     fn is_initial_key(&self, access_key: &str) -> bool {
-        let initial_key = self.context.config.initial_access_key.as_ref();
+        let initial_key = self.initial_key.as_ref();
         initial_key.is_some_and(|pair| pair.access_key == access_key)
     }
 }
 
 /// Installs `initial_access_key`. The insert has no effect if the ID exists, even as a revoked key,
 /// so a restart with an old configuration does not undo a revocation. It does end a suspension.
-pub(crate) async fn install_initial_key(context: &Context) -> Result<(), MetadataError> {
-    let Some(pair) = &context.config.initial_access_key else {
+pub(crate) async fn install_initial_key(
+    cluster: &ClusterHandle,
+    pair: Option<&AccessKeyPair>,
+) -> Result<(), MetadataError> {
+    let Some(pair) = pair else {
         return Ok(());
     };
     let settings = CreateKey {
@@ -134,11 +112,11 @@ pub(crate) async fn install_initial_key(context: &Context) -> Result<(), Metadat
         description: "from admin_key_file".to_owned(),
         expires_at: None,
     };
-    let mut stored = context.get_key_store().store_key(pair, settings).await?;
-    let stored_secret = context.keys.secret_cipher.decrypt_secret(&stored);
+    let mut stored = KeyStore::new(cluster).store_key(pair, settings).await?;
+    let stored_secret = cluster.keys.secret_cipher.decrypt_secret(&stored);
     let has_same_secret = stored_secret.as_ref() == Some(&pair.secret_key);
     if stored.suspended && has_same_secret {
-        stored = context.metadata.resume_access_key(&stored.id).await?;
+        stored = cluster.metadata.resume_access_key(&stored.id).await?;
     }
     if stored.revoked || !has_same_secret {
         tracing::warn!(

@@ -14,7 +14,7 @@ use clast_protocol::record::{ChunkIdentity, get_record_length};
 use clast_protocol::{Audit, AuditReport, IoClass, RecordSpan, SlotError};
 use clast_rpc::{CallError, Payload, Peer};
 
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// How long a node may take for the proof of one batch.
 pub const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -87,7 +87,7 @@ pub enum AuditError {
 /// Audits at least the first `min_length` bytes of `range`, both ends of which must be record
 /// boundaries.
 pub async fn audit_range(
-    context: &Context,
+    cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     range: Range<u64>,
     min_length: u64,
@@ -101,7 +101,7 @@ pub async fn audit_range(
     while outcome.end < stop_offset {
         let length_limit = stop_offset - outcome.end;
         let (report, proof_length) = audit_batch(
-            context,
+            cluster,
             subject,
             outcome.end..range.end,
             length_limit,
@@ -117,7 +117,7 @@ pub async fn audit_range(
 
 /// Requests one proof of a prefix of `range`, and returns the verified report and the proof's length.
 pub async fn audit_batch(
-    context: &Context,
+    cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     range: Range<u64>,
     length_limit: u64,
@@ -135,12 +135,12 @@ pub async fn audit_batch(
         omits_proof: false,
         class: subject.class,
     };
-    let (report, proof) = context
+    let (report, proof) = cluster
         .rpc
         .call(&subject.peer, &request, Payload::empty(), timeout)
         .await?;
-    check_layout(context.profile, subject.volume, &range, &report)?;
-    if !verify_proof(context, &request.seed, subject.row, &report.records, &proof) {
+    check_layout(cluster.profile, subject.volume, &range, &report)?;
+    if !verify_proof(cluster, &request.seed, subject.row, &report.records, &proof) {
         return Err(AuditError::InvalidProof {
             range: range.start..report.end,
             record_count: report.records.len(),
@@ -151,20 +151,20 @@ pub async fn audit_batch(
 
 /// Returns whether `proof` shows that each of `records` is the valid fragment for `row`.
 pub fn verify_proof(
-    context: &Context,
+    cluster: &ClusterHandle,
     seed: &AuditSeed,
     row: &[u8],
     records: &[ChunkIdentity],
     proof: &[u8],
 ) -> bool {
     let fragments = records.iter().map(|record| {
-        let payload_length = context
+        let payload_length = cluster
             .profile
             .symbol_length(record.address.length as usize);
         (record.get_tag_context(), payload_length)
     });
     records.is_empty()
-        || context
+        || cluster
             .find_tag_key(&records[0])
             .is_some_and(|key| key.verify_audit(seed, row, fragments, proof))
 }

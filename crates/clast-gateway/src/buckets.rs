@@ -1,11 +1,14 @@
 //! Buckets. They are never deleted, so a bucket in the local view certainly exists.
 
+use std::sync::Arc;
+
 use clast_metadata::{Bucket, MetadataError};
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_name::{BucketNameError, check_bucket_name};
-use crate::gateway::Gateway;
+use crate::cluster::ClusterHandle;
+use crate::security::AccessClock;
 
 /// The reason why a bucket was not created.
 #[derive(Debug, thiserror::Error)]
@@ -31,19 +34,26 @@ pub struct SetAnonymousRead {
     pub public_from: Option<Timestamp>,
 }
 
-impl Gateway {
+/// Creates and finds buckets, and decides on anonymous reads.
+pub struct Buckets {
+    pub(crate) cluster: Arc<ClusterHandle>,
+    pub(crate) access_clock: Arc<AccessClock>,
+}
+
+impl Buckets {
     /// Creates the bucket `name` unless it exists.
     pub async fn create_bucket(&self, name: &str) -> Result<Bucket, CreateBucketError> {
         if let Err(error) = check_bucket_name(name) {
             // A bucket may be older than the rule, and rclone creates its bucket before each upload.
             return Ok(self.find_bucket(name).await?.ok_or(error)?);
         }
-        Ok(self.context.metadata.create_bucket(name).await?)
+        Ok(self.cluster.metadata.create_bucket(name).await?)
     }
 
     /// Looks up the bucket `name`. `None` is linearizable.
     pub async fn find_bucket(&self, name: &str) -> Result<Option<Bucket>, MetadataError> {
-        self.find_in_view(|view| view.get_bucket(name).cloned())
+        self.cluster
+            .find_in_view(|view| view.get_bucket(name).cloned())
             .await
     }
 
@@ -52,10 +62,10 @@ impl Gateway {
         &self,
         command: &SetAnonymousRead,
     ) -> Result<(), MetadataError> {
-        let (metadata, bucket) = (&self.context.metadata, &command.bucket);
+        let (metadata, bucket) = (&self.cluster.metadata, &command.bucket);
         let public_from = command.public_from.filter(|_| command.anonymous_read);
         let grant = self
-            .context
+            .cluster
             .keys
             .compute_anonymous_grant(bucket, public_from);
         metadata
@@ -67,41 +77,31 @@ impl Gateway {
             ?public_from,
             "set anonymous reads"
         );
-        self.context.cluster.refresh().await.map(drop)
+        self.cluster.refresh_view().await.map(drop)
     }
 
     /// Returns whether requests without credentials may read the bucket `name`, as of at most
     /// `access_cache_ttl` ago. A refusal costs no metadata request.
     pub async fn allows_anonymous_read(&self, name: &str) -> Result<bool, MetadataError> {
         if self.has_anonymous_grant(name) {
-            self.context.require_recent_view().await?;
+            self.access_clock.require_recent_view().await?;
         }
         Ok(self.has_anonymous_grant(name))
     }
 
     /// Returns whether the local view, whatever its age, opens the bucket `name` to anonymous reads.
     pub fn has_anonymous_grant(&self, name: &str) -> bool {
-        let view = self.context.cluster.get_view();
-        let Some(&Bucket {
-            anonymous_grant: Some(grant),
-            public_from,
-            ..
-        }) = view.get_bucket(name)
-        else {
-            return false;
-        };
-        public_from.is_none_or(|time| time <= Timestamp::now())
-            && grant == self.context.keys.compute_anonymous_grant(name, public_from)
+        self.cluster.has_anonymous_grant(name)
     }
 
     /// Lists the buckets of the local view, whatever its age.
     pub fn list_known_buckets(&self) -> Vec<Bucket> {
-        self.context.cluster.get_view().buckets().cloned().collect()
+        self.cluster.get_view().buckets().cloned().collect()
     }
 
     /// Lists all buckets in name order. The result is linearizable.
     pub async fn list_buckets(&self) -> Result<Vec<Bucket>, MetadataError> {
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         Ok(view.buckets().cloned().collect())
     }
 }

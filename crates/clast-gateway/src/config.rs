@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clast_planner::repair::RepairMode;
+use clast_planner::repair::{RepairDelays, RepairMode};
 use clast_rpc::{Bundle, TransportConfig};
 
-use crate::access_keys::AccessKeyPair;
-use crate::read::DiskCacheConfig;
+use crate::read::{DiskCacheConfig, ReadConfig};
+use crate::repair::RepairConfig;
+use crate::security::AccessKeyPair;
+use crate::write::WriteConfig;
 
 /// The settings of a gateway. [`GatewayConfig::new`] gives the production defaults.
 #[derive(Clone, Debug)]
@@ -73,6 +75,32 @@ impl GatewayConfig {
             repair_mode: RepairMode::default(),
             access_cache_ttl: Duration::from_mins(15),
             initial_access_key: None,
+        }
+    }
+
+    pub(crate) fn get_read_config(&self) -> ReadConfig {
+        ReadConfig {
+            cache_size: self.cache_size,
+            disk_cache: self.disk_cache.clone(),
+            read_memory: self.read_memory,
+        }
+    }
+
+    pub(crate) fn get_write_config(&self) -> WriteConfig {
+        WriteConfig {
+            write_memory: self.write_memory,
+            spool_size: self.spool_size,
+            max_active_volumes: self.max_active_volumes,
+        }
+    }
+
+    pub(crate) fn get_repair_config(&self) -> RepairConfig {
+        RepairConfig {
+            delays: RepairDelays {
+                repair_delay: self.repair_delay,
+                site_outage_delay: self.site_outage_delay,
+            },
+            mode: self.repair_mode,
         }
     }
 }

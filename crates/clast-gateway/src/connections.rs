@@ -11,7 +11,7 @@ use clast_rpc::{Lane, Peer};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the handshakes of a starting gateway, and its padding to about 1 Gbit/s at a round trip
@@ -21,9 +21,9 @@ const MAX_CONCURRENT_NODE_COUNT: usize = 16;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Opens the missing connections, and keeps the others from being closed as idle.
-pub(crate) async fn maintain_connections(context: Arc<Context>) {
+pub(crate) async fn maintain_connections(cluster: Arc<ClusterHandle>) {
     loop {
-        let topology = Arc::clone(context.cluster.get_view().topology());
+        let topology = Arc::clone(cluster.get_view().topology());
         let mut peers = Vec::new();
         for node in topology.nodes() {
             if node.is_up() && node.membership != Membership::Removed {
@@ -34,18 +34,18 @@ pub(crate) async fn maintain_connections(context: Arc<Context>) {
         peers.shuffle(&mut rand::rng());
         stream::iter(peers)
             .for_each_concurrent(MAX_CONCURRENT_NODE_COUNT, |peer| {
-                connect_to_node(&context, peer)
+                connect_to_node(&cluster, peer)
             })
             .await;
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
 
-async fn connect_to_node(context: &Context, peer: Peer) {
+async fn connect_to_node(cluster: &ClusterHandle, peer: Peer) {
     for lane in [Lane::Control, Lane::Read, Lane::Bulk] {
-        context.rpc.keep_connection_open(&peer, lane);
+        cluster.rpc.keep_connection_open(&peer, lane);
     }
     if !peer.address.ip().is_loopback() {
-        context.rpc.warm_up_connection(&peer, ATTEMPT_TIMEOUT).await;
+        cluster.rpc.warm_up_connection(&peer, ATTEMPT_TIMEOUT).await;
     }
 }

@@ -1,7 +1,7 @@
 //! A Clast gateway: the stateless, trusted process that encodes, verifies and decodes file data,
 //! detects failures, and plans and audits repair.
 //!
-//! [`Gateway`] is the entry point. Every subsystem is built from one shared `Context`.
+//! [`Gateway`] is the entry point. `wiring` gives each subsystem the handles that it uses.
 
 mod access_keys;
 pub mod activation;
@@ -10,34 +10,45 @@ mod audit;
 mod bucket_name;
 mod buckets;
 pub mod certifier;
+pub mod cluster;
 mod compute;
 mod config;
 mod connections;
-pub mod context;
-mod export;
+mod damage;
+mod error;
 mod gateway;
 mod health;
+mod history;
 pub mod integrity;
 pub mod keys;
+mod lease;
 pub mod membership;
 mod metrics;
+mod names;
 pub mod object;
+mod pacing;
 pub mod peers;
+mod pending;
 pub mod read;
 pub mod recovery;
-mod release;
+mod registration;
+pub mod release;
 mod repair;
 pub mod security;
 mod session_lock;
 pub mod status;
 pub mod usage;
 pub mod waveform;
+mod wiring;
+mod worker;
 pub mod write;
 
-pub use access_keys::{AccessKeyError, AccessKeyPair};
+pub use access_keys::AccessKeyError;
+pub use error::StartError;
+pub use gateway::Gateway;
+pub use registration::UnregisteredGateway;
+pub use security::AccessKeyPair;
+
 pub use bucket_name::check_bucket_name;
 pub use buckets::{CreateBucketError, SetAnonymousRead};
 pub use config::GatewayConfig;
-pub use export::ExportError;
-pub use gateway::{Gateway, StartError, UnregisteredGateway};
-pub use release::ReleaseError;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clast_gateway::recovery::{FinalizationRequest, Recovery, RecoveryError, RecoveryOptions};
+use clast_gateway::recovery::{
+    FinalizationRequest, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
+};
 use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
 use rand::{random, random_bool, random_range};
 use tokio::time::sleep;
@@ -95,7 +97,7 @@ impl Schedule {
                 },
             );
             self.retry_request(move |gateway| async move {
-                Ok(gateway.finalize_volume(id, request).await?)
+                Ok(gateway.finalizer().finalize_volume(id, request).await?)
             })
             .await?;
         }
@@ -149,6 +151,11 @@ impl Schedule {
             self.cluster.create_gateway_config(0)?,
             self.cluster.spawn_process("recovery"),
         );
+        let config = RecoveryConfig {
+            bundle: config.bundle,
+            seeds: config.seeds,
+            transport: config.transport,
+        };
         let options = RecoveryOptions {
             accept_data_loss,
             skip_release_scan: random_bool(0.2),

@@ -286,7 +286,10 @@ impl Schedule {
                 dry_run: false,
             };
             move |gateway: std::sync::Arc<clast_gateway::Gateway>| async move {
-                Ok(gateway.change_membership(request, membership).await?)
+                Ok(gateway
+                    .membership()
+                    .change_membership(request, membership)
+                    .await?)
             }
         };
         // A gateway refuses the drain if too few nodes would remain.

@@ -62,7 +62,7 @@ impl Schedule {
     pub async fn get_status(self, gateway_index: usize) -> anyhow::Result<StatusReport> {
         self.cluster
             .call_gateway(gateway_index, |gateway| async move {
-                Ok(gateway.get_status().await)
+                Ok(gateway.status().get_status().await)
             })
             .await
     }
@@ -108,12 +108,12 @@ impl Schedule {
 
     /// Stands in for the periodic scrub, without which undetected damage would exceed the tolerance.
     pub async fn run_scrub(self) -> Result<ScrubReport, Violation> {
-        self.retry_request(
-            |gateway| async move { Ok(gateway.request_scrub(ScrubTarget::All).await?) },
-        )
+        self.retry_request(|gateway| async move {
+            Ok(gateway.integrity().request_scrub(ScrubTarget::All).await?)
+        })
         .await?;
         self.retry_request(|gateway| async move {
-            let report = gateway.get_scrub_report().await?;
+            let report = gateway.integrity().get_scrub_report().await?;
             ensure!(report.pending_volume_count == 0, "the scrub is unfinished");
             Ok(report)
         })
@@ -156,9 +156,10 @@ impl Schedule {
 
     pub async fn release_unreferenced_ranges(self) -> Result<(), Violation> {
         self.retry_request(|gateway| async move {
-            for volume in gateway.list_volumes().await? {
+            for volume in gateway.status().list_volumes().await? {
                 if !volume.unreferenced.is_empty() {
                     gateway
+                        .releaser()
                         .release_unreferenced_ranges(VolumeId(volume.id))
                         .await?;
                 }
@@ -183,7 +184,7 @@ impl Schedule {
                 })?;
                 let name = name.clone();
                 self.retry_request(|gateway| async move {
-                    Ok(gateway.set_quarantine(&name, false).await?)
+                    Ok(gateway.integrity().set_quarantine(&name, false).await?)
                 })
                 .await?;
             }

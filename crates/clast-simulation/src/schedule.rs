@@ -104,7 +104,10 @@ impl Schedule {
 
     async fn run_rounds(self, kinds: &[FaultKind], rng: &mut StdRng) -> anyhow::Result<()> {
         self.retry_request(|gateway| async move {
-            Ok(gateway.create_bucket(crate::requests::BUCKET).await?)
+            Ok(gateway
+                .buckets()
+                .create_bucket(crate::requests::BUCKET)
+                .await?)
         })
         .await?;
         self.wait_until_healed(false).await?;

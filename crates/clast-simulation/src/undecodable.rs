@@ -106,7 +106,10 @@ impl Schedule {
             "the verdict is safe without {lost_keys:?}"
         );
         let page = self.cluster.call_gateway(index, |gateway| async move {
-            Ok(gateway.list_unreadable_files(Default::default()).await?)
+            Ok(gateway
+                .integrity()
+                .list_unreadable_files(Default::default())
+                .await?)
         });
         let named_keys = Vec::from_iter(page.await?.files.into_iter().map(|file| file.name.key));
         ensure!(

@@ -13,10 +13,14 @@ pub(super) async fn get_anonymous_read(request: &AdminRequest<'_>) -> S3Result<H
 }
 
 async fn describe_anonymous_read(gateway: &Gateway, name: &str) -> S3Result<HttpResponse> {
-    let bucket = gateway.find_bucket(name).await.map_s3_error()?;
+    let bucket = gateway.buckets().find_bucket(name).await.map_s3_error()?;
     let bucket = bucket.ok_or_else(|| describe_missing_bucket(name))?;
     encode_report(&SetAnonymousRead {
-        anonymous_read: gateway.allows_anonymous_read(name).await.map_s3_error()?,
+        anonymous_read: gateway
+            .buckets()
+            .allows_anonymous_read(name)
+            .await
+            .map_s3_error()?,
         public_from: bucket.public_from,
         bucket: bucket.name,
     })
@@ -32,7 +36,11 @@ pub(super) async fn set_anonymous_read(request: &AdminRequest<'_>) -> S3Result<H
     }
     check_time("public_from", command.public_from).map_s3_error()?;
     require_bucket(gateway, &command.bucket).await?;
-    gateway.set_anonymous_read(&command).await.map_s3_error()?;
+    gateway
+        .buckets()
+        .set_anonymous_read(&command)
+        .await
+        .map_s3_error()?;
     describe_anonymous_read(gateway, &command.bucket).await
 }
 
@@ -93,12 +101,20 @@ pub(super) async fn import_keys(request: &AdminRequest<'_>) -> S3Result<HttpResp
 pub(super) async fn revoke_certificates(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let report = request
         .gateway
+        .credentials()
         .revoke_certificates(request.parse_command()?);
     encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn rotate_tag_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.rotate_tag_key().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .credentials()
+            .rotate_tag_key()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 impl ToErrorCode for SecurityError {

@@ -85,11 +85,11 @@ async fn verify_password(gateway: &Gateway, headers: &HeaderMap) -> Result<bool,
     let Some((access_key, password)) = credentials.split_once(':') else {
         return Ok(false);
     };
-    let secret_key = gateway.get_secret_key(access_key).await?;
+    let secret_key = gateway.access_keys().get_secret_key(access_key).await?;
     if verify_slices_are_equal(secret_key.as_bytes(), password.as_bytes()).is_err() {
         return Ok(false);
     }
-    let key = gateway.get_operator_key(access_key).await?;
+    let key = gateway.access_keys().get_operator_key(access_key).await?;
     Ok(matches!(key.scope, KeyScope::Admin | KeyScope::Monitor))
 }
 

@@ -18,11 +18,15 @@ impl ToErrorCode for DiskError {
 
 pub(super) async fn list_disks(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let name = request.find_parameter("node");
-    let result = request.gateway.list_disks(name.as_deref()).await;
+    let result = request.gateway.disks().list_disks(name.as_deref()).await;
     encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn replace_disk(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let result = request.gateway.replace_disk(request.parse_command()?).await;
+    let result = request
+        .gateway
+        .disks()
+        .replace_disk(request.parse_command()?)
+        .await;
     encode_report(&result.map_s3_error()?)
 }

@@ -16,17 +16,31 @@ impl ToErrorCode for ActivateFormatError {
 }
 
 pub(super) async fn describe_format(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.describe_format().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .formats()
+            .describe_format()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 pub(super) async fn hold_format(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.hold_format().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .formats()
+            .hold_format()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 pub(super) async fn activate_format(
     request: &AdminRequest<'_>,
     is_forced: bool,
 ) -> S3Result<HttpResponse> {
-    let result = request.gateway.activate_format(is_forced).await;
+    let result = request.gateway.formats().activate_format(is_forced).await;
     encode_report(&result.map_s3_error()?)
 }

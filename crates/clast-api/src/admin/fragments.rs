@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use clast_gateway::ExportError;
+use clast_gateway::read::ExportError;
 use clast_metadata::Permission;
 use clast_planner::SlotIndex;
 use http::StatusCode;
@@ -31,6 +31,7 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
     let export = request
         .gateway
+        .reader()
         .export_fragment(&manifest.stripes, chunk_index, slot);
     let contents = match export.await {
         Ok(fragment) => fragment.encode_file(),

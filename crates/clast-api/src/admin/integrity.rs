@@ -33,16 +33,29 @@ impl ToErrorCode for ScrubError {
 }
 
 pub(super) async fn describe_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.get_scrub_report().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .integrity()
+            .get_scrub_report()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 pub(super) async fn request_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let report = request.gateway.request_scrub(parse_scrub_target(request)?);
+    let report = request
+        .gateway
+        .integrity()
+        .request_scrub(parse_scrub_target(request)?);
     encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn cancel_scrub(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let report = request.gateway.cancel_scrub(parse_scrub_target(request)?);
+    let report = request
+        .gateway
+        .integrity()
+        .cancel_scrub(parse_scrub_target(request)?);
     encode_report(&report.await.map_s3_error()?)
 }
 
@@ -55,7 +68,14 @@ fn parse_scrub_target(request: &AdminRequest<'_>) -> S3Result<ScrubTarget> {
 }
 
 pub(super) async fn list_findings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.list_findings().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .integrity()
+            .list_findings()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 pub(super) async fn list_unreadable_files(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
@@ -65,12 +85,18 @@ pub(super) async fn list_unreadable_files(request: &AdminRequest<'_>) -> S3Resul
             .find_parameter("after-volume")
             .map_or(Ok(0), |text| parse_volume_id(&text))?,
     };
-    let page = request.gateway.list_unreadable_files(start_after).await;
+    let page = request
+        .gateway
+        .integrity()
+        .list_unreadable_files(start_after)
+        .await;
     encode_report(&page.map_s3_error()?)
 }
 
 pub(super) async fn set_acknowledgement(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let result = (request.gateway).set_acknowledgement(request.parse_command()?);
+    let result = (request.gateway)
+        .integrity()
+        .set_acknowledgement(request.parse_command()?);
     encode_report(&result.await.map_s3_error()?)
 }
 
@@ -82,6 +108,7 @@ pub(super) async fn set_quarantine(request: &AdminRequest<'_>) -> S3Result<HttpR
     encode_report(
         &request
             .gateway
+            .integrity()
             .set_quarantine(&node, is_quarantined)
             .await
             .map_s3_error()?,

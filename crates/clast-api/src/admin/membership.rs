@@ -34,12 +34,15 @@ impl ToErrorCode for NodeRequestError {
 
 pub(super) async fn list_nodes(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let site = request.find_parameter("site");
-    let result = request.gateway.list_nodes(site.as_deref()).await;
+    let result = request.gateway.status().list_nodes(site.as_deref()).await;
     encode_report(&result.map_s3_error()?)
 }
 
 pub(super) async fn set_maintenance(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let result = request.gateway.set_maintenance(request.parse_command()?);
+    let result = request
+        .gateway
+        .membership()
+        .set_maintenance(request.parse_command()?);
     encode_report(&result.await.map_s3_error()?)
 }
 
@@ -49,6 +52,7 @@ pub(super) async fn change_membership(
 ) -> S3Result<HttpResponse> {
     let result = request
         .gateway
+        .membership()
         .change_membership(request.parse_command()?, membership);
     encode_report(&result.await.map_s3_error()?)
 }
@@ -56,6 +60,7 @@ pub(super) async fn change_membership(
 pub(super) async fn update_settings(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     match request
         .gateway
+        .membership()
         .update_settings(request.parse_command()?)
         .await
     {
@@ -73,6 +78,7 @@ pub(super) async fn list_volume_files(
     let volume = VolumeId(require_volume(request, id).await?.id);
     let names = request
         .gateway
+        .membership()
         .list_volume_files(volume, parse_start_after(request))
         .await;
     encode_report(&names.map_s3_error()?)

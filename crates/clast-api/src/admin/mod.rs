@@ -104,7 +104,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["scrub"] | ["scrub", "start"]) => integrity::request_scrub(request).await,
         ("POST", ["scrub", "cancel"]) => integrity::cancel_scrub(request).await,
         ("GET", ["unreadable-files"]) => integrity::list_unreadable_files(request).await,
-        ("GET", ["status"]) => encode_report(&request.gateway.get_status().await),
+        ("GET", ["status"]) => encode_report(&request.gateway.status().get_status().await),
         ("GET", ["usage"]) => usage::report_usage(request).await,
         ("GET", ["volumes"]) => volumes::list_volumes(request).await,
         ("GET", ["volumes", id]) => volumes::describe_volume(request, id).await,

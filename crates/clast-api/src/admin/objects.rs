@@ -15,7 +15,7 @@ use crate::s3::get::{require_any_manifest, require_manifest};
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;
-    encode_report(&request.gateway.describe_object(&manifest))
+    encode_report(&request.gateway.status().describe_object(&manifest))
 }
 
 /// Has the holders verify the object's chunks, starting at the index in the parameter `chunk`.

@@ -15,7 +15,7 @@ pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
 
 /// Answers 200 while the gateway can serve reads, and otherwise 503 with the reason.
 pub(crate) async fn check_read_health(gateway: &Gateway) -> HttpResponse {
-    create_health_response(gateway.check_read_readiness().await)
+    create_health_response(gateway.status().check_read_readiness().await)
 }
 
 fn create_health_response(result: Result<(), impl std::fmt::Display>) -> HttpResponse {
@@ -30,7 +30,7 @@ pub(super) async fn check_stop(request: &AdminRequest<'_>) -> S3Result<HttpRespo
     if command.names.is_empty() == command.site.is_none() {
         return Err(s3_error!(InvalidArgument, "give either names or site"));
     }
-    let result = request.gateway.check_stop(command).await;
+    let result = request.gateway.status().check_stop(command).await;
     encode_report(&result.map_err(|error| s3_error!(InvalidArgument, "{error}"))?)
 }
 

@@ -1,7 +1,7 @@
 //! Volume reports, the finalization of an unreconciled volume, and the release of marked ranges.
 
-use clast_gateway::ReleaseError;
 use clast_gateway::recovery::FinalizationError;
+use clast_gateway::release::ReleaseError;
 use clast_gateway::status::VolumeReport;
 use clast_planner::VolumeId;
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
@@ -31,7 +31,14 @@ impl ToErrorCode for ReleaseError {
 }
 
 pub(super) async fn list_volumes(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    encode_report(&request.gateway.list_volumes().await.map_s3_error()?)
+    encode_report(
+        &request
+            .gateway
+            .status()
+            .list_volumes()
+            .await
+            .map_s3_error()?,
+    )
 }
 
 pub(super) async fn describe_volume(
@@ -46,7 +53,9 @@ pub(super) async fn finalize_volume(
     id: &str,
 ) -> S3Result<HttpResponse> {
     let volume = VolumeId(parse_volume_id(id)?);
-    let result = (request.gateway).finalize_volume(volume, request.parse_command()?);
+    let result = (request.gateway)
+        .finalizer()
+        .finalize_volume(volume, request.parse_command()?);
     result.await.map_s3_error()?;
     describe_volume(request, id).await
 }
@@ -56,7 +65,10 @@ pub(super) async fn release_unreferenced_ranges(
     id: &str,
 ) -> S3Result<HttpResponse> {
     let volume = VolumeId(require_volume(request, id).await?.id);
-    let result = request.gateway.release_unreferenced_ranges(volume);
+    let result = request
+        .gateway
+        .releaser()
+        .release_unreferenced_ranges(volume);
     result.await.map_s3_error()?;
     describe_volume(request, id).await
 }
@@ -70,6 +82,7 @@ pub(super) async fn require_volume(request: &AdminRequest<'_>, id: &str) -> S3Re
     let id = parse_volume_id(id)?;
     let report = request
         .gateway
+        .status()
         .find_volume(VolumeId(id))
         .await
         .map_s3_error()?;

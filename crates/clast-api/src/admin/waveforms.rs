@@ -43,7 +43,12 @@ pub(super) async fn get_mark(request: &AdminRequest<'_>) -> S3Result<HttpRespons
 
 /// Reads the mark of every bucket linearizably.
 async fn read_marks(request: &AdminRequest<'_>) -> S3Result<impl Iterator<Item = MarkReport>> {
-    let buckets = request.gateway.list_buckets().await.map_s3_error()?;
+    let buckets = request
+        .gateway
+        .buckets()
+        .list_buckets()
+        .await
+        .map_s3_error()?;
     Ok(buckets
         .into_iter()
         .map(|bucket| MarkReport::new(bucket.name, bucket.waveform_mark)))
@@ -52,13 +57,13 @@ async fn read_marks(request: &AdminRequest<'_>) -> S3Result<impl Iterator<Item =
 pub(super) async fn set_mark(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let command: MarkCommand = request.parse_command()?;
     require_bucket(request.gateway, &command.bucket).await?;
-    let report = request.gateway.set_waveform_mark(command);
+    let report = request.gateway.waveforms().set_waveform_mark(command);
     encode_report(&report.await.map_s3_error()?)
 }
 
 pub(super) async fn describe_index(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;
-    let report = request.gateway.describe_index(&manifest).await;
+    let report = request.gateway.waveforms().describe_index(&manifest).await;
     encode_report(&report.map_s3_error()?)
 }
 
@@ -67,6 +72,6 @@ pub(super) async fn rebuild_index(request: &AdminRequest<'_>) -> S3Result<HttpRe
     let requirement = Requirement::Bucket(&name.bucket, Permission::ReadWrite);
     let caller = request.authorize(requirement).await?;
     require_manifest(request.gateway, &name.bucket, &name.key).await?;
-    let outcome = request.gateway.objects().rebuild_index(&name, &caller.id);
+    let outcome = request.gateway.waveforms().rebuild_index(&name, &caller.id);
     encode_report(&outcome.await.map_s3_error()?)
 }

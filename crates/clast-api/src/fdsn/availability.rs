@@ -154,7 +154,7 @@ pub(super) async fn list_availability(
     is_extent: bool,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let options = Options::parse(query, is_extent)?;
-    let mut channels = gateway.find_spans(search).await?;
+    let mut channels = gateway.waveforms().find_spans(search).await?;
     let permit = search.permit.clone();
     let build_response = move || {
         let mut rows = Vec::from_iter(

@@ -28,7 +28,7 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     run_query: impl Fn(Vec<String>) -> F,
 ) -> Result<T, FdsnError> {
     let confirmation = pin!(select_current_buckets(gateway, key, requested_bucket));
-    let known_buckets = gateway.list_known_buckets();
+    let known_buckets = gateway.buckets().list_known_buckets();
     let current = match select_buckets(gateway, known_buckets, key, requested_bucket).ok() {
         None => confirmation.await?,
         Some(assumed) => match select(confirmation, Box::pin(run_query(assumed.0.clone()))).await {
@@ -51,6 +51,7 @@ async fn select_current_buckets(
     requested_bucket: Option<&str>,
 ) -> Result<Selection, FdsnError> {
     let buckets = gateway
+        .buckets()
         .list_buckets()
         .await
         .map_err(FdsnError::from_unavailable)?;
@@ -63,6 +64,7 @@ async fn select_current_buckets(
     let key = match key {
         Some(key) => Some(
             gateway
+                .access_keys()
                 .get_access_key(&key.id)
                 .await
                 .map_err(convert_error)?,
@@ -80,12 +82,12 @@ fn select_buckets(
     requested_bucket: Option<&str>,
 ) -> Result<Selection, FdsnError> {
     let describe_bucket = |bucket: Bucket| {
-        let is_public = gateway.has_anonymous_grant(&bucket.name);
+        let is_public = gateway.buckets().has_anonymous_grant(&bucket.name);
         (bucket.name, is_public)
     };
     buckets.retain(|bucket| {
         key.is_some_and(|key| key.allows(&bucket.name, Permission::Read))
-            || gateway.has_anonymous_grant(&bucket.name)
+            || gateway.buckets().has_anonymous_grant(&bucket.name)
     });
     if let Some(name) = requested_bucket {
         let bucket = buckets.into_iter().find(|bucket| bucket.name == name);

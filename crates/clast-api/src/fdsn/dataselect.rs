@@ -37,7 +37,7 @@ pub(super) async fn select_records(
         converts_to_version2: query.take_choice("format", &formats)?,
     };
     query.finish()?;
-    let mut records = gateway.read_records(search, options).await?;
+    let mut records = gateway.waveforms().read_records(search, options).await?;
     let (mut buffer, mut sources) = (Vec::new(), Vec::new());
     while let Some(run) = records.try_next().await? {
         buffer.extend_from_slice(&run.bytes);

@@ -28,7 +28,7 @@ pub(super) struct DigestAuthenticator {
 
 impl DigestAuthenticator {
     pub(super) fn new(gateway: Arc<Gateway>) -> Self {
-        let nonce_key = hmac::Key::new(hmac::HMAC_SHA256, &gateway.derive_nonce_key());
+        let nonce_key = hmac::Key::new(hmac::HMAC_SHA256, &gateway.waveforms().derive_nonce_key());
         Self { gateway, nonce_key }
     }
 
@@ -56,6 +56,7 @@ impl DigestAuthenticator {
         };
         let secret = self
             .gateway
+            .access_keys()
             .get_secret_key(user)
             .await
             .map_err(convert_error)?;
@@ -80,6 +81,7 @@ impl DigestAuthenticator {
             return Err(self.create_challenge("the nonce has expired", true));
         }
         self.gateway
+            .access_keys()
             .get_access_key(user)
             .await
             .map_err(convert_error)

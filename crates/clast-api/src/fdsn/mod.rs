@@ -144,7 +144,7 @@ impl FdsnServices {
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
-        let permit = self.gateway.admit_query(access_key)?;
+        let permit = self.gateway.waveforms().admit_query(access_key)?;
         let http_version = request.version();
         let mut query = Query::receive(request).await?;
         let no_data_status = query.take_choice(

@@ -28,20 +28,20 @@ pub(crate) async fn get_resource(gateway: &Gateway, path: &str) -> Option<HttpRe
         ),
         "/status.css" => ("text/css; charset=utf-8", include_str!("status.css").into()),
         "/status.json" => {
-            let status = gateway.get_status().await;
+            let status = gateway.status().get_status().await;
             let document = serde_json::json!({
                 "status": status,
-                "activity": gateway.list_activity(),
-                "traffic": gateway.list_traffic(),
+                "activity": gateway.status().list_activity(),
+                "traffic": gateway.status().list_traffic(),
             });
             ("application/json", document.to_string())
         }
-        "/metrics" => (OPEN_METRICS, gateway.encode_metrics().await),
-        "/metrics/gateway" => (OPEN_METRICS, gateway.encode_gateway_metrics()),
-        "/metrics/nodes" => (OPEN_METRICS, gateway.encode_node_metrics().await),
+        "/metrics" => (OPEN_METRICS, gateway.status().encode_metrics().await),
+        "/metrics/gateway" => (OPEN_METRICS, gateway.status().encode_gateway_metrics()),
+        "/metrics/nodes" => (OPEN_METRICS, gateway.status().encode_node_metrics().await),
         _ if let Some(name) = path.strip_prefix("/disks/") => {
             let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
-            let disks = gateway.list_disks(Some(&name)).await.ok()?;
+            let disks = gateway.disks().list_disks(Some(&name)).await.ok()?;
             ("application/json", serde_json::json!(disks).to_string())
         }
         _ => {

@@ -50,8 +50,10 @@ pub(crate) async fn authorize_request(
         credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
     let id = &credentials.access_key;
     let key = match requirement {
-        Requirement::Admin | Requirement::Monitor => gateway.get_operator_key(id).await,
-        _ => gateway.get_access_key(id).await,
+        Requirement::Admin | Requirement::Monitor => {
+            gateway.access_keys().get_operator_key(id).await
+        }
+        _ => gateway.access_keys().get_access_key(id).await,
     };
     let key = key.map_s3_error()?;
     update_record(|record| record.set_access_key(&key));
@@ -77,7 +79,11 @@ pub(crate) async fn authorize_request(
         }
         Requirement::ReadObjects(bucket)
             if !key.allows(bucket, Permission::Read)
-                && !gateway.allows_anonymous_read(bucket).await.map_s3_error()? =>
+                && !gateway
+                    .buckets()
+                    .allows_anonymous_read(bucket)
+                    .await
+                    .map_s3_error()? =>
         {
             Err(describe_denial(bucket, Permission::Read))
         }
@@ -92,14 +98,23 @@ async fn authorize_operation(
     requirement: Requirement<'_>,
 ) -> S3Result<()> {
     if let (None, Requirement::ReadObjects(bucket)) = (credentials, requirement)
-        && gateway.allows_anonymous_read(bucket).await.map_s3_error()?
+        && gateway
+            .buckets()
+            .allows_anonymous_read(bucket)
+            .await
+            .map_s3_error()?
     {
         return Ok(());
     }
     authorize_request(gateway, credentials, requirement).await?;
     // rclone creates its bucket before each upload, which changes nothing if the bucket exists.
     if let ("CreateBucket", Requirement::Bucket(bucket, _)) = (operation, requirement)
-        && gateway.find_bucket(bucket).await.map_s3_error()?.is_none()
+        && gateway
+            .buckets()
+            .find_bucket(bucket)
+            .await
+            .map_s3_error()?
+            .is_none()
     {
         authorize_request(gateway, credentials, Requirement::Admin).await?;
     }
@@ -120,6 +135,7 @@ impl Authorizer {
 impl S3Auth for Authorizer {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
         self.gateway
+            .access_keys()
             .get_secret_key(access_key)
             .await
             .map(SecretKey::from)

@@ -14,7 +14,7 @@ use super::list::parse_page_size;
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
 
 pub(crate) async fn require_bucket(gateway: &Gateway, name: &str) -> S3Result<()> {
-    match gateway.find_bucket(name).await.map_s3_error()? {
+    match gateway.buckets().find_bucket(name).await.map_s3_error()? {
         Some(_) => Ok(()),
         None => Err(describe_missing_bucket(name)),
     }
@@ -28,7 +28,11 @@ pub(super) async fn create_bucket(
     gateway: &Gateway,
     input: dto::CreateBucketInput,
 ) -> S3Result<dto::CreateBucketOutput> {
-    gateway.create_bucket(&input.bucket).await.map_s3_error()?;
+    gateway
+        .buckets()
+        .create_bucket(&input.bucket)
+        .await
+        .map_s3_error()?;
     Ok(dto::CreateBucketOutput {
         location: Some(format!("/{}", input.bucket)),
     })
@@ -59,7 +63,7 @@ pub(super) async fn list_buckets(
     let prefix = input.prefix.as_deref().unwrap_or_default();
     let start_after = input.continuation_token.unwrap_or_default();
 
-    let mut buckets = gateway.list_buckets().await.map_s3_error()?;
+    let mut buckets = gateway.buckets().list_buckets().await.map_s3_error()?;
     buckets.retain(|bucket| {
         bucket.name.starts_with(prefix)
             && bucket.name > start_after

@@ -9,7 +9,7 @@ use clast_metadata::{AccessKey, ClusterView, KeyScope, MetadataError};
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
 
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 const ID_PREFIX: &str = "format-hold/";
 
@@ -24,9 +24,12 @@ pub(super) fn is_held(view: &ClusterView, version: FormatVersion) -> bool {
 }
 
 /// Sets or clears the hold on the active version.
-pub(super) async fn set_hold(context: &Context, should_hold: bool) -> Result<(), MetadataError> {
-    let view = context.cluster.refresh().await?;
-    let version = context.rpc.get_active_format();
+pub(super) async fn set_hold(
+    cluster: &ClusterHandle,
+    should_hold: bool,
+) -> Result<(), MetadataError> {
+    let view = cluster.refresh_view().await?;
+    let version = cluster.rpc.get_active_format();
     if is_held(&view, version) == should_hold {
         return Ok(());
     }
@@ -36,7 +39,7 @@ pub(super) async fn set_hold(context: &Context, should_hold: bool) -> Result<(),
         revoked: true,
         ..AccessKey::new(id, KeyScope::Monitor, Timestamp::now())
     };
-    context.metadata.create_access_key(record).await?;
+    cluster.metadata.create_access_key(record).await?;
     tracing::info!(%version, is_held = should_hold, "changed the hold on the format version");
     Ok(())
 }

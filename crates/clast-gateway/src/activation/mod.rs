@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::hold::is_hold_record;
 use self::hold::{is_held, set_hold};
-use crate::Gateway;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,16 +64,21 @@ pub enum ActivateFormatError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+/// An operator's commands on the format version.
+pub struct FormatCommands {
+    pub(crate) cluster: Arc<ClusterHandle>,
+}
+
+impl FormatCommands {
     /// Reports the active format version, and the processes that the next one waits for.
     pub async fn describe_format(&self) -> Result<FormatReport, MetadataError> {
-        survey_formats(&self.context).await
+        survey_formats(&self.cluster).await
     }
 
     /// Keeps the cluster in its active format version until [`Self::activate_format`].
     pub async fn hold_format(&self) -> Result<FormatReport, MetadataError> {
-        set_hold(&self.context, true).await?;
-        survey_formats(&self.context).await
+        set_hold(&self.cluster, true).await?;
+        survey_formats(&self.cluster).await
     }
 
     /// Activates the latest format version, and ends any hold. With `is_forced`, processes that are
@@ -83,17 +87,17 @@ impl Gateway {
         &self,
         is_forced: bool,
     ) -> Result<FormatReport, ActivateFormatError> {
-        let report = survey_formats(&self.context).await?;
+        let report = survey_formats(&self.cluster).await?;
         if !report.outdated_processes.is_empty() {
             return Err(ActivateFormatError::Outdated(report));
         }
         if !is_forced && !report.down_processes.is_empty() {
             return Err(ActivateFormatError::Down(report));
         }
-        activate_latest_format(&self.context).await?;
-        set_hold(&self.context, false).await?;
+        activate_latest_format(&self.cluster).await?;
+        set_hold(&self.cluster, false).await?;
         Ok(FormatReport {
-            active_version: self.context.rpc.get_active_format(),
+            active_version: self.cluster.rpc.get_active_format(),
             is_held: false,
             ..report
         })
@@ -101,8 +105,11 @@ impl Gateway {
 }
 
 /// Returns the status notice of an unfinished upgrade.
-pub(crate) fn describe_pending_activation(context: &Context, view: &ClusterView) -> Option<String> {
-    let (active, latest) = (context.rpc.get_active_format(), FormatVersion::LATEST);
+pub(crate) fn describe_pending_activation(
+    cluster: &ClusterHandle,
+    view: &ClusterView,
+) -> Option<String> {
+    let (active, latest) = (cluster.rpc.get_active_format(), FormatVersion::LATEST);
     (active < latest).then(|| {
         let state = match is_held(view, active) {
             true => "held until you run `clast cluster format --activate`.",
@@ -113,25 +120,25 @@ pub(crate) fn describe_pending_activation(context: &Context, view: &ClusterView)
 }
 
 /// Starts a cluster that has never had a volume in the latest format.
-pub(crate) async fn activate_if_new(context: &Context) -> Result<(), MetadataError> {
-    let view = context.cluster.get_view();
-    if view.volume_count() == 0 && !is_held(&view, context.rpc.get_active_format()) {
-        activate_latest_format(context).await?;
+pub(crate) async fn activate_if_new(cluster: &ClusterHandle) -> Result<(), MetadataError> {
+    let view = cluster.get_view();
+    if view.volume_count() == 0 && !is_held(&view, cluster.rpc.get_active_format()) {
+        activate_latest_format(cluster).await?;
     }
     Ok(())
 }
 
 /// Advertises this gateway's format until the latest one is active.
-pub(crate) async fn activate_when_supported(context: Arc<Context>) {
-    let context = &*context;
-    while context.rpc.get_active_format() < FormatVersion::LATEST {
+pub(crate) async fn activate_when_supported(cluster: Arc<ClusterHandle>) {
+    let cluster = &*cluster;
+    while cluster.rpc.get_active_format() < FormatVersion::LATEST {
         let attempt = async {
-            let report = survey_formats(context).await?;
+            let report = survey_formats(cluster).await?;
             if !report.is_held
                 && report.outdated_processes.is_empty()
                 && report.down_processes.is_empty()
             {
-                activate_latest_format(context).await?;
+                activate_latest_format(cluster).await?;
             }
             Ok::<_, MetadataError>(())
         };
@@ -143,27 +150,27 @@ pub(crate) async fn activate_when_supported(context: Arc<Context>) {
 }
 
 /// Returns once a quorum of the `cluster` group has stored the activation.
-async fn activate_latest_format(context: &Context) -> Result<(), MetadataError> {
-    let activation = Activation::sign(get_keys(context), FormatVersion::LATEST);
-    let format = context.config.bundle.active_format();
+async fn activate_latest_format(cluster: &ClusterHandle) -> Result<(), MetadataError> {
+    let activation = Activation::sign(get_keys(cluster), FormatVersion::LATEST);
+    let format = cluster.bundle.active_format();
     let result = format.apply_activation(activation);
     result.expect("a gateway accepts its own activation");
-    context.cluster.refresh().await.map(drop)
+    cluster.refresh_view().await.map(drop)
 }
 
-fn get_keys(context: &Context) -> &GatewayKeys {
-    let keys = context.config.bundle.gateway_keys();
+fn get_keys(cluster: &ClusterHandle) -> &GatewayKeys {
+    let keys = cluster.bundle.gateway_keys();
     keys.expect("a gateway has a gateway's bundle")
 }
 
-async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError> {
-    let results = match context.rpc.get_active_format() {
+async fn survey_formats(cluster: &ClusterHandle) -> Result<FormatReport, MetadataError> {
+    let results = match cluster.rpc.get_active_format() {
         FormatVersion::LATEST => ProbeResults::new(),
-        _ => probe_nodes(context).await,
+        _ => probe_nodes(cluster).await,
     };
     // Read after the probes, so that a hold or a process that is newer than they are is not overlooked.
-    let view = context.cluster.refresh().await?;
-    let active_version = context.rpc.get_active_format();
+    let view = cluster.refresh_view().await?;
+    let active_version = cluster.rpc.get_active_format();
     let mut report = FormatReport {
         active_version,
         latest_version: FormatVersion::LATEST,
@@ -174,7 +181,7 @@ async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError
     if active_version == report.latest_version {
         return Ok(report);
     }
-    let sessions = list_upgraded_sessions(context, &results);
+    let sessions = list_upgraded_sessions(cluster, &results);
     for (name, is_up) in list_pending_processes(&view, &results, &sessions) {
         match is_up {
             true => report.outdated_processes.push(name.to_owned()),
@@ -184,34 +191,34 @@ async fn survey_formats(context: &Context) -> Result<FormatReport, MetadataError
     Ok(report)
 }
 
-async fn probe_nodes(context: &Context) -> ProbeResults {
-    let view = context.cluster.get_view();
+async fn probe_nodes(cluster: &ClusterHandle) -> ProbeResults {
+    let view = cluster.get_view();
     let members = (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
-    probe_formats(context, members.collect()).await
+    probe_formats(cluster, members.collect()).await
 }
 
 /// Advertises this gateway's format to `nodes`, and returns their answers.
-pub(crate) async fn probe_formats(context: &Context, nodes: Vec<&Node>) -> ProbeResults {
-    let advertisement = get_keys(context).sign_ticket(&FormatAdvertisement {
-        session: context.session,
+pub(crate) async fn probe_formats(cluster: &ClusterHandle, nodes: Vec<&Node>) -> ProbeResults {
+    let advertisement = get_keys(cluster).sign_ticket(&FormatAdvertisement {
+        session: cluster.session,
         supported_format: FormatVersion::LATEST,
     });
     let request = ProbeFormats { advertisement };
     let probes = nodes.into_iter().map(async |node| {
         let peer = get_peer(node);
-        let call = (context.rpc).call(&peer, &request, Payload::empty(), PROBE_TIMEOUT);
+        let call = (cluster.rpc).call(&peer, &request, Payload::empty(), PROBE_TIMEOUT);
         (node.id, call.await.map(|(formats, _)| formats))
     });
     join_all(probes).await.into_iter().collect()
 }
 
 /// Lists the gateway sessions that have signed an advertisement of the latest format.
-fn list_upgraded_sessions(context: &Context, results: &ProbeResults) -> Vec<GatewaySession> {
+fn list_upgraded_sessions(cluster: &ClusterHandle, results: &ProbeResults) -> Vec<GatewaySession> {
     let mut tickets = Vec::new();
     let answers = results.values().flatten();
     for ticket in answers.flat_map(|formats| &formats.advertisements) {
         if !tickets.iter().any(|(verified, _)| *verified == ticket)
-            && let Ok(advertisement) = context.config.bundle.verify_ticket(ticket)
+            && let Ok(advertisement) = cluster.bundle.verify_ticket(ticket)
         {
             tickets.push((ticket, advertisement));
         }

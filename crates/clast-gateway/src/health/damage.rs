@@ -9,26 +9,88 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 
 use crate::audit::AUDIT_TIMEOUT;
-use crate::context::{Context, DamageReport};
-use crate::integrity::ObservedSlot;
+use crate::cluster::ClusterHandle;
+use crate::damage::DamageReport;
+use crate::integrity::{FindingCounters, ObservedSlot};
+use crate::worker::TaskGroup;
 
 const MAX_BATCH_SIZE: usize = 128;
 
-/// Commits the reports of reads. One read can report many records, and a repair that knows only
-/// some of them chooses damaged helpers, so the waiting reports are committed together.
-pub(super) async fn commit_reports(
-    context: Arc<Context>,
-    mut receiver: mpsc::Receiver<DamageReport>,
-) {
-    let mut reports = Vec::new();
-    while receiver.recv_many(&mut reports, MAX_BATCH_SIZE).await > 0 {
-        merge_reports(&mut reports);
-        let commits = reports.iter().map(|report| commit_report(&context, report));
-        for (result, report) in join_all(commits).await.into_iter().zip(reports.drain(..)) {
-            if let Err(error) = result {
-                tracing::warn!(?report, %error, "cannot commit a damage report");
+/// Commits damage reports, and classifies them by an audit.
+#[derive(Clone)]
+pub(super) struct DamageCommitter {
+    pub cluster: Arc<ClusterHandle>,
+    pub finding_counters: FindingCounters,
+    pub tasks: TaskGroup,
+}
+
+impl DamageCommitter {
+    /// Commits the reports of reads. One read can report many records, and a repair that knows only
+    /// some of them chooses damaged helpers, so the waiting reports are committed together.
+    pub(super) async fn commit_reports(self, mut receiver: mpsc::Receiver<DamageReport>) {
+        let mut reports = Vec::new();
+        while receiver.recv_many(&mut reports, MAX_BATCH_SIZE).await > 0 {
+            merge_reports(&mut reports);
+            let commits = reports.iter().map(|report| self.commit_report(report));
+            for (result, report) in join_all(commits).await.into_iter().zip(reports.drain(..)) {
+                if let Err(error) = result {
+                    tracing::warn!(?report, %error, "cannot commit a damage report");
+                }
             }
         }
+    }
+
+    async fn commit_report(&self, report: &DamageReport) -> Result<(), MetadataError> {
+        let view = self.cluster.get_view();
+        let volume = view.get_volume(report.file.volume).filter(|volume| {
+            find_active_slot(volume, report.file)
+                .is_some_and(|slot| !slot.damaged.covers(&report.range))
+        });
+        if let Some(volume) = volume.cloned() {
+            self.cluster
+                .metadata
+                .mark_range_damaged(report.file, report.range.clone())
+                .await?;
+            self.tasks
+                .spawn(self.clone().classify_report(view, volume, report.clone()));
+            // The refreshed view filters out the queued duplicates of this report.
+            self.cluster.refresh_view().await?;
+        }
+        Ok(())
+    }
+
+    /// Nodes serve reads unverified, so only an audit tells bit rot from a lie.
+    async fn classify_report(
+        self,
+        view: Arc<ClusterView>,
+        volume: Arc<Volume>,
+        report: DamageReport,
+    ) {
+        let observed = ObservedSlot {
+            cluster: &self.cluster,
+            finding_counters: &self.finding_counters,
+            view: &view,
+            volume: &volume,
+            slot: report.file.slot,
+            class: IoClass::Repair,
+        };
+        let kind = match observed
+            .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)
+            .await
+        {
+            // The range has been released.
+            Ok(Some(inspection)) if inspection.end < report.range.end => return,
+            Ok(Some(inspection)) if inspection.damaged.is_empty() && report.is_read_error => {
+                FindingKind::Damage
+            }
+            Ok(Some(inspection)) if inspection.damaged.is_empty() => FindingKind::FalseRead,
+            Ok(None) => FindingKind::Damage,
+            // The inspection has recorded its own finding.
+            Ok(Some(_)) | Err(_) => return,
+        };
+        observed
+            .record_finding(observed.build_finding(kind, report.range))
+            .await;
     }
 }
 
@@ -47,65 +109,13 @@ fn merge_reports(reports: &mut Vec<DamageReport>) {
     });
 }
 
-async fn commit_report(context: &Arc<Context>, report: &DamageReport) -> Result<(), MetadataError> {
-    let view = context.cluster.get_view();
-    let volume = view.get_volume(report.file.volume).filter(|volume| {
-        find_active_slot(volume, report.file)
-            .is_some_and(|slot| !slot.damaged.covers(&report.range))
-    });
-    if let Some(volume) = volume.cloned() {
-        context
-            .metadata
-            .mark_range_damaged(report.file, report.range.clone())
-            .await?;
-        context.spawn(classify_report(
-            Arc::clone(context),
-            view,
-            volume,
-            report.clone(),
-        ));
-        // The refreshed view filters out the queued duplicates of this report.
-        context.cluster.refresh().await?;
-    }
-    Ok(())
-}
-
-/// Nodes serve reads unverified, so only an audit tells bit rot from a lie.
-async fn classify_report(
-    context: Arc<Context>,
-    view: Arc<ClusterView>,
-    volume: Arc<Volume>,
-    report: DamageReport,
-) {
-    let observed = ObservedSlot {
-        context: &context,
-        view: &view,
-        volume: &volume,
-        slot: report.file.slot,
-        class: IoClass::Repair,
-    };
-    let kind = match observed
-        .inspect_range(report.range.clone(), u64::MAX, AUDIT_TIMEOUT)
-        .await
-    {
-        // The range has been released.
-        Ok(Some(inspection)) if inspection.end < report.range.end => return,
-        Ok(Some(inspection)) if inspection.damaged.is_empty() && report.is_read_error => {
-            FindingKind::Damage
-        }
-        Ok(Some(inspection)) if inspection.damaged.is_empty() => FindingKind::FalseRead,
-        Ok(None) => FindingKind::Damage,
-        // The inspection has recorded its own finding.
-        Ok(Some(_)) | Err(_) => return,
-    };
-    observed
-        .record_finding(observed.build_finding(kind, report.range))
-        .await;
-}
-
 /// Commits the slot files that `node` reports as lost. The next probe repeats a failed commit.
-pub(super) async fn commit_lost_slots(context: &Context, node: &Node, mut files: Vec<SlotFileId>) {
-    let view = context.cluster.get_view();
+pub(super) async fn commit_lost_slots(
+    cluster: &ClusterHandle,
+    node: &Node,
+    mut files: Vec<SlotFileId>,
+) {
+    let view = cluster.get_view();
     files.retain(|&file| {
         view.get_volume(file.volume)
             .is_some_and(|volume| is_held_by(volume, file, node.id))
@@ -114,7 +124,7 @@ pub(super) async fn commit_lost_slots(context: &Context, node: &Node, mut files:
         return;
     }
     let slot_count = files.len();
-    match context.metadata.mark_slots_lost(files).await {
+    match cluster.metadata.mark_slots_lost(files).await {
         Ok(()) => tracing::warn!(node = node.name, slot_count, "a node has lost slot files"),
         Err(error) => tracing::debug!(node = node.name, %error, "cannot commit lost slots"),
     }

@@ -10,25 +10,25 @@ use clast_planner::{Disk, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp
 use clast_protocol::{DirectoryReport, NodeReport};
 use clast_rpc::FormatVersion;
 
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 /// Commits the disks of `report` if they differ from those of `node`, which was read before the
 /// probe was sent.
 pub(crate) async fn commit_disks(
-    context: &Context,
+    cluster: &ClusterHandle,
     node: &Node,
     report: &NodeReport,
 ) -> Result<(), MetadataError> {
-    if context.rpc.get_active_format() < FormatVersion::V2 {
+    if cluster.rpc.get_active_format() < FormatVersion::V2 {
         return Ok(());
     }
-    let view = context.cluster.get_view();
+    let view = cluster.get_view();
     let is_own_file = |file: SlotFileId| {
         view.get_volume(file.volume)
             .is_some_and(|volume| volume.iter_files().any(|entry| entry == (file, node.id)))
     };
     match plan_disks(&node.disks, report, is_own_file, Timestamp::now()) {
-        Some(disks) => context.metadata.update_disks(node, disks).await,
+        Some(disks) => cluster.metadata.update_disks(node, disks).await,
         None => Ok(()),
     }
 }

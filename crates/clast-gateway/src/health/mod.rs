@@ -1,11 +1,10 @@
-//! Failure detection: of nodes by probes, of gateways by leases, and of damaged data by reports.
+//! Failure detection: of nodes by probes and of damaged data by reports.
 //!
 //! These tasks only commit what they observe to the `cluster` group. Repair and placement react to
 //! the committed state.
 
 mod damage;
 mod disks;
-mod lease;
 mod liveness;
 mod probe;
 mod timeout;
@@ -15,13 +14,25 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 
 pub(crate) use self::disks::{commit_disks, iter_valid_directories};
-pub(crate) use self::lease::{is_lease_maintained, release_lease, wait_for_renewal};
-use crate::context::{Context, DamageReport};
+use crate::cluster::ClusterHandle;
+use crate::damage::DamageReport;
+use crate::integrity::FindingCounters;
+use crate::worker::{TaskGroup, Worker};
 
-/// Starts the failure detection tasks, which stop at shutdown.
-pub(crate) fn spawn(context: &Arc<Context>, damage_receiver: mpsc::Receiver<DamageReport>) {
-    context.spawn(lease::maintain_leases(context.clone()));
-    context.spawn(crate::membership::retire_nodes(context.clone()));
-    context.spawn(probe::probe_nodes(context.clone()));
-    context.spawn(damage::commit_reports(context.clone(), damage_receiver));
+/// Returns the workers that probe nodes and commit the reports of `damage_receiver`.
+pub fn create_workers(
+    cluster: &Arc<ClusterHandle>,
+    damage_receiver: mpsc::Receiver<DamageReport>,
+    finding_counters: &FindingCounters,
+    tasks: &TaskGroup,
+) -> Vec<Worker> {
+    let committer = damage::DamageCommitter {
+        cluster: cluster.clone(),
+        finding_counters: finding_counters.clone(),
+        tasks: tasks.clone(),
+    };
+    vec![
+        Worker::new(probe::probe_nodes(cluster.clone(), tasks.clone())),
+        Worker::new(committer.commit_reports(damage_receiver)),
+    ]
 }

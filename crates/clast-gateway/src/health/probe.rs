@@ -21,7 +21,8 @@ use super::damage::commit_lost_slots;
 use super::disks::commit_disks;
 use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
 use super::timeout::ProbeTimeout;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
+use crate::worker::TaskGroup;
 
 const PROBERS_PER_NODE: usize = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,18 +33,18 @@ const MAX_UPDATES_PER_COMMIT: usize = 1024;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs one probe task for each node in the node table.
-pub(super) async fn probe_nodes(context: Arc<Context>) {
+pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
     let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
-    context.spawn(commit_updates(context.clone(), receiver));
+    tasks.spawn(commit_updates(cluster.clone(), receiver));
     let timeout = Arc::new(ProbeTimeout::new(Instant::now()));
     let mut monitors = HashMap::new();
     loop {
-        let topology = Arc::clone(context.cluster.get_view().topology());
+        let topology = Arc::clone(cluster.get_view().topology());
         monitors.retain(|&id, _| topology.get_node(id).is_some());
         for node in topology.nodes() {
             monitors.entry(node.id).or_insert_with(|| {
                 let monitor =
-                    monitor_node(context.clone(), node.id, timeout.clone(), sender.clone());
+                    monitor_node(cluster.clone(), node.id, timeout.clone(), sender.clone());
                 AbortOnDropHandle::new(tokio::spawn(monitor))
             });
         }
@@ -52,7 +53,7 @@ pub(super) async fn probe_nodes(context: Arc<Context>) {
 }
 
 async fn monitor_node(
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
     id: NodeId,
     timeout: Arc<ProbeTimeout>,
     updates: mpsc::Sender<NodeUpdate>,
@@ -63,14 +64,14 @@ async fn monitor_node(
     loop {
         sleep(delay).await;
         delay = PROBE_INTERVAL;
-        let Some((mut node, probers)) = find_assignment(&context, id) else {
+        let Some((mut node, probers)) = find_assignment(&cluster, id) else {
             history = ProbeHistory::default();
             continue;
         };
         let start_time = Instant::now();
-        let outcome = probe_node(&context, &node, &timeout).await;
+        let outcome = probe_node(&cluster, &node, &timeout).await;
         let verdict = history.record_outcome(outcome, start_time.elapsed());
-        if let Some(current) = context.cluster.get_view().topology().get_node(id)
+        if let Some(current) = cluster.get_view().topology().get_node(id)
             && has_only_gained_votes(&node, current)
         {
             node = current.clone();
@@ -78,7 +79,7 @@ async fn monitor_node(
         if history.is_failing() && node.is_up() {
             delay = CONFIRMATION_INTERVAL;
         }
-        let observer = context.session.gateway;
+        let observer = cluster.session.gateway;
         let update = verdict
             .and_then(|verdict| plan_update(&node, &probers, observer, verdict, Timestamp::now()));
         if let Some(update) = update
@@ -90,18 +91,18 @@ async fn monitor_node(
 }
 
 /// Returns the node `id` and its probers if this gateway is one of them.
-fn find_assignment(context: &Context, id: NodeId) -> Option<(Node, Vec<GatewayId>)> {
-    let view = context.cluster.get_view();
+fn find_assignment(cluster: &ClusterHandle, id: NodeId) -> Option<(Node, Vec<GatewayId>)> {
+    let view = cluster.get_view();
     let node = view.topology().get_node(id)?;
     let probers = select_gateways(id.0.into(), view.live_gateways(), PROBERS_PER_NODE);
     let is_assigned =
-        node.membership != Membership::Removed && probers.contains(&context.session.gateway);
+        node.membership != Membership::Removed && probers.contains(&cluster.session.gateway);
     is_assigned.then(|| (node.clone(), probers))
 }
 
-async fn probe_node(context: &Context, node: &Node, timeout: &ProbeTimeout) -> ProbeOutcome {
+async fn probe_node(cluster: &ClusterHandle, node: &Node, timeout: &ProbeTimeout) -> ProbeOutcome {
     let (peer, start_time) = (get_peer(node), Instant::now());
-    let result = context
+    let result = cluster
         .rpc
         .call(
             &peer,
@@ -114,13 +115,13 @@ async fn probe_node(context: &Context, node: &Node, timeout: &ProbeTimeout) -> P
         timeout.record_latency(start_time.elapsed(), Instant::now());
     }
     if let Ok((report, _)) = &result
-        && let Err(error) = commit_disks(context, node, report).await
+        && let Err(error) = commit_disks(cluster, node, report).await
     {
         tracing::debug!(node = node.name, %error, "cannot commit the state of disks");
     }
     match result {
         Ok((report, _)) if report.ready => {
-            commit_lost_slots(context, node, report.lost_slots).await;
+            commit_lost_slots(cluster, node, report.lost_slots).await;
             ProbeOutcome::Ready(NodeUsage {
                 capacity_bytes: report.capacity_bytes,
                 free_bytes: report.free_bytes,
@@ -136,21 +137,21 @@ async fn probe_node(context: &Context, node: &Node, timeout: &ProbeTimeout) -> P
 }
 
 /// Commits updates in batches. The next probe of a node repeats an update that was not applied.
-async fn commit_updates(context: Arc<Context>, mut receiver: mpsc::Receiver<NodeUpdate>) {
+async fn commit_updates(cluster: Arc<ClusterHandle>, mut receiver: mpsc::Receiver<NodeUpdate>) {
     let mut updates = Vec::new();
     while receiver
         .recv_many(&mut updates, MAX_UPDATES_PER_COMMIT)
         .await
         > 0
     {
-        match context.metadata.update_nodes(updates.clone()).await {
+        match cluster.metadata.update_nodes(updates.clone()).await {
             Ok(results) => {
                 for (update, _) in updates
                     .iter()
                     .zip(results)
                     .filter(|(_, is_applied)| *is_applied)
                 {
-                    log_liveness_change(&context, update);
+                    log_liveness_change(&cluster, update);
                 }
             }
             Err(error) => tracing::debug!(%error, "cannot commit node updates"),
@@ -160,9 +161,9 @@ async fn commit_updates(context: Arc<Context>, mut receiver: mpsc::Receiver<Node
     }
 }
 
-fn log_liveness_change(context: &Context, update: &NodeUpdate) {
+fn log_liveness_change(cluster: &ClusterHandle, update: &NodeUpdate) {
     if let Some(liveness) = update.liveness
-        && let Some(node) = context.cluster.get_view().topology().get_node(update.node)
+        && let Some(node) = cluster.get_view().topology().get_node(update.node)
     {
         tracing::info!(
             node = node.name,

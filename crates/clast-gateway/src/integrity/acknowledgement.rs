@@ -13,8 +13,8 @@ use clast_planner::repair::find_undecodable_ranges;
 use clast_planner::{RangeSet, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
-use crate::context::{Context, is_assigned};
+use super::IntegrityCommands;
+use crate::cluster::{ClusterHandle, is_assigned};
 use crate::read::get_record_range;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,17 +94,17 @@ pub(super) fn find_file_losses(
 
 /// Returns the manifest of the key `name`, even if a failed write has left it pending.
 pub(super) async fn find_manifest(
-    context: &Context,
+    cluster: &ClusterHandle,
     name: &FileName,
 ) -> Result<Option<Manifest>, MetadataError> {
-    if let Some(manifest) = context.metadata.get_latest_manifest(name.clone()).await? {
+    if let Some(manifest) = cluster.metadata.get_latest_manifest(name.clone()).await? {
         return Ok(Some(manifest));
     }
-    let state = context.metadata.get_key_state(name.clone()).await?;
+    let state = cluster.metadata.get_key_state(name.clone()).await?;
     Ok(state.map(|state| state.manifest))
 }
 
-impl Gateway {
+impl IntegrityCommands {
     /// Acknowledges the loss of those chunks of a file that are undecodable now, or undoes that.
     pub async fn set_acknowledgement(
         &self,
@@ -114,10 +114,10 @@ impl Gateway {
             name,
             is_acknowledged,
         } = request;
-        let manifest = find_manifest(&self.context, &name).await?;
+        let manifest = find_manifest(&self.cluster, &name).await?;
         let manifest = manifest.ok_or(AcknowledgementError::NoSuchKey)?;
         loop {
-            match commit_acknowledgement(&self.context, &manifest, is_acknowledged).await {
+            match commit_acknowledgement(&self.cluster, &manifest, is_acknowledged).await {
                 // Another command has changed the ranges of the same volume.
                 Err(AcknowledgementError::Metadata(MetadataError::Rejected(
                     Rejection::Conflict,
@@ -136,12 +136,12 @@ impl Gateway {
 }
 
 async fn commit_acknowledgement(
-    context: &Context,
+    cluster: &ClusterHandle,
     manifest: &Manifest,
     is_acknowledged: bool,
 ) -> Result<(), AcknowledgementError> {
-    let view = context.cluster.refresh().await?;
-    let losses = find_file_losses(context.profile, &view, manifest);
+    let view = cluster.refresh_view().await?;
+    let losses = find_file_losses(cluster.profile, &view, manifest);
     if is_acknowledged && losses.is_empty() {
         return Err(AcknowledgementError::NotLost);
     }
@@ -152,7 +152,7 @@ async fn commit_acknowledgement(
         } else {
             current.ranges.difference(&undecodable)
         };
-        (context.metadata)
+        (cluster.metadata)
             .replace_acknowledged_loss(id, &current, ranges)
             .await?;
     }
@@ -161,18 +161,18 @@ async fn commit_acknowledgement(
 
 /// Removes the acknowledgement of a range that is no longer undecodable, so that it cannot hide a
 /// second loss of that range.
-pub(super) async fn expire_acknowledgements(context: Arc<Context>) {
+pub(super) async fn expire_acknowledgements(cluster: Arc<ClusterHandle>) {
     loop {
         tokio::time::sleep(EXPIRY_INTERVAL).await;
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         for id in view.list_acknowledged_volumes() {
             tokio::task::coop::consume_budget().await;
-            if !is_assigned(&context, &view, id.0) {
+            if !is_assigned(&cluster, &view, id.0) {
                 continue;
             }
             let current = view.get_acknowledged_loss(id);
-            let ranges = VolumeLoss::new(context.profile, &view, id).acknowledged;
-            let replacement = context
+            let ranges = VolumeLoss::new(cluster.profile, &view, id).acknowledged;
+            let replacement = cluster
                 .metadata
                 .replace_acknowledged_loss(id, &current, ranges);
             if let Err(error) = replacement.await {

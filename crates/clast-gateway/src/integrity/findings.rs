@@ -9,26 +9,29 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
+use super::IntegrityCommands;
 use super::report::{FindingsReport, describe_findings, get_node_name};
-use crate::Gateway;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 use crate::membership::MembershipError;
 
 /// This gateway's findings, by kind.
-#[derive(Default)]
-pub(crate) struct FindingCounters(Family<[(&'static str, String); 1], Counter>);
+#[derive(Clone)]
+pub struct FindingCounters(Family<[(&'static str, String); 1], Counter>);
 
 impl FindingCounters {
-    pub(super) fn register_metrics(&self, registry: &mut Registry) {
+    /// Creates the counters, and adds them to `registry`.
+    pub fn register_in(registry: &mut Registry) -> Self {
+        let counters = Self(Family::default());
         // An alert on the increase of a series needs a sample from before the first finding.
         for kind in FindingKind::ALL {
-            self.add_findings(kind, 0);
+            counters.add_findings(kind, 0);
         }
         registry.register(
             "integrity_findings",
             "Observations of damaged or forged data",
-            self.0.clone(),
+            counters.0.clone(),
         );
+        counters
     }
 
     fn add_findings(&self, kind: FindingKind, count: u64) {
@@ -41,7 +44,8 @@ impl FindingCounters {
 /// An active slot, and a view of the cluster from before anything was observed about it.
 #[derive(Clone, Copy)]
 pub(crate) struct ObservedSlot<'a> {
-    pub context: &'a Context,
+    pub cluster: &'a ClusterHandle,
+    pub finding_counters: &'a FindingCounters,
     pub view: &'a ClusterView,
     pub volume: &'a Volume,
     pub slot: SlotIndex,
@@ -74,9 +78,9 @@ impl ObservedSlot<'_> {
             range = ?finding.range,
             "integrity finding"
         );
-        self.context.finding_counters.add_findings(finding.kind, 1);
+        self.finding_counters.add_findings(finding.kind, 1);
         match self
-            .context
+            .cluster
             .metadata
             .record_finding(finding, self.view.revision())
             .await
@@ -91,10 +95,10 @@ impl ObservedSlot<'_> {
     }
 }
 
-impl Gateway {
+impl IntegrityCommands {
     /// Reports the quarantined nodes and the recent findings. The result is linearizable.
     pub async fn list_findings(&self) -> Result<FindingsReport, MetadataError> {
-        Ok(describe_findings(&*self.context.cluster.refresh().await?))
+        Ok(describe_findings(&*self.cluster.refresh_view().await?))
     }
 
     /// Imposes or lifts the quarantine of the node `name`. A lift also clears its bad edges.
@@ -103,10 +107,8 @@ impl Gateway {
         name: &str,
         is_quarantined: bool,
     ) -> Result<(), MembershipError> {
-        let Context {
-            cluster, metadata, ..
-        } = &*self.context;
-        let view = cluster.refresh().await?;
+        let metadata = &self.cluster.metadata;
+        let view = self.cluster.refresh_view().await?;
         let node = view.topology().find_node(name);
         let node = node.ok_or_else(|| MembershipError::NoSuchNode(name.to_owned()))?;
         if is_quarantined {

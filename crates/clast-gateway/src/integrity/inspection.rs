@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::ObservedSlot;
 use crate::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 /// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
 const MAX_INVALID_PROOF_COUNT: usize = 64;
@@ -125,7 +125,7 @@ async fn inspect_records<F: Future<Output = Result<AuditReport, AuditError>>>(
 
 /// Audits at least the first `min_length` bytes of `range` within `timeout`, and commits nothing.
 pub(crate) async fn inspect_file(
-    context: &Context,
+    cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     range: Range<u64>,
     min_length: u64,
@@ -134,7 +134,7 @@ pub(crate) async fn inspect_file(
     let deadline = Instant::now() + timeout;
     let audit = |range, length_limit| async move {
         let timeout = AUDIT_TIMEOUT.min(deadline - Instant::now());
-        let result = audit_batch(context, subject, range, length_limit, timeout).await;
+        let result = audit_batch(cluster, subject, range, length_limit, timeout).await;
         result.map(|(report, _)| report)
     };
     inspect_records(range, min_length, audit).await
@@ -159,7 +159,7 @@ impl ObservedSlot<'_> {
             class: self.class,
             ..AuditSubject::for_slot(self.volume, self.slot, node)
         };
-        let mut inspection = inspect_file(self.context, subject, range, min_length, timeout)
+        let mut inspection = inspect_file(self.cluster, subject, range, min_length, timeout)
             .await
             .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))
             .ok();
@@ -201,7 +201,7 @@ impl ObservedSlot<'_> {
         };
         // A file that was replaced, or a range that was released, during the audit is not damage.
         let file = self.volume.get_slot_file(self.slot);
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         let current = view
             .get_volume(file.volume)
             .map_or(self.volume, |volume| volume);
@@ -219,7 +219,7 @@ impl ObservedSlot<'_> {
         self.record_finding(self.build_finding(kind, first.start..last.end))
             .await;
         for range in new_ranges {
-            self.context
+            self.cluster
                 .metadata
                 .mark_range_damaged(file, range)
                 .await?;

@@ -20,8 +20,10 @@ mod scrub_schedule;
 mod unreadable;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use clast_metadata::FindingKind;
+use prometheus_client::registry::Registry;
 
 pub(crate) use self::acknowledgement::VolumeLoss;
 pub use self::acknowledgement::{AcknowledgementError, AcknowledgementRequest};
@@ -30,18 +32,42 @@ pub(crate) use self::inspection::inspect_file;
 pub(crate) use self::report::describe_retained_files;
 pub use self::report::{
     FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,
-    ScrubReport, describe_findings, describe_scrub,
+    ScrubReport, ScrubTarget, describe_findings, describe_scrub,
 };
-pub use self::scrub_request::{ScrubError, ScrubTarget};
-pub(crate) use self::unreadable::MAX_CONCURRENT_LOOKUP_COUNT;
+pub use self::scrub_request::ScrubError;
 pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::metrics::AddMetric;
+use crate::object::Objects;
+use crate::read::Reader;
+use crate::worker::Worker;
 
-/// Starts the scrub and the expiry of acknowledgements, which stop at shutdown.
-pub(crate) fn spawn(context: &Arc<Context>) {
-    context
-        .finding_counters
-        .register_metrics(&mut context.metrics.lock());
-    context.spawn(acknowledgement::expire_acknowledgements(context.clone()));
-    context.spawn_after_history_check(scrub::run_scrubber(Arc::clone(context)));
+/// An operator's commands on scrubs, findings and losses.
+pub struct IntegrityCommands {
+    pub cluster: Arc<ClusterHandle>,
+    pub reader: Reader,
+    pub objects: Objects,
+    pub default_scrub_interval: Duration,
+}
+
+/// Returns the workers that scrub volumes and expire acknowledgements.
+pub fn create_workers(
+    cluster: &Arc<ClusterHandle>,
+    default_scrub_interval: Duration,
+    finding_counters: &FindingCounters,
+    registry: &mut Registry,
+) -> Vec<Worker> {
+    let scrubber = scrub::Scrubber {
+        cluster: cluster.clone(),
+        default_scrub_interval,
+        finding_counters: finding_counters.clone(),
+        overdue_volumes: registry.add_metric(
+            "scrub_overdue_volumes",
+            "Volumes without a complete scrub pass in the last two intervals",
+        ),
+    };
+    vec![
+        Worker::new(acknowledgement::expire_acknowledgements(cluster.clone())),
+        Worker::new(async move { scrubber.run_passes().await }).require_history_check(),
+    ]
 }

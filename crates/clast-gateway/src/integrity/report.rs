@@ -1,15 +1,18 @@
 //! The JSON documents about scrub and findings. Add fields, but do not rename them.
 
+use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
-use clast_metadata::{ClusterView, Finding, FindingKind};
+use clast_metadata::{ClusterView, FileName, Finding, FindingKind, ScrubScope};
 use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, NodeId, Timestamp, Volume};
 use serde::{Deserialize, Serialize};
 
+use super::VolumeLoss;
 use super::scrub_schedule::{ScrubSchedule, Selection};
-use super::{ScrubTarget, VolumeLoss};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::pacing::get_scrub_interval;
 
 /// The progress of the scrub. Counts of slots and bytes cover each volume's latest pass.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -110,9 +113,13 @@ pub struct QuarantineRequest {
 }
 
 /// Reports the progress of the scrub in `view`.
-pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
+pub fn describe_scrub(
+    cluster: &ClusterHandle,
+    default_interval: Duration,
+    view: &ClusterView,
+) -> ScrubReport {
     let (schedule, now) = (
-        ScrubSchedule::new(context.get_scrub_interval(), view),
+        ScrubSchedule::new(get_scrub_interval(cluster, default_interval), view),
         Timestamp::now(),
     );
     let mut report = ScrubReport {
@@ -126,7 +133,7 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
         let progress = view.get_scrub_progress(volume.id);
         let selection = schedule.find_pending_selection(volume, progress);
         report.pending_volume_count += usize::from(selection.is_some());
-        let loss = VolumeLoss::new(context.profile, view, volume.id);
+        let loss = VolumeLoss::new(cluster.profile, view, volume.id);
         report.acknowledged_volume_count += usize::from(loss.is_acknowledged());
         let undecodable = loss.undecodable;
         report.undecodable_volume_count += usize::from(!undecodable.is_empty());
@@ -141,7 +148,7 @@ pub fn describe_scrub(context: &Context, view: &ClusterView) -> ScrubReport {
             })
             .count();
         report.active_transfer_count +=
-            list_active_transfers(context.profile, view.topology(), volume).len();
+            list_active_transfers(cluster.profile, view.topology(), volume).len();
         report.checkpointed_bytes += volume
             .transfers
             .iter()
@@ -262,4 +269,46 @@ pub(super) fn get_node_name(view: &ClusterView, id: NodeId) -> String {
 
 fn format_time(time: Timestamp) -> String {
     humantime::format_rfc3339_millis(time.into()).to_string()
+}
+
+/// What an operator asks to scrub.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ScrubTarget {
+    /// Every volume.
+    #[default]
+    All,
+    /// The slots of the node with this name.
+    Node(String),
+    /// The volume with this ID.
+    Volume(u64),
+    /// The files of `bucket` whose keys start with `key`.
+    Prefix(FileName),
+}
+
+impl ScrubTarget {
+    /// Returns the target of the latest request in `view`, unless there is none or it was cancelled.
+    pub(super) fn from_view(view: &ClusterView) -> Option<Self> {
+        let request = view.scrub_request();
+        match &request.scope {
+            None => (request.number > 0).then_some(Self::All),
+            Some(ScrubScope::Cancelled) => None,
+            Some(ScrubScope::Volume(id)) => Some(Self::Volume(id.0)),
+            Some(ScrubScope::Node { node, .. }) => Some(Self::Node(get_node_name(view, *node))),
+            Some(ScrubScope::Prefix { bucket, prefix, .. }) => {
+                Some(Self::Prefix(FileName::new(bucket, prefix)))
+            }
+        }
+    }
+}
+
+impl fmt::Display for ScrubTarget {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::All => write!(formatter, "all volumes"),
+            Self::Node(name) => write!(formatter, "node {name}"),
+            Self::Volume(id) => write!(formatter, "volume {id}"),
+            Self::Prefix(FileName { bucket, key }) => write!(formatter, "s3://{bucket}/{key}"),
+        }
+    }
 }

@@ -16,11 +16,11 @@ use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ObservedSlot;
+use super::findings::FindingCounters;
 use super::scrub_schedule::{ScrubSchedule, Selection};
 use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
-use crate::context::{Context, is_assigned, wait_for_view};
-use crate::metrics::AddMetric;
-use crate::repair::count_disks_per_gateway;
+use crate::cluster::{ClusterHandle, is_assigned, wait_for_view};
+use crate::pacing::{count_disks_per_gateway, get_scrub_interval};
 
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;
 /// The mean number of concurrent audits of one disk, from all gateways. A saturated disk gives the
@@ -34,91 +34,254 @@ const MAX_SCAN_DELAY: Duration = Duration::from_secs(10);
 /// The audit timeout of a slot that the pass has skipped before, so that it cannot stall the pass.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) async fn run_scrubber(context: Arc<Context>) {
-    let context = &*context;
-    let overdue_volumes: Gauge = context.metrics.lock().add_metric(
-        "scrub_overdue_volumes",
-        "Volumes without a complete scrub pass in the last two intervals",
-    );
-    let (mut tasks, mut running_volumes) = (FuturesUnordered::new(), HashSet::new());
-    loop {
-        let view = context.cluster.get_view();
-        overdue_volumes.set(count_overdue_volumes(context, &view).await);
-        let mut due_volumes = list_due_volumes(context, &view).await;
-        let get_assignment = |view: &ClusterView| {
-            (
-                view.scrub_request().number,
-                Vec::from_iter(view.live_gateways()),
-            )
-        };
-        let assignment = get_assignment(&view);
-        let scan_time = Instant::now()
-            + (context.get_scrub_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
-        let audit_count = AUDITS_PER_DISK * count_disks_per_gateway(&view);
-        let mut volume_limit =
-            (audit_count / context.profile.slot_count()).clamp(1, MAX_RUNNING_VOLUME_COUNT);
-        let first_volume = due_volumes.front().and_then(|&id| view.get_volume(id));
-        if let Some(Selection::Slot(_)) =
-            first_volume.and_then(|volume| find_due_selection(context, &view, volume))
-        {
-            volume_limit = volume_limit.min(AUDITS_PER_DISK);
-        }
+/// Audits the volumes that are assigned to this gateway.
+pub(super) struct Scrubber {
+    pub cluster: Arc<ClusterHandle>,
+    pub default_scrub_interval: Duration,
+    pub finding_counters: FindingCounters,
+    pub overdue_volumes: Gauge,
+}
+
+impl Scrubber {
+    fn get_interval(&self) -> Duration {
+        get_scrub_interval(&self.cluster, self.default_scrub_interval)
+    }
+
+    pub(super) async fn run_passes(&self) {
+        let (mut tasks, mut running_volumes) = (FuturesUnordered::new(), HashSet::new());
         loop {
-            while tasks.len() < volume_limit
-                && let Some(id) = due_volumes.pop_front()
+            let view = self.cluster.get_view();
+            self.overdue_volumes
+                .set(self.count_overdue_volumes(&view).await);
+            let mut due_volumes = self.list_due_volumes(&view).await;
+            let get_assignment = |view: &ClusterView| {
+                (
+                    view.scrub_request().number,
+                    Vec::from_iter(view.live_gateways()),
+                )
+            };
+            let assignment = get_assignment(&view);
+            let scan_time =
+                Instant::now() + (self.get_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
+            let audit_count = AUDITS_PER_DISK * count_disks_per_gateway(&view);
+            let mut volume_limit = (audit_count / self.cluster.profile.slot_count())
+                .clamp(1, MAX_RUNNING_VOLUME_COUNT);
+            let first_volume = due_volumes.front().and_then(|&id| view.get_volume(id));
+            if let Some(Selection::Slot(_)) =
+                first_volume.and_then(|volume| self.find_due_selection(&view, volume))
             {
-                if running_volumes.insert(id) {
-                    tasks.push(async move {
-                        if let Err(error) = scrub_volume(context, id).await {
+                volume_limit = volume_limit.min(AUDITS_PER_DISK);
+            }
+            loop {
+                while tasks.len() < volume_limit
+                    && let Some(id) = due_volumes.pop_front()
+                {
+                    if running_volumes.insert(id) {
+                        tasks.push(async move {
+                        if let Err(error) = self.scrub_volume( id).await {
                             tracing::debug!(volume = %id, %error, "cannot commit scrub progress");
                             sleep(MAX_SCAN_DELAY).await;
                         }
                         id
                     });
-                }
-            }
-            tokio::select! {
-                Some(id) = tasks.next() => {
-                    running_volumes.remove(&id);
-                    let view = context.cluster.get_view();
-                    if view.get_volume(id).and_then(|volume| find_due_selection(context, &view, volume)).is_some() {
-                        due_volumes.push_front(id);
                     }
                 }
-                () = wait_for_view(context, |view| (get_assignment(view) != assignment).then_some(())) => break,
-                () = sleep_until(scan_time) => break,
+                tokio::select! {
+                    Some(id) = tasks.next() => {
+                        running_volumes.remove(&id);
+                        let view = self.cluster.get_view();
+                        if view.get_volume(id).and_then(|volume| self.find_due_selection( &view, volume)).is_some() {
+                            due_volumes.push_front(id);
+                        }
+                    }
+                    () = wait_for_view(&self.cluster, |view| (get_assignment(view) != assignment).then_some(())) => break,
+                    () = sleep_until(scan_time) => break,
+                }
             }
         }
     }
-}
 
-async fn count_overdue_volumes(context: &Context, view: &ClusterView) -> i64 {
-    let schedule = ScrubSchedule::new(context.get_scrub_interval(), view);
-    let (now, mut overdue_count) = (Timestamp::now(), 0);
-    for progress in view.iter_scrub_progress() {
-        overdue_count += i64::from(schedule.is_overdue(progress, now));
-        consume_budget().await;
+    async fn count_overdue_volumes(&self, view: &ClusterView) -> i64 {
+        let schedule = ScrubSchedule::new(self.get_interval(), view);
+        let (now, mut overdue_count) = (Timestamp::now(), 0);
+        for progress in view.iter_scrub_progress() {
+            overdue_count += i64::from(schedule.is_overdue(progress, now));
+            consume_budget().await;
+        }
+        overdue_count
     }
-    overdue_count
-}
 
-/// Returns what is due in `volume`, if that work is assigned to this gateway.
-fn find_due_selection<'view>(
-    context: &Context,
-    view: &'view ClusterView,
-    volume: &Volume,
-) -> Option<Selection<'view>> {
-    let (_, selection) = ScrubSchedule::new(context.get_scrub_interval(), view).find_due_work(
-        volume,
-        view.get_scrub_progress(volume.id),
-        Timestamp::now(),
-    )?;
-    is_responsible(context, view, volume, selection).then_some(selection)
+    /// Returns what is due in `volume`, if that work is assigned to this gateway.
+    fn find_due_selection<'view>(
+        &self,
+        view: &'view ClusterView,
+        volume: &Volume,
+    ) -> Option<Selection<'view>> {
+        let (_, selection) = ScrubSchedule::new(self.get_interval(), view).find_due_work(
+            volume,
+            view.get_scrub_progress(volume.id),
+            Timestamp::now(),
+        )?;
+        is_responsible(&self.cluster, view, volume, selection).then_some(selection)
+    }
+
+    /// Lists the volumes that are due: the requested ones first, and then the least recently scrubbed.
+    async fn list_due_volumes(&self, view: &ClusterView) -> VecDeque<VolumeId> {
+        let mut ids = Vec::new();
+        for volume in view.volumes() {
+            ids.extend(self.find_due_selection(view, volume).map(|_| volume.id));
+            consume_budget().await;
+        }
+        let schedule = ScrubSchedule::new(self.get_interval(), view);
+        ids.sort_by_cached_key(|&id| {
+            let progress = view.get_scrub_progress(id);
+            let request = (view.get_volume(id))
+                .and_then(|volume| schedule.find_pending_selection(volume, progress));
+            (
+                request.is_none(),
+                progress.map(|progress| progress.completed_at),
+            )
+        });
+        ids.into()
+    }
+
+    /// Audits the due batches of a volume until the next checkpoint, and commits the progress.
+    async fn scrub_volume(&self, id: VolumeId) -> Result<(), MetadataError> {
+        #[cfg(feature = "fault-injection")]
+        crate::object::faults::wait_while_set("pause_scrub").await;
+        let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
+        let mut progress = self.cluster.get_view().get_scrub_progress(id).cloned();
+        let mut has_changed = false;
+        while Instant::now() < checkpoint_time
+            && let view = self.cluster.get_view()
+            && let Some(volume) = view.get_volume(id)
+            && let schedule = ScrubSchedule::new(self.get_interval(), &view)
+            && let Some((due, selection)) =
+                schedule.find_due_work(volume, progress.as_ref(), Timestamp::now())
+            && is_responsible(&self.cluster, &view, volume, selection)
+        {
+            has_changed = true;
+            let progress = progress.insert(due);
+            let is_whole = matches!(selection, Selection::Volume);
+            let (next_offset, damaged_slots, skipped_slots) = match &mut progress.partial_pass {
+                Some(pass) if !is_whole => (
+                    &mut pass.next_offset,
+                    &mut pass.damaged_slots,
+                    &mut pass.skipped_slots,
+                ),
+                _ => (
+                    &mut progress.next_offset,
+                    &mut progress.damaged_slots,
+                    &mut progress.skipped_slots,
+                ),
+            };
+            let Some(offset) = *next_offset else { break };
+            let pass = Pass {
+                selection,
+                damaged_slots,
+                skipped_slots,
+            };
+            *next_offset = self.scrub_batch(&view, volume, offset, pass).await?;
+            if next_offset.is_none() {
+                progress.completed_at = is_whole.then(Timestamp::now).or(progress.completed_at);
+                break;
+            }
+        }
+        if let Some(mut progress) = progress.filter(|_| has_changed) {
+            progress.sequence += 1;
+            self.cluster
+                .metadata
+                .record_scrub_progress(id, progress)
+                .await?;
+            self.cluster.refresh_view().await?;
+        }
+        Ok(())
+    }
+
+    /// Inspects the first unreleased batch at or after `offset` that `pass` selects. Returns the offset at
+    /// which the pass continues, or `None` at its end.
+    async fn scrub_batch(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        offset: u64,
+        pass: Pass<'_>,
+    ) -> Result<Option<u64>, MetadataError> {
+        let mut end = volume.committed_length;
+        let mut holes = find_unreferenced_holes(self.cluster.profile, volume);
+        holes.extend(volume.released.iter());
+        let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
+        match pass.selection {
+            Selection::Volume => {}
+            Selection::Slot(index) => slots = vec![index],
+            Selection::Ranges(ranges) => holes.extend(ranges.find_gaps(offset..end)),
+        }
+        if let Some(range) = holes.find_gaps(offset..end).first() {
+            let skipped_slots = &*pass.skipped_slots;
+            let is_available =
+                |slot: SlotIndex| volume.slots[slot.as_usize()].is_available(view.topology());
+            let observe_slot = |slot| ObservedSlot {
+                cluster: &self.cluster,
+                finding_counters: &self.finding_counters,
+                view,
+                volume,
+                slot,
+                class: IoClass::Background,
+            };
+            let inspections = try_join_all(slots.clone().into_iter().map(|slot| async move {
+                if !is_available(slot) {
+                    return Ok(None);
+                }
+                let timeout = if skipped_slots.contains(&slot) {
+                    RETRY_TIMEOUT
+                } else {
+                    AUDIT_TIMEOUT
+                };
+                let length = get_batch_length(self.cluster.profile);
+                let inspecting =
+                    observe_slot(slot).inspect_unmarked_range(range.clone(), length, timeout);
+                let detect_failure = |view: &ClusterView| {
+                    let holder = view.topology().get_node(volume.slots[slot.as_usize()].node);
+                    (!holder.is_some_and(Node::is_up)).then_some(())
+                };
+                tokio::select! {
+                    result = inspecting => result,
+                    () = wait_for_view(&self.cluster, detect_failure) => Ok(None),
+                }
+            }))
+            .await?;
+            let available_count = slots.iter().filter(|&&slot| is_available(slot)).count();
+            if available_count >= self.cluster.profile.symbol_count()
+                && inspections.iter().all(Option::is_none)
+            {
+                // So many holders fail together only while this gateway cannot reach them.
+                sleep(RETRY_TIMEOUT).await;
+                return Ok(Some(offset));
+            }
+            end = range.end;
+            for (slot, inspection) in slots.into_iter().zip(inspections) {
+                let Some(inspection) = inspection else {
+                    if pass.skipped_slots.insert(slot) && is_available(slot) {
+                        let observed = observe_slot(slot);
+                        let finding =
+                            observed.build_finding(FindingKind::MissingProof, range.clone());
+                        observed.record_finding(finding).await;
+                    }
+                    continue;
+                };
+                end = end.min(inspection.end);
+                if !inspection.damaged.is_empty() {
+                    pass.damaged_slots.insert(slot);
+                }
+            }
+        }
+        Ok((end < volume.committed_length).then_some(end))
+    }
 }
 
 /// One gateway audits all slots of a requested node, because they may be on a single disk.
 fn is_responsible(
-    context: &Context,
+    cluster: &ClusterHandle,
     view: &ClusterView,
     volume: &Volume,
     selection: Selection<'_>,
@@ -127,77 +290,7 @@ fn is_responsible(
         Selection::Slot(index) => volume.slots[index.as_usize()].node.0.into(),
         _ => volume.id.0,
     };
-    is_assigned(context, view, key)
-}
-
-/// Lists the volumes that are due: the requested ones first, and then the least recently scrubbed.
-async fn list_due_volumes(context: &Context, view: &ClusterView) -> VecDeque<VolumeId> {
-    let mut ids = Vec::new();
-    for volume in view.volumes() {
-        ids.extend(find_due_selection(context, view, volume).map(|_| volume.id));
-        consume_budget().await;
-    }
-    let schedule = ScrubSchedule::new(context.get_scrub_interval(), view);
-    ids.sort_by_cached_key(|&id| {
-        let progress = view.get_scrub_progress(id);
-        let request = (view.get_volume(id))
-            .and_then(|volume| schedule.find_pending_selection(volume, progress));
-        (
-            request.is_none(),
-            progress.map(|progress| progress.completed_at),
-        )
-    });
-    ids.into()
-}
-
-/// Audits the due batches of a volume until the next checkpoint, and commits the progress.
-async fn scrub_volume(context: &Context, id: VolumeId) -> Result<(), MetadataError> {
-    #[cfg(feature = "fault-injection")]
-    crate::object::faults::wait_while_set("pause_scrub").await;
-    let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
-    let mut progress = context.cluster.get_view().get_scrub_progress(id).cloned();
-    let mut has_changed = false;
-    while Instant::now() < checkpoint_time
-        && let view = context.cluster.get_view()
-        && let Some(volume) = view.get_volume(id)
-        && let schedule = ScrubSchedule::new(context.get_scrub_interval(), &view)
-        && let Some((due, selection)) =
-            schedule.find_due_work(volume, progress.as_ref(), Timestamp::now())
-        && is_responsible(context, &view, volume, selection)
-    {
-        has_changed = true;
-        let progress = progress.insert(due);
-        let is_whole = matches!(selection, Selection::Volume);
-        let (next_offset, damaged_slots, skipped_slots) = match &mut progress.partial_pass {
-            Some(pass) if !is_whole => (
-                &mut pass.next_offset,
-                &mut pass.damaged_slots,
-                &mut pass.skipped_slots,
-            ),
-            _ => (
-                &mut progress.next_offset,
-                &mut progress.damaged_slots,
-                &mut progress.skipped_slots,
-            ),
-        };
-        let Some(offset) = *next_offset else { break };
-        let pass = Pass {
-            selection,
-            damaged_slots,
-            skipped_slots,
-        };
-        *next_offset = scrub_batch(context, &view, volume, offset, pass).await?;
-        if next_offset.is_none() {
-            progress.completed_at = is_whole.then(Timestamp::now).or(progress.completed_at);
-            break;
-        }
-    }
-    if let Some(mut progress) = progress.filter(|_| has_changed) {
-        progress.sequence += 1;
-        context.metadata.record_scrub_progress(id, progress).await?;
-        context.cluster.refresh().await?;
-    }
-    Ok(())
+    is_assigned(cluster, view, key)
 }
 
 /// What a pass audits, and what it has found.
@@ -205,82 +298,4 @@ struct Pass<'a> {
     selection: Selection<'a>,
     damaged_slots: &'a mut BTreeSet<SlotIndex>,
     skipped_slots: &'a mut BTreeSet<SlotIndex>,
-}
-
-/// Inspects the first unreleased batch at or after `offset` that `pass` selects. Returns the offset at
-/// which the pass continues, or `None` at its end.
-async fn scrub_batch(
-    context: &Context,
-    view: &ClusterView,
-    volume: &Volume,
-    offset: u64,
-    pass: Pass<'_>,
-) -> Result<Option<u64>, MetadataError> {
-    let mut end = volume.committed_length;
-    let mut holes = find_unreferenced_holes(context.profile, volume);
-    holes.extend(volume.released.iter());
-    let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
-    match pass.selection {
-        Selection::Volume => {}
-        Selection::Slot(index) => slots = vec![index],
-        Selection::Ranges(ranges) => holes.extend(ranges.find_gaps(offset..end)),
-    }
-    if let Some(range) = holes.find_gaps(offset..end).first() {
-        let skipped_slots = &*pass.skipped_slots;
-        let is_available =
-            |slot: SlotIndex| volume.slots[slot.as_usize()].is_available(view.topology());
-        let observe_slot = |slot| ObservedSlot {
-            context,
-            view,
-            volume,
-            slot,
-            class: IoClass::Background,
-        };
-        let inspections = try_join_all(slots.clone().into_iter().map(|slot| async move {
-            if !is_available(slot) {
-                return Ok(None);
-            }
-            let timeout = if skipped_slots.contains(&slot) {
-                RETRY_TIMEOUT
-            } else {
-                AUDIT_TIMEOUT
-            };
-            let length = get_batch_length(context.profile);
-            let inspecting =
-                observe_slot(slot).inspect_unmarked_range(range.clone(), length, timeout);
-            let detect_failure = |view: &ClusterView| {
-                let holder = view.topology().get_node(volume.slots[slot.as_usize()].node);
-                (!holder.is_some_and(Node::is_up)).then_some(())
-            };
-            tokio::select! {
-                result = inspecting => result,
-                () = wait_for_view(context, detect_failure) => Ok(None),
-            }
-        }))
-        .await?;
-        let available_count = slots.iter().filter(|&&slot| is_available(slot)).count();
-        if available_count >= context.profile.symbol_count()
-            && inspections.iter().all(Option::is_none)
-        {
-            // So many holders fail together only while this gateway cannot reach them.
-            sleep(RETRY_TIMEOUT).await;
-            return Ok(Some(offset));
-        }
-        end = range.end;
-        for (slot, inspection) in slots.into_iter().zip(inspections) {
-            let Some(inspection) = inspection else {
-                if pass.skipped_slots.insert(slot) && is_available(slot) {
-                    let observed = observe_slot(slot);
-                    let finding = observed.build_finding(FindingKind::MissingProof, range.clone());
-                    observed.record_finding(finding).await;
-                }
-                continue;
-            };
-            end = end.min(inspection.end);
-            if !inspection.damaged.is_empty() {
-                pass.damaged_slots.insert(slot);
-            }
-        }
-    }
-    Ok((end < volume.committed_length).then_some(end))
 }

@@ -1,20 +1,17 @@
 //! Starts and cancels the scrubs that operators request.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
 
 use clast_metadata::{
-    ClusterView, FileName, ListRequest, MAX_PAGE_LENGTH, MetadataError, ScrubRequest, ScrubScope,
+    FileName, ListRequest, MAX_PAGE_LENGTH, MetadataError, ScrubRequest, ScrubScope,
 };
 use clast_planner::{RangeSet, VolumeId};
 use clast_rpc::FormatVersion;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 
-use super::report::get_node_name;
-use super::{ScrubReport, describe_scrub};
-use crate::Gateway;
+use super::report::ScrubTarget;
+use super::{IntegrityCommands, ScrubReport, describe_scrub};
 use crate::object::ObjectError;
 use crate::read::get_record_range;
 
@@ -23,48 +20,6 @@ const MAX_PREFIX_KEY_COUNT: usize = 100_000;
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 64;
 /// Bounds the log entry of a request. Beyond it, the closest ranges of each volume are joined.
 const MAX_RANGE_COUNT: usize = 20_000;
-
-/// What an operator asks to scrub.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ScrubTarget {
-    /// Every volume.
-    #[default]
-    All,
-    /// The slots of the node with this name.
-    Node(String),
-    /// The volume with this ID.
-    Volume(u64),
-    /// The files of `bucket` whose keys start with `key`.
-    Prefix(FileName),
-}
-
-impl ScrubTarget {
-    /// Returns the target of the latest request in `view`, unless there is none or it was cancelled.
-    pub(super) fn from_view(view: &ClusterView) -> Option<Self> {
-        let request = view.scrub_request();
-        match &request.scope {
-            None => (request.number > 0).then_some(Self::All),
-            Some(ScrubScope::Cancelled) => None,
-            Some(ScrubScope::Volume(id)) => Some(Self::Volume(id.0)),
-            Some(ScrubScope::Node { node, .. }) => Some(Self::Node(get_node_name(view, *node))),
-            Some(ScrubScope::Prefix { bucket, prefix, .. }) => {
-                Some(Self::Prefix(FileName::new(bucket, prefix)))
-            }
-        }
-    }
-}
-
-impl fmt::Display for ScrubTarget {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::All => write!(formatter, "all volumes"),
-            Self::Node(name) => write!(formatter, "node {name}"),
-            Self::Volume(id) => write!(formatter, "volume {id}"),
-            Self::Prefix(FileName { bucket, key }) => write!(formatter, "s3://{bucket}/{key}"),
-        }
-    }
-}
 
 /// Why a scrub was not started or cancelled.
 #[derive(Debug, thiserror::Error)]
@@ -91,19 +46,20 @@ impl From<MetadataError> for ScrubError {
     }
 }
 
-impl Gateway {
+impl IntegrityCommands {
     /// Reports the progress of the scrub. The result is linearizable.
     pub async fn get_scrub_report(&self) -> Result<ScrubReport, MetadataError> {
         Ok(describe_scrub(
-            &self.context,
-            &*self.context.cluster.refresh().await?,
+            &self.cluster,
+            self.default_scrub_interval,
+            &*self.cluster.refresh_view().await?,
         ))
     }
 
     /// Makes the gateways audit `target` from its start, without pacing. Only a request for all volumes
     /// replaces an unfinished one with another target.
     pub async fn request_scrub(&self, target: ScrubTarget) -> Result<ScrubReport, ScrubError> {
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         let describe_absence = || ScrubError::NoSuchTarget(target.clone());
         let scope = match &target {
             ScrubTarget::All => None,
@@ -143,10 +99,10 @@ impl Gateway {
         target: &ScrubTarget,
         scope: Option<ScrubScope>,
     ) -> Result<ScrubReport, ScrubError> {
-        let context = &self.context;
-        let mut view = context.cluster.refresh().await?;
+        let cluster = &self.cluster;
+        let mut view = cluster.refresh_view().await?;
         loop {
-            let report = describe_scrub(context, &view);
+            let report = describe_scrub(cluster, self.default_scrub_interval, &view);
             match report
                 .target
                 .clone()
@@ -166,11 +122,11 @@ impl Gateway {
                     .unwrap_or_default(),
                 scope: scope.clone(),
             };
-            context.metadata.request_scrub(request).await?;
-            view = context.cluster.refresh().await?;
+            cluster.metadata.request_scrub(request).await?;
+            view = cluster.refresh_view().await?;
             // A concurrent request may have taken the number.
             if view.scrub_request().scope == scope {
-                return Ok(describe_scrub(context, &view));
+                return Ok(describe_scrub(cluster, self.default_scrub_interval, &view));
             }
         }
     }
@@ -180,8 +136,8 @@ impl Gateway {
         &self,
         prefix: &FileName,
     ) -> Result<BTreeMap<VolumeId, RangeSet>, ScrubError> {
-        let (context, target) = (&self.context, ScrubTarget::Prefix(prefix.clone()));
-        context
+        let (cluster, target) = (&self.cluster, ScrubTarget::Prefix(prefix.clone()));
+        cluster
             .metadata
             .require_format(FormatVersion::SCRUB_SCOPES)?;
         let mut request = ListRequest {
@@ -192,7 +148,7 @@ impl Gateway {
         };
         let mut names = Vec::new();
         loop {
-            let listing = self.objects().list_objects(&request).await?;
+            let listing = self.objects.list_objects(&request).await?;
             names.extend(
                 (listing.items.iter()).map(|item| FileName::new(&prefix.bucket, &item.key)),
             );
@@ -207,15 +163,15 @@ impl Gateway {
         if names.is_empty() {
             return Err(ScrubError::NoSuchTarget(target));
         }
-        context.cluster.refresh().await?;
+        cluster.refresh_view().await?;
         let mut states = stream::iter(names)
-            .map(|name| async move { self.objects().load_state(&name).await })
+            .map(|name| async move { self.objects.load_state(&name).await })
             .buffered(MAX_CONCURRENT_LOOKUP_COUNT);
         let mut records = RecordRanges::default();
         while let Some(state) = states.try_next().await? {
-            let view = context.cluster.get_view();
+            let view = cluster.get_view();
             for chunk in state.iter_chunks() {
-                let (address, range) = (chunk.address, get_record_range(context.profile, &chunk));
+                let (address, range) = (chunk.address, get_record_range(cluster.profile, &chunk));
                 // After a recovery, an address beyond its write epoch may not be a record boundary.
                 let committed = (view.get_volume(address.volume))
                     .and_then(|volume| volume.get_committed_range(address.write_epoch));

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout};
 
+use super::IntegrityCommands;
 use super::acknowledgement::{VolumeLoss, find_file_losses, find_manifest};
 use super::lost_ranges::{LostSymbols, find_time_ranges, is_lost};
-use crate::Gateway;
+use crate::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::waveform::ChannelReport;
 use crate::waveform::ingest::load_index;
 
@@ -24,9 +25,6 @@ use crate::waveform::ingest::load_index;
 const MAX_PAGE_RANGE_COUNT: usize = 50_000;
 const MAX_PAGE_DURATION: Duration = Duration::from_secs(10);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The number of manifests that one scan holds in memory.
-pub(crate) const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
 /// A file whose content or waveform index cannot be decoded in full.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,15 +65,15 @@ pub struct UnreadableFilePage {
     pub next: Option<UnreadableFileCursor>,
 }
 
-impl Gateway {
+impl IntegrityCommands {
     /// Examines one page of the files of the next undecodable volume after the position `start_after`.
     pub async fn list_unreadable_files(
         &self,
         start_after: UnreadableFileCursor,
     ) -> Result<UnreadableFilePage, MetadataError> {
-        let context = &self.context;
-        let view = &context.cluster.refresh().await?;
-        let find_ranges = |id: VolumeId| VolumeLoss::new(context.profile, view, id).undecodable;
+        let cluster = &self.cluster;
+        let view = &cluster.refresh_view().await?;
+        let find_ranges = |id: VolumeId| VolumeLoss::new(cluster.profile, view, id).undecodable;
         for id in view.volumes().map(|volume| volume.id) {
             consume_budget().await;
             if id.0 < start_after.volume || find_ranges(id).is_empty() {
@@ -83,9 +81,9 @@ impl Gateway {
             }
             let previous = (id.0 == start_after.volume).then_some(start_after.name);
             let previous = previous.unwrap_or_default();
-            let mut names = (context.metadata.list_volume_files(id, previous.clone())).await?;
-            for shard in 0..context.metadata.raft().get_catalog_shard_count() {
-                let pending_names = context.metadata.list_pending_keys(shard).await?;
+            let mut names = (cluster.metadata.list_volume_files(id, previous.clone())).await?;
+            for shard in 0..cluster.metadata.raft().get_catalog_shard_count() {
+                let pending_names = cluster.metadata.list_pending_keys(shard).await?;
                 names.extend(pending_names.into_iter().filter(|name| *name > previous));
             }
             names.sort_unstable();
@@ -98,7 +96,7 @@ impl Gateway {
                     volume: id.0 + 1,
                 },
             };
-            let symbols = &Mutex::new(LostSymbols::new(context.profile, view));
+            let symbols = &Mutex::new(LostSymbols::new(cluster.profile, view));
             let mut results = stream::iter(names)
                 .map(|name| self.describe_loss(view, symbols, id, name))
                 .buffered(MAX_CONCURRENT_LOOKUP_COUNT);
@@ -130,8 +128,8 @@ impl Gateway {
         volume: VolumeId,
         name: FileName,
     ) -> Result<Option<UnreadableFile>, MetadataError> {
-        let profile = self.context.profile;
-        let Some(manifest) = find_manifest(&self.context, &name).await? else {
+        let profile = self.cluster.profile;
+        let Some(manifest) = find_manifest(&self.cluster, &name).await? else {
             return Ok(None);
         };
         let losses = find_file_losses(profile, view, &manifest);
@@ -144,7 +142,7 @@ impl Gateway {
         let index = if is_index_lost {
             None
         } else {
-            let loading = load_index(self.reader(), &manifest.attachments, manifest.size);
+            let loading = load_index(&self.reader, &manifest.attachments, manifest.size);
             timeout(INDEX_TIMEOUT, loading)
                 .await
                 .ok()

@@ -14,7 +14,7 @@ use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacua
 use clast_planner::{Membership, Node, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
+use super::MembershipCommands;
 use crate::compute::run_blocking;
 
 /// A request to change the membership of some nodes together.
@@ -80,15 +80,15 @@ pub enum MembershipError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+impl MembershipCommands {
     /// Gives `membership` to the nodes of `request` if the rest of the cluster can take their slots.
     pub async fn change_membership(
         &self,
         request: MembershipRequest,
         membership: Membership,
     ) -> Result<MembershipReport, MembershipError> {
-        let context = &self.context;
-        let view = context.cluster.refresh().await?;
+        let cluster = &self.cluster;
+        let view = cluster.refresh_view().await?;
         let mut names = request.names;
         let gateways: Vec<_> = (view.gateways())
             .filter(|record| {
@@ -109,18 +109,18 @@ impl Gateway {
             node.ok_or(MembershipError::NoSuchNode(name))
         };
         let nodes: Vec<Node> = names.into_iter().map(find_node).collect::<Result<_, _>>()?;
-        let (profile, checked_nodes) = (context.profile, nodes.clone());
+        let (profile, checked_nodes) = (cluster.profile, nodes.clone());
         let check = move || check_change(profile, &view, checked_nodes, membership);
         let evacuations = run_blocking(check).await?;
         for node in nodes.iter().filter(|_| !request.dry_run) {
-            context
+            cluster
                 .metadata
                 .set_node_membership(node.id, membership)
                 .await?;
             tracing::info!(node = node.name, %membership, "changed the membership of a node");
         }
         for record in gateways.iter().filter(|_| !request.dry_run) {
-            context.metadata.remove_gateway(record.session).await?;
+            cluster.metadata.remove_gateway(record.session).await?;
             tracing::info!(gateway = record.name, "removed a gateway");
         }
         Ok(MembershipReport {

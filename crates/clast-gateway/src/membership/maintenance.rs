@@ -7,8 +7,8 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Timestamp, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
-use crate::status::format_names;
+use super::MembershipCommands;
+use crate::names::format_names;
 
 const DURATION_SECONDS_RANGE: RangeInclusive<u64> = 1..=30 * 24 * 3600;
 
@@ -54,7 +54,7 @@ pub enum NodeRequestError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+impl MembershipCommands {
     /// Replaces the maintenance window of the nodes that `request` selects.
     pub async fn set_maintenance(
         &self,
@@ -66,7 +66,7 @@ impl Gateway {
             }
             seconds => seconds.map(|seconds| Timestamp(Timestamp::now().0 + 1000 * seconds)),
         };
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         let find_member = |name: &String| {
             let node = view.topology().find_node(name);
             node.filter(|node| node.membership != Membership::Removed)
@@ -85,11 +85,11 @@ impl Gateway {
             .iter()
             .map(|node| (node.id, node.name.clone()))
             .unzip();
-        self.context
+        self.cluster
             .metadata
             .set_maintenance_end(&ids, end_time)
             .await?;
-        self.context.cluster.refresh().await?;
+        self.cluster.refresh_view().await?;
         let report = MaintenanceReport {
             nodes: names,
             maintenance_end: end_time.map(format_time),

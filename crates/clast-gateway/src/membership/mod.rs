@@ -9,6 +9,9 @@ mod report;
 mod retirement;
 mod settings;
 
+use std::sync::Arc;
+use std::time::Duration;
+
 pub use clast_metadata::FileName;
 use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
@@ -18,11 +21,17 @@ pub use self::maintenance::{MaintenanceReport, MaintenanceRequest, NodeRequestEr
 pub(crate) use self::maintenance::{describe_maintenance, format_maintenance_end, list_members};
 pub use self::report::{StuckVolumeReport, TransferReport};
 pub(crate) use self::report::{describe_stuck_volumes, describe_transfers};
-pub(crate) use self::retirement::retire_nodes;
+pub(crate) use self::retirement::create_retirement_worker;
 pub use self::settings::{SettingsReport, SettingsUpdate};
-use crate::Gateway;
+use crate::cluster::ClusterHandle;
 
-impl Gateway {
+/// An operator's commands on nodes and settings.
+pub struct MembershipCommands {
+    pub cluster: Arc<ClusterHandle>,
+    pub default_scrub_interval: Duration,
+}
+
+impl MembershipCommands {
     /// Lists one page of the files after `start_after` that have a chunk in `volume`. The listing
     /// ends with an empty page.
     pub async fn list_volume_files(
@@ -30,7 +39,7 @@ impl Gateway {
         volume: VolumeId,
         start_after: FileName,
     ) -> Result<Vec<FileName>, MetadataError> {
-        self.context
+        self.cluster
             .metadata
             .list_volume_files(volume, start_after)
             .await

@@ -7,40 +7,45 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Liveness, Membership, Node, Timestamp};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 
-use crate::context::{Context, is_assigned};
+use crate::cluster::{ClusterHandle, is_assigned};
 use crate::metrics::AddMetric;
+use crate::worker::Worker;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) async fn retire_nodes(context: Arc<Context>) {
-    let retirements = context.metrics.lock().add_metric(
+pub(crate) fn create_retirement_worker(
+    cluster: Arc<ClusterHandle>,
+    registry: &mut Registry,
+) -> Worker {
+    let retirements: Counter = registry.add_metric(
         "retired_nodes",
         "Nodes that this gateway took out of the node table",
     );
-    loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        if let Err(error) = retire_due_nodes(&context, &retirements).await {
-            tracing::debug!(%error, "cannot retire a node");
-        }
-    }
+    Worker::from_pass("retire nodes", CHECK_INTERVAL, move || {
+        retire_due_nodes(cluster.clone(), retirements.clone())
+    })
 }
 
-async fn retire_due_nodes(context: &Context, retirements: &Counter) -> Result<(), MetadataError> {
-    let view = context.cluster.get_view();
+async fn retire_due_nodes(
+    cluster: Arc<ClusterHandle>,
+    retirements: Counter,
+) -> Result<(), MetadataError> {
+    let view = cluster.get_view();
     let nodes: Vec<_> = (view.topology().nodes())
-        .filter(|node| is_due(&view, node) && is_assigned(context, &view, node.id.0.into()))
+        .filter(|node| is_due(&view, node) && is_assigned(&cluster, &view, node.id.0.into()))
         .collect();
     if nodes.is_empty() {
         return Ok(());
     }
     // A leader replaces a responsive voter only while the node table lists it as ineligible.
-    let groups = context.metadata.raft().describe_groups().await;
+    let groups = cluster.metadata.raft().describe_groups().await;
     for node in nodes {
         let may_vote = groups
             .iter()
             .any(|group| group.leader.is_none() || group.voters.contains(&node.name));
-        if !may_vote && context.metadata.retire_node(node).await? {
+        if !may_vote && cluster.metadata.retire_node(node).await? {
             retirements.inc();
             tracing::info!(node = node.name, membership = ?node.membership, "retired a node");
         }

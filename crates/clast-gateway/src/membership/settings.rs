@@ -5,8 +5,8 @@ use std::time::Duration;
 use clast_metadata::{ClusterSettings, MetadataError};
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
-use crate::context::Context;
+use super::MembershipCommands;
+use crate::pacing::get_scrub_interval;
 
 /// A change of the settings in [`SettingsReport`]. An absent field keeps its value.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -73,31 +73,24 @@ impl SettingsUpdate {
     }
 }
 
-impl Context {
-    /// Returns the cluster's scrub interval or, if none was set, this gateway's configured one.
-    pub fn get_scrub_interval(&self) -> Duration {
-        let interval = self.cluster.get_view().settings().scrub_interval;
-        interval.unwrap_or(self.config.scrub_interval)
-    }
-}
-
-impl Gateway {
+impl MembershipCommands {
     /// Applies `update` for the whole cluster, and reports the resulting settings.
     pub async fn update_settings(
         &self,
         update: SettingsUpdate,
     ) -> Result<SettingsReport, MetadataError> {
-        let context = &self.context;
-        let settings = context
+        let cluster = &self.cluster;
+        let settings = cluster
             .metadata
             .update_settings(|settings| update.apply_to(settings))
             .await?;
-        context.cluster.refresh().await?;
+        cluster.refresh_view().await?;
         Ok(SettingsReport {
             node_repair_rate: settings.node_repair_rate,
             site_repair_rate: settings.site_repair_rate,
             rebalance: settings.rebalance,
-            scrub_interval_seconds: context.get_scrub_interval().as_secs(),
+            scrub_interval_seconds: get_scrub_interval(cluster, self.default_scrub_interval)
+                .as_secs(),
             retirement_delay_seconds: settings.retirement_delay.as_secs(),
             max_stripe_depth: settings.get_max_stripe_depth(),
             backfill: !settings.is_backfill_paused,

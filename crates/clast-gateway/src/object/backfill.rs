@@ -85,11 +85,11 @@ impl BackfillReport {
 impl Objects {
     /// Returns `None` until the format allows the backfill, and if a shard does not answer.
     pub(crate) async fn describe_backfill(&self) -> Option<BackfillReport> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         metadata.require_format(FormatVersion::SHARED_COPIES).ok()?;
         let shards = 0..metadata.raft().get_catalog_shard_count();
         let states = try_join_all(shards.map(|shard| metadata.get_backfill_state(shard)));
-        let (states, view) = (states.await.ok()?, self.context.cluster.get_view());
+        let (states, view) = (states.await.ok()?, self.cluster.get_view());
         Some(BackfillReport::new(
             &states,
             view.settings(),
@@ -119,13 +119,8 @@ impl Objects {
 
     fn may_backfill(&self, shard: u32) -> bool {
         self.maintains_shard(shard)
-            && self.context.rpc.get_active_format() >= FormatVersion::SHARED_COPIES
-            && !self
-                .context
-                .cluster
-                .get_view()
-                .settings()
-                .is_backfill_paused
+            && self.cluster.rpc.get_active_format() >= FormatVersion::SHARED_COPIES
+            && !self.cluster.get_view().settings().is_backfill_paused
     }
 
     /// Returns whether the backfill has finished.
@@ -140,7 +135,7 @@ impl Objects {
             if !self.may_backfill(shard) {
                 return Ok(false);
             }
-            let Some(page) = self.context.metadata.get_backfill_page(shard).await? else {
+            let Some(page) = self.cluster.metadata.get_backfill_page(shard).await? else {
                 return Ok(true);
             };
             let key_count = page.states.len();
@@ -153,7 +148,7 @@ impl Objects {
 
     /// Counts the keys that are ahead of the cursor, unless a gateway has done so.
     async fn record_key_count(&self, shard: u32) -> Result<(), ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let BackfillState { cursor, progress } = metadata.get_backfill_state(shard).await?;
         if let (BackfillCursor::After(name), None) = (&cursor, progress) {
             let progress = BackfillProgress {
@@ -192,7 +187,7 @@ impl Objects {
             page_duration: previous_end_time.elapsed(),
             updated_at: Timestamp::now(),
         };
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         Ok(metadata
             .advance_backfill(shard, page.next_cursor, progress)
             .await?)
@@ -200,14 +195,9 @@ impl Objects {
 
     /// Waits until `key_count` keys since `start_time` are within one shard's share of the rate.
     async fn wait_for_rate_limit(&self, start_time: Instant, key_count: usize) {
-        let shard_count = self.context.metadata.raft().get_catalog_shard_count();
+        let shard_count = self.cluster.metadata.raft().get_catalog_shard_count();
         loop {
-            let rate = self
-                .context
-                .cluster
-                .get_view()
-                .settings()
-                .get_backfill_rate();
+            let rate = self.cluster.get_view().settings().get_backfill_rate();
             let duration =
                 (Duration::from_secs(key_count as u64) * shard_count).div_f64(rate as f64);
             match duration.checked_sub(start_time.elapsed()) {

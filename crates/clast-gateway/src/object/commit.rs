@@ -9,27 +9,18 @@ use std::time::Instant;
 use clast_codec::{Hash, hash_file};
 use clast_metadata::{
     CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
-    ObjectAttributes, Reservation, SecondaryRow, StripeList, UniqueId,
+    ObjectAttributes, Reservation, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
 
+use super::indexer::Indexer;
+use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::restoration::RepeatedWrite;
 use super::{ObjectError, Objects, mac, validate_key};
 use crate::compute::start_detached_task;
-use crate::release::PendingChunk;
-use crate::waveform::derive_rows;
-use crate::waveform::ingest::StoredIndex;
-use crate::write::Content;
-
-/// Holders can fail and other requests can change the key during a step, which is then repeated.
-pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
-
-pub(super) fn describe_exhausted_attempts() -> ObjectError {
-    ObjectError::Unavailable(format!(
-        "holders failed or another request changed the key during each of {MAX_ATTEMPT_COUNT} attempts"
-    ))
-}
+use crate::pending::PendingChunk;
+use crate::write::{Content, StoredIndex};
 
 /// An object that may be acknowledged.
 #[derive(Debug)]
@@ -60,14 +51,6 @@ pub(super) struct CompletionRequest {
     pub(super) completed: CompletedParts,
     /// Whether an existing key is a conflict even if it has the same bytes.
     pub(super) requires_absent_key: bool,
-}
-
-/// A manifest that the catalog has not accepted yet.
-pub(super) struct Proposal {
-    pub(super) manifest: Manifest,
-    /// The chunks that the current request wrote. Dropping them releases their space.
-    pub(super) owned_chunks: Vec<PendingChunk>,
-    pub(super) secondary_rows: Vec<SecondaryRow>,
 }
 
 impl Objects {
@@ -103,7 +86,7 @@ impl Objects {
         start_time: Instant,
         completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
-        let mut proposal = draft.into_proposal().await?;
+        let mut proposal = draft.into_proposal(&*self.indexer).await?;
         let written_chunks = HashSet::from_iter(
             proposal
                 .owned_chunks
@@ -136,7 +119,7 @@ impl Objects {
         check_time: Instant,
         completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
-        self.context.confirm_history().await?;
+        self.history.confirm_history().await?;
         #[cfg(feature = "fault-injection")]
         super::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();
@@ -159,7 +142,7 @@ impl Objects {
         proposal: &mut Proposal,
         completed: Option<&CompletedParts>,
     ) -> Result<KeyState, ObjectError> {
-        let (metadata, name) = (&self.context.metadata, proposal.manifest.get_name());
+        let (metadata, name) = (&self.cluster.metadata, proposal.manifest.get_name());
         let shard = metadata.compute_shard(&name.bucket, &name.key);
         let recovery_epoch = &self.recovery_epochs[shard as usize];
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -174,7 +157,7 @@ impl Objects {
                 Err(_) => false,
             };
             if is_refused {
-                let track_chunk = |&chunk| self.context.abandoned_chunks.track_chunk(chunk);
+                let track_chunk = |&chunk| self.writer.abandoned_chunks.track_chunk(chunk);
                 proposal.owned_chunks = owned_chunks.iter().map(track_chunk).collect();
             }
             let superseded = match result? {
@@ -226,7 +209,7 @@ impl Objects {
             .await?;
         if let Some(CompletionRequest { completed, .. }) = completion {
             // The key is taken, so this only closes the upload and releases its chunks.
-            let (metadata, insert) = (&self.context.metadata, self.build_insert(&mut proposal));
+            let (metadata, insert) = (&self.cluster.metadata, self.build_insert(&mut proposal));
             metadata
                 .complete_upload(&completed.upload, completed.parts, insert)
                 .await?;
@@ -236,7 +219,7 @@ impl Objects {
 
     /// Signs `proposal` and takes its chunks. The catalog then decides which of them are released.
     pub(super) fn build_insert(&self, proposal: &mut Proposal) -> ManifestInsert {
-        mac::sign_manifest(&self.context.keys.manifest_mac, &mut proposal.manifest);
+        mac::sign_manifest(&self.cluster.keys.manifest_mac, &mut proposal.manifest);
         let owned_chunks = proposal.owned_chunks.drain(..);
         ManifestInsert {
             manifest: proposal.manifest.clone(),
@@ -247,7 +230,7 @@ impl Objects {
 }
 
 impl Draft<'_> {
-    async fn into_proposal(mut self) -> Result<Proposal, ObjectError> {
+    async fn into_proposal(mut self, indexer: &dyn Indexer) -> Result<Proposal, ObjectError> {
         let size = self.part_sizes.iter().sum();
         if self.stripes.count_chunks() > MAX_CHUNK_COUNT {
             return Err(ObjectError::ObjectTooLarge { size });
@@ -274,7 +257,7 @@ impl Draft<'_> {
         Ok(Proposal {
             manifest,
             owned_chunks: self.pending_chunks,
-            secondary_rows: derive_rows(self.index.directory).await?,
+            secondary_rows: indexer.derive_rows(self.index.directory).await?,
         })
     }
 }

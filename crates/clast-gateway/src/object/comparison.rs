@@ -82,7 +82,7 @@ impl Objects {
         manifest: &Manifest,
         part_sizes: &[u64],
     ) -> Result<Hash, ObjectError> {
-        let profile = self.context.profile;
+        let profile = self.cluster.profile;
         let (stripes, range) = (manifest.stripes.clone(), 0..manifest.size);
         let mut body = (self.reader.read_range(stripes, range, INTERNAL_ACCESS_KEY)).await?;
         let mut unconsumed = Bytes::new();

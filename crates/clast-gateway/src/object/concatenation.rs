@@ -14,7 +14,7 @@ use clast_protocol::record::ChunkKind;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
-use crate::release::PendingChunk;
+use crate::pending::PendingChunk;
 
 /// The stripes of one completion that are being read, encoded, appended or committed.
 const MAX_CONCURRENT_STRIPES: usize = 10;
@@ -31,7 +31,7 @@ impl Objects {
         &self,
         parts: &[Part],
     ) -> Result<(StripeList, Vec<PendingChunk>), ObjectError> {
-        let sources = plan_stripes(self.context.profile, parts, self.writer.get_max_depth());
+        let sources = plan_stripes(self.cluster.profile, parts, self.writer.get_max_depth());
         let mut results = stream::iter(sources)
             .map(|source| self.resolve_stripe(source))
             .buffered(MAX_CONCURRENT_STRIPES);

@@ -15,9 +15,9 @@ use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, validate_key};
 use crate::compute::run_job;
 use crate::read::ReadError;
-use crate::waveform::ingest::StoredIndex;
-use crate::waveform::read_directory;
-use crate::write::{Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError};
+use crate::write::{
+    Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError, StoredIndex,
+};
 
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if `key` exists and either `requires_absent_key` is set or
@@ -53,7 +53,7 @@ impl Objects {
             pending_chunks: Vec::new(),
             index: StoredIndex {
                 attachments: source.attachments.clone(),
-                directory: read_directory(&self.reader, source).await?,
+                directory: self.indexer.read_directory(source).await?,
                 pending_chunks: Vec::new(),
             },
             part_sizes: source.part_sizes.clone(),
@@ -104,9 +104,11 @@ impl Objects {
             .read_range(source.stripes.clone(), range.clone(), access_key)
             .await
             .map_err(ReceiveError::Body)?;
+        let size = range.end - range.start;
         let request = ContentRequest {
             target: ContentTarget::Part(FileId::from_stripes(&source.stripes)),
-            size: range.end - range.start,
+            size,
+            index_builder: self.indexer.create_builder(self.cluster.profile, size),
             access_key,
             shared_stripes,
         };
@@ -120,8 +122,8 @@ impl Objects {
         range: Range<u64>,
     ) -> Result<Option<(StripeList, u64)>, ObjectError> {
         let (stripes, offset) = select_stripes(&source.stripes, range.clone());
-        if self.context.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES
-            && !are_sections(&stripes, range, self.context.profile.chunk_size())
+        if self.cluster.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES
+            && !are_sections(&stripes, range, self.cluster.profile.chunk_size())
         {
             return Ok(None);
         }

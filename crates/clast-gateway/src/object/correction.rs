@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use super::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use super::{ObjectError, Objects};
 
 const MAX_REASON_LENGTH: usize = 1000;
@@ -101,7 +101,7 @@ pub(super) async fn acknowledge_withdrawals(
 impl Objects {
     /// Returns whether the local view closes `key`. Authorization bounds the age of that view.
     pub fn is_withdrawn(&self, bucket: &str, key: &str) -> bool {
-        self.context.cluster.get_view().is_withdrawn(bucket, key)
+        self.cluster.get_view().is_withdrawn(bucket, key)
     }
 
     /// Applies `action` to the published key `name`, and returns once a copy in a volume records it.
@@ -128,7 +128,7 @@ impl Objects {
                 secondary_rows: Vec::new(),
             };
             let reservation =
-                (self.context.metadata).reserve_change(expected, insert, exclusion.clone());
+                (self.cluster.metadata).reserve_change(expected, insert, exclusion.clone());
             state = self.authenticate_state(name, reservation.await.map_err(ObjectError::from)?)?;
             if state.exclusion == exclusion {
                 tracing::info!(
@@ -152,7 +152,7 @@ impl Objects {
         let mut exclusion = state.exclusion.clone();
         exclusion.revision = state.compute_next_revision(exclusion.revision);
         if let Err(error) = self
-            .context
+            .cluster
             .metadata
             .require_format(FormatVersion::CORRECTIONS)
         {
@@ -169,7 +169,7 @@ impl Objects {
         } else {
             3
         };
-        let max_length = self.context.profile.chunk_size() / divisor;
+        let max_length = self.cluster.profile.chunk_size() / divisor;
         exclusion.add_correction(correction);
         if encode(&exclusion.history).len() > max_length {
             return Err(CorrectionError::Invalid(format!(
@@ -233,7 +233,7 @@ impl Objects {
             FileName::new(bucket, last_key),
         );
         let keys = self
-            .context
+            .cluster
             .metadata
             .list_corrected_keys(&first, Some(&last))
             .await?;
@@ -278,20 +278,15 @@ impl Objects {
 
     /// Returns the gateways that have not acknowledged all withdrawals, after waiting for the live ones.
     async fn wait_for_acknowledgements(&self) -> Result<Vec<String>, ObjectError> {
-        let number = self
-            .context
-            .cluster
-            .refresh()
-            .await?
-            .get_withdrawal_number();
+        let number = self.cluster.refresh_view().await?.get_withdrawal_number();
         let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
         loop {
             let numbers = self
-                .context
+                .cluster
                 .metadata
                 .get_withdrawal_acknowledgements()
                 .await?;
-            let view = self.context.cluster.get_view();
+            let view = self.cluster.get_view();
             let mut gateways = Vec::from_iter(view.gateways());
             gateways.retain(|gateway| {
                 !gateway.is_removed() && numbers.get(&gateway.name) < Some(&number)
@@ -308,7 +303,7 @@ impl Objects {
 
     /// Returns the readable objects in the volumes of `manifest` that have any of its chunks.
     async fn find_copies(&self, manifest: &Manifest) -> Result<Vec<FileName>, ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let chunks = manifest.stripes.iter_chunks();
         let (volumes, hashes): (BTreeSet<_>, HashSet<_>) = chunks
             .map(|chunk| (chunk.address.volume, chunk.hash))

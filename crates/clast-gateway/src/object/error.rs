@@ -4,7 +4,7 @@ use clast_metadata::{MetadataError, Rejection};
 
 use super::{MAX_KEY_LENGTH, MAX_PART_NUMBER, MIN_PART_SIZE};
 use crate::read::ReadError;
-use crate::write::WriteError;
+use crate::write::{IndexTooLarge, WriteError};
 
 /// Why an object operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,7 +55,7 @@ pub enum ObjectError {
     },
     /// The time index of the object would exceed a limit.
     #[error(transparent)]
-    IndexTooLarge(#[from] clast_mseed::IndexLimitError),
+    IndexTooLarge(#[from] IndexTooLarge),
     /// The parts of an upload exceed what the catalog accepts.
     #[error("{0}")]
     UploadTooLarge(String),

@@ -19,7 +19,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::ObjectError;
-use crate::context::{Context, DamageReport, get_peer, wait_for_view};
+use crate::cluster::{ClusterHandle, get_peer, wait_for_view};
+use crate::damage::{DamageReport, DamageReporter};
 use crate::read::get_record_range;
 
 /// Twice the time that the failure detector needs for a hung node, and below the 30 s after which
@@ -76,7 +77,7 @@ fn proves_absence(error: &CallError<SlotError>) -> bool {
 /// Repeats `send_request`, which takes a timeout, until `node` answers. Returns `None` if an error
 /// proves absence, or as soon as a view satisfies `is_down`.
 async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotError>>>>(
-    context: &Context,
+    cluster: &ClusterHandle,
     node: &Node,
     is_down: impl Fn(&ClusterView) -> bool,
     send_request: impl Fn(Duration) -> F,
@@ -101,20 +102,20 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
     };
     tokio::select! {
         biased;
-        () = wait_for_view(context, |view| is_down(view).then_some(())) => Ok(None),
+        () = wait_for_view(cluster, |view| is_down(view).then_some(())) => Ok(None),
         result = attempts => result,
     }
 }
 
 /// Returns the report of `node`, or `None` if it serves no slot.
 pub(super) async fn probe_holder(
-    context: &Context,
+    cluster: &ClusterHandle,
     node: &Node,
 ) -> Result<Option<NodeReport>, UnknownRedundancy> {
     let peer = get_peer(node);
     let is_down = |view: &ClusterView| !view.topology().is_readable(node.id);
-    let send_probe = |timeout| context.rpc.call(&peer, &Probe, Payload::empty(), timeout);
-    let report = query_holder(context, node, is_down, send_probe).await?;
+    let send_probe = |timeout| cluster.rpc.call(&peer, &Probe, Payload::empty(), timeout);
+    let report = query_holder(cluster, node, is_down, send_probe).await?;
     Ok(report.filter(|report| report.ready))
 }
 
@@ -123,7 +124,8 @@ pub(super) async fn probe_holder(
 /// The holder reads the records and verifies their checksums. As with an append, the gateway accepts
 /// its answer: a proof would be larger than a short run, and the scrub detects a lie.
 pub(super) async fn find_valid_records(
-    context: &Context,
+    cluster: &ClusterHandle,
+    damage_reporter: &DamageReporter,
     limits: &CheckLimits,
     volume: &Volume,
     slot: SlotIndex,
@@ -132,13 +134,13 @@ pub(super) async fn find_valid_records(
     let (mut remaining, mut valid_chunks) = (run, HashSet::new());
     // A report ends early on a busy disk, and where the tag key changes.
     while !remaining.is_empty() {
-        let range = get_run_range(context.profile, remaining);
-        let report = audit_range(context, limits, volume, slot, range.clone()).await?;
+        let range = get_run_range(cluster.profile, remaining);
+        let report = audit_range(cluster, limits, volume, slot, range.clone()).await?;
         let Some(report) = report.filter(|report| report.end <= range.end) else {
             return Ok(HashSet::new());
         };
         match remaining
-            .partition_point(|chunk| get_record_range(context.profile, chunk).end <= report.end)
+            .partition_point(|chunk| get_record_range(cluster.profile, chunk).end <= report.end)
         {
             0 => return Ok(HashSet::new()),
             covered_count => remaining = &remaining[covered_count..],
@@ -149,9 +151,9 @@ pub(super) async fn find_valid_records(
         }));
     }
     for chunk in run.iter().filter(|chunk| !valid_chunks.contains(chunk)) {
-        context.report_damage(DamageReport {
+        damage_reporter.report_damage(DamageReport {
             file: volume.get_slot_file(slot),
-            range: get_record_range(context.profile, chunk),
+            range: get_record_range(cluster.profile, chunk),
             is_read_error: true,
         });
     }
@@ -163,13 +165,13 @@ fn get_run_range(profile: Profile, run: &[ChunkRef]) -> Range<u64> {
 }
 
 async fn audit_range(
-    context: &Context,
+    cluster: &ClusterHandle,
     limits: &CheckLimits,
     volume: &Volume,
     slot: SlotIndex,
     range: Range<u64>,
 ) -> Result<Option<AuditReport>, UnknownRedundancy> {
-    let (view, entry) = (context.cluster.get_view(), &volume.slots[slot.as_usize()]);
+    let (view, entry) = (cluster.get_view(), &volume.slots[slot.as_usize()]);
     let Some(node) = view.topology().get_node(entry.node) else {
         return Ok(None);
     };
@@ -192,10 +194,10 @@ async fn audit_range(
     let _permit = tokio::select! {
         biased;
         permit = semaphore.acquire_many(cost as u32) => permit,
-        () = wait_for_view(context, |view| is_down(view).then_some(())) => return Ok(None),
+        () = wait_for_view(cluster, |view| is_down(view).then_some(())) => return Ok(None),
     };
-    let send_audit = |timeout| context.rpc.call(&peer, &request, Payload::empty(), timeout);
-    query_holder(context, node, is_down, send_audit).await
+    let send_audit = |timeout| cluster.rpc.call(&peer, &request, Payload::empty(), timeout);
+    query_holder(cluster, node, is_down, send_audit).await
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
-use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
+use crate::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::read::ReadError;
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
@@ -115,7 +115,7 @@ impl Objects {
         );
         let mut lookups = stream::iter(names)
             .map(|name| async move {
-                let state = self.context.metadata.get_key_state(name.clone()).await?;
+                let state = self.cluster.metadata.get_key_state(name.clone()).await?;
                 let state = state.map(|state| self.authenticate_state(&name, state));
                 state.transpose().map(|state| (name.key, state))
             })
@@ -142,7 +142,7 @@ impl Objects {
             let file = DurableFile {
                 content_hash: manifest.content_hash,
                 part_sizes: manifest.part_sizes,
-                profile: self.context.profile,
+                profile: self.cluster.profile,
                 has_time_index: !manifest.attachments.is_empty(),
             };
             report.durable.insert(manifest.key, file);

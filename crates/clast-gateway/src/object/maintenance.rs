@@ -13,24 +13,25 @@ use super::correction::acknowledge_withdrawals;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::context::is_assigned;
+use crate::cluster::is_assigned;
+use crate::worker::TaskGroup;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
 
 impl Objects {
-    pub(super) fn spawn_maintenance(&self) {
-        let (context, backfill_lock) = (&self.context, Arc::default());
-        let name = context.config.bundle.identity().name.clone();
-        context.spawn(acknowledge_withdrawals(
-            context.metadata.clone(),
-            context.cluster.clone(),
+    pub(super) fn spawn_maintenance(&self, tasks: &TaskGroup) {
+        let (cluster, backfill_lock) = (&self.cluster, Arc::default());
+        let name = cluster.bundle.identity().name.clone();
+        tasks.spawn(acknowledge_withdrawals(
+            cluster.metadata.clone(),
+            cluster.watcher.clone(),
             name,
         ));
-        for shard in 0..context.metadata.raft().get_catalog_shard_count() {
-            context.spawn(self.clone().sweep_pending_keys(shard));
-            context.spawn(self.clone().sweep_superseded_chunks(shard));
-            context.spawn(self.clone().run_backfill(shard, Arc::clone(&backfill_lock)));
+        for shard in 0..cluster.metadata.raft().get_catalog_shard_count() {
+            tasks.spawn(self.clone().sweep_pending_keys(shard));
+            tasks.spawn(self.clone().sweep_superseded_chunks(shard));
+            tasks.spawn(self.clone().run_backfill(shard, Arc::clone(&backfill_lock)));
         }
     }
 
@@ -39,7 +40,7 @@ impl Objects {
         let mut previous_names = BTreeSet::new();
         loop {
             self.wait_for_sweep(shard).await;
-            let names = self.context.metadata.list_pending_keys(shard).await;
+            let names = self.cluster.metadata.list_pending_keys(shard).await;
             let names = BTreeSet::from_iter(names.unwrap_or_default());
             let stalled_names = Vec::from_iter(&names & &previous_names);
             if let Err(error) = self.publish_keys(stalled_names).await {
@@ -51,7 +52,7 @@ impl Objects {
 
     /// Restores the server-side copies that share superseded chunks, and releases the chunks.
     async fn sweep_superseded_chunks(self, shard: u32) {
-        let (objects, metadata) = (&self, &self.context.metadata);
+        let (objects, metadata) = (&self, &self.cluster.metadata);
         let restore_key = |name: FileName| async move {
             if let Err(error) = objects.restore_key(&name).await {
                 tracing::warn!(name.bucket, name.key, %error, "a server-side copy keeps its degraded chunks");
@@ -67,8 +68,8 @@ impl Objects {
     }
 
     pub(super) fn maintains_shard(&self, shard: u32) -> bool {
-        let view = self.context.cluster.get_view();
-        self.check_format().is_ok() && is_assigned(&self.context, &view, shard.into())
+        let view = self.cluster.get_view();
+        self.check_format().is_ok() && is_assigned(&self.cluster, &view, shard.into())
     }
 
     pub(super) async fn wait_for_sweep(&self, shard: u32) {
@@ -81,7 +82,7 @@ impl Objects {
     /// A client that synchronizes a directory skips a listed key. So a new key stays invisible while it
     /// is unreadable, until its holders return or another write restores it.
     async fn publish_unless_lost(&self, state: KeyState) -> Result<(), ObjectError> {
-        let (metadata, manifest) = (&self.context.metadata, &state.manifest);
+        let (metadata, manifest) = (&self.cluster.metadata, &state.manifest);
         let published = metadata.get_manifest(&manifest.bucket, &manifest.key);
         if published.await?.is_some() {
             return self.publish_state(state).await.map(drop);

@@ -9,9 +9,9 @@ use clast_protocol::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::shared_copy::SharedCopies;
+use super::shared_copy::{SharedCopies, encode_state};
 use super::{ObjectError, Objects, mac};
-use crate::release::PendingChunk;
+use crate::pending::PendingChunk;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -55,7 +55,7 @@ impl Objects {
     ) -> Result<StoredCopy, ObjectError> {
         let (manifest, exclusion) = encode_state(state);
         let mut chunks = Vec::new();
-        for segment in encode_segments(&manifest, exclusion, self.context.profile.chunk_size()) {
+        for segment in encode_segments(&manifest, exclusion, self.cluster.profile.chunk_size()) {
             chunks.push(self.store_copy_chunk(&segment, io_class).await?);
         }
         Ok(StoredCopy {
@@ -78,12 +78,6 @@ impl Objects {
             (chunks.await?.try_into()).expect("`content` fits in a chunk");
         Ok(chunk.into_retained())
     }
-}
-
-/// Returns the encoded manifest of `state`, and its exclusion if that has ever been changed.
-pub(super) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
-    let exclusion = (state.exclusion != Exclusion::default()).then(|| state.exclusion.clone());
-    (encode(&state.manifest).into(), exclusion)
 }
 
 /// A chunk is not a segment of an authentic manifest in a supported format.

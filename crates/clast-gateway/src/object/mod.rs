@@ -15,15 +15,15 @@ mod error;
 #[cfg(feature = "fault-injection")]
 pub(crate) mod faults;
 mod holders;
-mod index_check;
+mod indexer;
 mod inspection;
 mod mac;
 mod maintenance;
 mod manifest_copy;
 mod multipart;
+mod proposal;
 mod publication;
 mod redundancy;
-mod reindex;
 mod relocation;
 mod restoration;
 mod shared_copy;
@@ -46,20 +46,27 @@ pub use self::correction::{
     CorrectionError, SupersessionCommand, WithdrawalCommand, WithdrawalReport,
 };
 pub use self::error::ObjectError;
+pub use self::indexer::Indexer;
 pub use self::inspection::{
     BatchInspectionReport, BatchInspectionRequest, DurableFile, InspectionReport,
 };
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
-pub use self::multipart::{
-    Assembly, Completion, MAX_PART_NUMBER, MIN_PART_SIZE, validate_part_number,
-};
-pub use self::reindex::ReindexOutcome;
+pub use self::multipart::{Assembly, Completion, validate_part_number};
 pub use self::restoration::{RestorationReport, RestorationRequest};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::damage::DamageReporter;
+use crate::history::HistoryGuard;
 use crate::read::{Reader, is_released};
+use crate::worker::TaskGroup;
 use crate::write::{
     Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
 };
+
+/// The highest part number, as in S3.
+pub const MAX_PART_NUMBER: u32 = 10_000;
+
+/// The smallest size of any part but the last, as in S3.
+pub const MIN_PART_SIZE: u64 = 5 << 20;
 
 /// The longest key in bytes of UTF-8, as in S3.
 pub const MAX_KEY_LENGTH: usize = 1024;
@@ -78,9 +85,12 @@ pub fn validate_key(key: &str) -> Result<(), ObjectError> {
 /// Stores, finds and lists objects. Callers check that the bucket exists and may be accessed.
 #[derive(Clone)]
 pub struct Objects {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    history: HistoryGuard,
+    damage_reporter: DamageReporter,
     writer: Arc<Writer>,
     reader: Reader,
+    indexer: Arc<dyn Indexer>,
     manifests: Arc<ManifestCache>,
     check_limits: Arc<holders::CheckLimits>,
     stripe_read_permits: Arc<Semaphore>,
@@ -90,24 +100,35 @@ pub struct Objects {
 
 impl Objects {
     /// Creates the object layer on top of the write and read paths, and starts its background work.
-    pub fn new(context: Arc<Context>, writer: Arc<Writer>, reader: Reader) -> Self {
-        let shards = 0..context.metadata.raft().get_catalog_shard_count();
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        history: HistoryGuard,
+        damage_reporter: DamageReporter,
+        writer: Arc<Writer>,
+        reader: Reader,
+        indexer: Arc<dyn Indexer>,
+        tasks: &TaskGroup,
+    ) -> Self {
+        let shards = 0..cluster.metadata.raft().get_catalog_shard_count();
         let objects = Self {
             recovery_epochs: shards.map(|_| AtomicU32::new(0)).collect(),
-            context,
+            cluster,
+            history,
+            damage_reporter,
             writer,
             reader,
+            indexer,
             manifests: Arc::new(ManifestCache::new()),
             check_limits: Arc::default(),
             stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),
         };
-        objects.spawn_maintenance();
+        objects.spawn_maintenance(tasks);
         objects
     }
 
     /// Fails in format 1, which is read-only because it has no reservations and no revisions.
     fn check_format(&self) -> Result<(), ObjectError> {
-        Ok(self.context.metadata.require_format(FormatVersion::V2)?)
+        Ok(self.cluster.metadata.require_format(FormatVersion::V2)?)
     }
 
     /// Fails if this gateway's local state already rules out a write.
@@ -119,7 +140,7 @@ impl Objects {
     /// Fails unless the active format can store `attributes`, so that no body is received in vain.
     pub fn check_attributes(&self, attributes: &ObjectAttributes) -> Result<(), ObjectError> {
         let version = attributes.get_required_format();
-        Ok(self.context.metadata.require_format(version)?)
+        Ok(self.cluster.metadata.require_format(version)?)
     }
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
@@ -134,8 +155,8 @@ impl Objects {
             limit: 1,
         };
         let reads = futures::future::try_join(
-            self.context.cluster.refresh(),
-            self.context.metadata.list_objects(&request),
+            self.cluster.refresh_view(),
+            self.cluster.metadata.list_objects(&request),
         );
         let describe_timeout = |_| {
             ObjectError::Unavailable(format!("no metadata quorum within {READINESS_TIMEOUT:?}"))
@@ -161,6 +182,7 @@ impl Objects {
         let request = ContentRequest {
             target,
             size,
+            index_builder: self.indexer.create_builder(self.cluster.profile, size),
             access_key,
             shared_stripes: None,
         };
@@ -174,15 +196,15 @@ impl Objects {
         key: &str,
     ) -> Result<Option<Arc<Manifest>>, ObjectError> {
         if let Some(manifest) = self.manifests.get(bucket, key) {
-            let view = self.context.cluster.get_view();
+            let view = self.cluster.get_view();
             if (manifest.iter_chunks()).any(|chunk| is_released(&view, &chunk)) {
                 return Ok(Some(self.refresh_manifest(&manifest).await));
             }
             return Ok(Some(manifest));
         }
-        let manifest = self.context.metadata.get_manifest(bucket, key).await?;
+        let manifest = self.cluster.metadata.get_manifest(bucket, key).await?;
         if manifest.is_none() {
-            self.context.confirm_history().await?;
+            self.history.confirm_history().await?;
         }
         #[cfg(feature = "fault-injection")]
         let manifest = faults::cache_absence(key, manifest);
@@ -204,7 +226,7 @@ impl Objects {
         &self,
         name: &FileName,
     ) -> Result<Arc<Manifest>, ObjectError> {
-        let lookup = self.context.metadata.get_latest_manifest(name.clone());
+        let lookup = self.cluster.metadata.get_latest_manifest(name.clone());
         let manifest = lookup.await?.ok_or_else(describe_missing_key)?;
         self.accept_manifest(&name.bucket, &name.key, manifest)
     }
@@ -214,10 +236,10 @@ impl Objects {
         &self,
         request: &ListRequest,
     ) -> Result<Listing<ObjectSummary>, ObjectError> {
-        self.context.confirm_history().await?;
-        let mut listing = self.context.metadata.list_objects(request).await?;
+        self.history.confirm_history().await?;
+        let mut listing = self.cluster.metadata.list_objects(request).await?;
         // The shards omit withdrawn keys too, unless a recovery has lost the withdrawal.
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         listing
             .items
             .retain(|item| !view.is_withdrawn(&request.bucket, &item.key));
@@ -231,7 +253,7 @@ impl Objects {
         key: &str,
         manifest: Manifest,
     ) -> Result<Arc<Manifest>, ObjectError> {
-        mac::verify_manifest(&self.context.keys.manifest_mac, bucket, key, &manifest)?;
+        mac::verify_manifest(&self.cluster.keys.manifest_mac, bucket, key, &manifest)?;
         Ok(self.manifests.insert(manifest))
     }
 }

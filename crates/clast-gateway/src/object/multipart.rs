@@ -18,16 +18,9 @@ use crc_fast::{CrcAlgorithm, checksum_combine};
 use super::commit::{CompletionRequest, Draft};
 use super::comparison::Fingerprint;
 use super::redundancy::Evidence;
-use super::{Committed, ObjectError, Objects, mac, validate_key};
+use super::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
 use crate::compute::run_job;
-use crate::waveform::ingest::{assemble_index, get_index_version, store_index};
 use crate::write::Content;
-
-/// The highest part number, as in S3.
-pub const MAX_PART_NUMBER: u32 = 10_000;
-
-/// The smallest size of any part but the last, as in S3.
-pub const MIN_PART_SIZE: u64 = 5 << 20;
 
 /// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
 pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {
@@ -68,12 +61,12 @@ impl Objects {
     /// Starts `upload`.
     pub async fn create_upload(&self, upload: Upload) -> Result<(), ObjectError> {
         validate_key(&upload.key)?;
-        Ok(self.context.metadata.create_upload(upload).await?)
+        Ok(self.cluster.metadata.create_upload(upload).await?)
     }
 
     /// Returns `upload` if it is open.
     pub async fn get_upload(&self, upload: &UploadRef) -> Result<Upload, ObjectError> {
-        match self.context.metadata.get_upload(upload).await? {
+        match self.cluster.metadata.get_upload(upload).await? {
             UploadState::Open(upload) => Ok(upload),
             UploadState::Completed { .. } => Err(ObjectError::NoSuchUpload),
         }
@@ -110,7 +103,7 @@ impl Objects {
             created_at: Timestamp::now(),
             mac: [0; 32],
         };
-        mac::sign_part(&self.context.keys.manifest_mac, upload, &mut part);
+        mac::sign_part(&self.cluster.keys.manifest_mac, upload, &mut part);
         // From here on the catalog decides whether they are released.
         for chunk in content
             .pending_chunks
@@ -119,7 +112,7 @@ impl Objects {
         {
             chunk.into_retained();
         }
-        match self.context.metadata.put_part(upload, part).await {
+        match self.cluster.metadata.put_part(upload, part).await {
             Err(MetadataError::Rejected(Rejection::InvalidArgument(reason))) => {
                 Err(ObjectError::UploadTooLarge(reason))
             }
@@ -134,7 +127,7 @@ impl Objects {
         after_part_number: u32,
         limit: usize,
     ) -> Result<PartListing, ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let listing = metadata
             .list_parts(upload, after_part_number, limit)
             .await?;
@@ -142,7 +135,7 @@ impl Objects {
             return Err(ObjectError::Unauthentic);
         }
         for part in &listing.parts {
-            mac::verify_part(&self.context.keys.manifest_mac, upload, part)?;
+            mac::verify_part(&self.cluster.keys.manifest_mac, upload, part)?;
         }
         Ok(listing)
     }
@@ -179,7 +172,7 @@ impl Objects {
         requires_absent_key: bool,
     ) -> Result<Committed, ObjectError> {
         let (upload, parts, size) = (&assembly.upload.to_ref(), &assembly.parts, assembly.size);
-        if size > MAX_CHUNK_COUNT as u64 * self.context.profile.chunk_size() as u64 {
+        if size > MAX_CHUNK_COUNT as u64 * self.cluster.profile.chunk_size() as u64 {
             return Err(ObjectError::ObjectTooLarge { size });
         }
         let proposed = Fingerprint {
@@ -192,7 +185,7 @@ impl Objects {
         let start_time = Instant::now();
         let join_parts = async {
             let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
-            let index = assemble_index(&self.reader, parts, &stripes, get_index_version()).await?;
+            let index = self.indexer.assemble_index(parts, &stripes).await?;
             Ok((stripes, pending_chunks, index))
         };
         let (stripes, pending_chunks, index) = match join_parts.await {
@@ -209,7 +202,7 @@ impl Objects {
             crc64: proposed.crc64,
             etag,
             attributes,
-            index: store_index(&self.writer, index, size).await?,
+            index: self.writer.store_index(index).await?,
         };
         let completed = CompletedParts {
             upload: upload.clone(),
@@ -250,7 +243,7 @@ impl Objects {
 
     /// Discards `upload` and its parts.
     pub async fn abort_upload(&self, upload: &UploadRef) -> Result<(), ObjectError> {
-        Ok(self.context.metadata.abort_upload(upload).await?)
+        Ok(self.cluster.metadata.abort_upload(upload).await?)
     }
 
     /// Returns one page of open uploads, after `request.start_after` and `upload_id_marker`.
@@ -259,7 +252,7 @@ impl Objects {
         request: &ListRequest,
         upload_id_marker: Option<UniqueId>,
     ) -> Result<Listing<Upload>, ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         Ok(metadata.list_uploads(request, upload_id_marker).await?)
     }
 
@@ -271,7 +264,7 @@ impl Objects {
             content_hash,
             part_sizes,
             ..
-        } = self.context.metadata.get_upload(upload).await?
+        } = self.cluster.metadata.get_upload(upload).await?
         else {
             return Err(ObjectError::NoSuchUpload);
         };

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use clast_metadata::{FileName, KeyState, Manifest};
 use clast_protocol::IoClass;
 
-use super::commit::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use super::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use super::{ObjectError, Objects, describe_missing_key, mac};
 
 impl Objects {
@@ -18,20 +18,20 @@ impl Objects {
         name: &FileName,
         state: KeyState,
     ) -> Result<KeyState, ObjectError> {
-        let mac_key = &self.context.keys.manifest_mac;
+        let mac_key = &self.cluster.keys.manifest_mac;
         mac::verify_manifest(mac_key, &name.bucket, &name.key, &state.manifest)?;
         Ok(state)
     }
 
     /// Returns the latest state of a key that is known to be reserved or published.
     pub(crate) async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
-        let state = self.context.metadata.get_key_state(name.clone()).await?;
+        let state = self.cluster.metadata.get_key_state(name.clone()).await?;
         self.authenticate_state(name, state.ok_or_else(describe_missing_key)?)
     }
 
     /// Returns `state` or a later one, once that is visible and has a recorded copy.
     pub(super) async fn publish_state(&self, mut state: KeyState) -> Result<KeyState, ObjectError> {
-        let (metadata, name) = (&self.context.metadata, state.manifest.get_name());
+        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !state.copy_chunks.is_empty() {
                 return Ok(state);
@@ -58,7 +58,7 @@ impl Objects {
 
     /// Lets reads find the chunks that `revised` stores at other addresses than the published manifest.
     async fn add_replacement_chunks(&self, revised: &Manifest) -> Result<(), ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         // If `revised` is published already, its publisher has added the rows.
         let published = metadata.get_latest_manifest(revised.get_name()).await?;
         let previous = published.filter(|manifest| manifest.revision < revised.revision);

@@ -76,8 +76,8 @@ impl Objects {
         chunks: &[ChunkRef],
         confirmed_since: Instant,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
-        let (context, profile) = (&self.context, self.context.profile);
-        let view = context.cluster.get_view();
+        let (cluster, profile) = (&self.cluster, self.cluster.profile);
+        let view = cluster.get_view();
         let is_complete = |chunk| get_complete_volume(profile, &view, chunk).is_some();
         if confirmed_since.elapsed() < PROBE_EXEMPTION_PERIOD && chunks.iter().all(is_complete) {
             return Ok(BTreeSet::new());
@@ -91,7 +91,7 @@ impl Objects {
         // The probes share a round trip with the refresh, which rarely shows other holders.
         let known_holders = collect_holders(&view);
         let probes = self.collect_reports(&view, &known_holders);
-        let (reports, view) = join(probes, context.cluster.refresh()).await;
+        let (reports, view) = join(probes, cluster.refresh_view()).await;
         let (mut reports, view) = (reports?, view?);
         let new_holders = &collect_holders(&view) - &known_holders;
         reports.extend(self.collect_reports(&view, &new_holders).await?);
@@ -121,7 +121,7 @@ impl Objects {
             .filter_map(|&id| view.topology().get_node(id))
         {
             probes.push(async move {
-                let report = probe_holder(&self.context, node).await?;
+                let report = probe_holder(&self.cluster, node).await?;
                 Ok(report.map(|report| (node.id, report)))
             });
         }
@@ -135,8 +135,8 @@ impl Objects {
         if chunks.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let profile = self.context.profile;
-        let view = self.context.cluster.refresh().await?;
+        let profile = self.cluster.profile;
+        let view = self.cluster.refresh_view().await?;
         let mut degraded = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.address));
         chunks.retain(|chunk| {
             get_complete_volume(profile, &view, chunk)
@@ -160,16 +160,17 @@ impl Objects {
         &self,
         run: &[ChunkRef],
     ) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
-        let context = &*self.context;
-        let view = context.cluster.get_view();
-        let find_volume = |chunk| get_complete_volume(context.profile, &view, chunk);
+        let cluster = &*self.cluster;
+        let view = cluster.get_view();
+        let find_volume = |chunk| get_complete_volume(cluster.profile, &view, chunk);
         let Some(volume) = run.iter().find_map(find_volume) else {
             return Ok(Vec::new());
         };
         let mut checks = FuturesUnordered::new();
         for (slot, _) in volume.iter_slots() {
             checks.push(find_valid_records(
-                context,
+                cluster,
+                &self.damage_reporter,
                 &self.check_limits,
                 volume,
                 slot,
@@ -187,8 +188,8 @@ impl Objects {
 
     /// Returns whether so many slots are known to lack `chunk` that the others cannot decode it.
     pub(super) async fn is_undecodable(&self, chunk: ChunkRef) -> Result<bool, ObjectError> {
-        let (context, profile) = (&*self.context, self.context.profile);
-        let view = context.cluster.refresh().await?;
+        let (cluster, profile) = (&*self.cluster, self.cluster.profile);
+        let view = cluster.refresh_view().await?;
         let volume = (view.get_volume(chunk.address.volume))
             .filter(|volume| is_committed(volume, &chunk) && !is_released(&view, &chunk));
         let Some(volume) = volume else {
@@ -198,9 +199,15 @@ impl Objects {
         for (index, slot) in volume.iter_slots() {
             if !slot.damaged.overlaps(&get_record_range(profile, &chunk)) {
                 checks.push(async move {
-                    let answer =
-                        find_valid_records(context, &self.check_limits, volume, index, &[chunk])
-                            .await;
+                    let answer = find_valid_records(
+                        cluster,
+                        &self.damage_reporter,
+                        &self.check_limits,
+                        volume,
+                        index,
+                        &[chunk],
+                    )
+                    .await;
                     let is_absent = answer.is_ok_and(|chunks| !chunks.contains(&chunk));
                     (!is_absent).then_some(index.as_usize())
                 });

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
 use crate::compute::run_job;
-use crate::release::PendingChunk;
+use crate::pending::PendingChunk;
 use crate::write::{FileId, PendingStripe};
 
 const MAX_CONCURRENT_COPIES: usize = 4;

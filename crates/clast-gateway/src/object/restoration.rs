@@ -11,14 +11,12 @@ use clast_metadata::{FileName, KeyState, KeyVersion, Manifest, Stripe, StripeLis
 use clast_planner::ChunkAddress;
 use serde::{Deserialize, Serialize};
 
-use super::commit::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::relocation::has_same_chunks;
 use super::{ObjectError, Objects};
 use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::release::PendingChunk;
-use crate::waveform::ingest::{get_index_version, index_range, store_index};
-use crate::waveform::{derive_rows, read_directory};
+use crate::pending::PendingChunk;
 
 /// Bounds the duration of one request: 4 GiB in the default profile. Each page may cost a revision.
 const PAGE_CHUNK_COUNT: usize = 1024;
@@ -167,7 +165,7 @@ impl Objects {
             let revision = self.revise_manifest(state.clone(), degraded, source.as_mut());
             let insert = self.build_insert(&mut revision.await?);
             evidence_version = KeyVersion::new(&insert.manifest, &state.exclusion);
-            let metadata = &self.context.metadata;
+            let metadata = &self.cluster.metadata;
             let reservation = metadata.reserve_change(expected, insert, state.exclusion);
             state = self.authenticate_state(&name, reservation.await?)?;
         }
@@ -209,21 +207,19 @@ impl Objects {
             .await?)
             .is_some()
         {
-            let (stripes, size) = (manifest.stripes.clone(), manifest.size);
-            let version = get_index_version();
-            let index = index_range(&self.reader, stripes, 0..size, version, INTERNAL_ACCESS_KEY);
-            let index = store_index(&self.writer, index.await?, size).await?;
+            let index = self.indexer.index_object(&manifest).await?;
+            let index = self.writer.store_index(index).await?;
             manifest.attachments = index.attachments;
             owned_chunks.extend(index.pending_chunks);
             manifest.attachment_revision = manifest.revision;
         }
         let relocation = self.relocate_chunks(&mut manifest, &degraded, source);
         owned_chunks.extend(relocation.await?);
-        let directory = read_directory(&self.reader, &manifest).await?;
+        let directory = self.indexer.read_directory(&manifest).await?;
         Ok(Proposal {
             manifest,
             owned_chunks,
-            secondary_rows: derive_rows(directory).await?,
+            secondary_rows: self.indexer.derive_rows(directory).await?,
         })
     }
 }

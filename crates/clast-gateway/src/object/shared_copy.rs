@@ -11,10 +11,9 @@ use clast_rpc::encoding::{decode, encode};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::manifest_copy::encode_state;
 use super::{ObjectError, Objects};
+use crate::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::compute::run_job;
-use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
 
 /// Version 1 is the segment of a single copy.
 const FORMAT_VERSION: u32 = 2;
@@ -52,7 +51,7 @@ impl Objects {
         states: Vec<KeyState>,
         io_class: IoClass,
     ) -> Result<(), ObjectError> {
-        let (metadata, chunk_size) = (&self.context.metadata, self.context.profile.chunk_size());
+        let (metadata, chunk_size) = (&self.cluster.metadata, self.cluster.profile.chunk_size());
         let (groups, states) = run_job(move || {
             let entries = (states.iter().map(encode_state))
                 .map(|(bytes, exclusion)| CopyEntry { bytes, exclusion });
@@ -96,7 +95,7 @@ impl Objects {
         let find_state = |name: FileName| async move {
             let is_replaced =
                 |chunk: &ChunkRef| (chunk.address.volume, chunk.address.offset) == (volume, offset);
-            (self.context.metadata.get_key_state(name.clone()).await?)
+            (self.cluster.metadata.get_key_state(name.clone()).await?)
                 .filter(|state| state.copy_chunks.iter().any(is_replaced))
                 .map(|state| self.authenticate_state(&name, state))
                 .transpose()
@@ -130,6 +129,12 @@ fn group_entries(entries: impl Iterator<Item = CopyEntry>, chunk_size: usize) ->
         }
     }
     groups
+}
+
+/// Returns the encoded manifest of `state`, and its exclusion if that has ever been changed.
+pub(super) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
+    let exclusion = (state.exclusion != Exclusion::default()).then(|| state.exclusion.clone());
+    (encode(&state.manifest).into(), exclusion)
 }
 
 #[cfg(test)]

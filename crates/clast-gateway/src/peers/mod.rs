@@ -19,12 +19,12 @@ use clast_rpc::{CallError, Client, Payload, Peer};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
 
 use self::congestion::CongestionMeter;
 pub use self::transfers::Transfer;
 use self::transfers::TransferMonitor;
-use crate::context::get_peer;
+use crate::cluster::{ClusterHandle, get_peer};
+use crate::worker::TaskGroup;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
@@ -59,8 +59,8 @@ pub struct PeerHealth(Arc<Shared>);
 
 struct Shared {
     rpc: Client,
-    cluster: ClusterWatcher,
-    shutdown: CancellationToken,
+    watcher: ClusterWatcher,
+    tasks: TaskGroup,
     tolerance: usize,
     congestion: Arc<CongestionMeter>,
     transfers: Mutex<TransferMonitor>,
@@ -147,17 +147,12 @@ impl Drop for OpenRequest {
 
 impl PeerHealth {
     /// Creates an empty record for a code that tolerates `tolerance` losses.
-    pub fn new(
-        rpc: Client,
-        cluster: ClusterWatcher,
-        shutdown: CancellationToken,
-        tolerance: usize,
-    ) -> Self {
+    pub fn new(cluster: &ClusterHandle, tasks: TaskGroup) -> Self {
         Self(Arc::new(Shared {
-            rpc,
-            cluster,
-            shutdown,
-            tolerance,
+            rpc: cluster.rpc.clone(),
+            watcher: cluster.watcher.clone(),
+            tasks,
+            tolerance: cluster.profile.tolerance(),
             congestion: Arc::default(),
             transfers: Mutex::default(),
             records: RwLock::default(),
@@ -209,7 +204,7 @@ impl PeerHealth {
             && (self.0.transfers.lock()).record_transfer(node.id, node.site, transfer);
         if is_slow {
             let (rpc, peer) = (self.0.rpc.clone(), get_peer(node));
-            self.spawn_task(async move {
+            self.0.tasks.spawn(async move {
                 let is_replaced = rpc.replace_connection(&peer, REPLACEMENT_TIMEOUT).await;
                 tracing::debug!(%peer, is_replaced, "a connection was slow");
             });
@@ -257,7 +252,7 @@ impl PeerHealth {
             return;
         }
         let health = self.clone();
-        self.spawn_task(async move {
+        self.0.tasks.spawn(async move {
             sleep(TRIAL_INTERVAL).await;
             while let Some(peer) = health.find_live_peer(id) {
                 let trial_timeout = TRIAL_INTERVAL + 3 * health.get_congestion_delay();
@@ -287,7 +282,7 @@ impl PeerHealth {
     }
 
     fn count_nodes(&self) -> usize {
-        self.0.cluster.get_view().topology().nodes().len()
+        self.0.watcher.get_view().topology().nodes().len()
     }
 
     /// Calls `mark` unless `is_marked` already holds for `limit` nodes other than that of `record`.
@@ -323,13 +318,9 @@ impl PeerHealth {
 
     /// Returns `None` once the node table lists `node` as down, which makes this record redundant.
     fn find_live_peer(&self, node: NodeId) -> Option<Peer> {
-        let view = self.0.cluster.get_view();
+        let view = self.0.watcher.get_view();
         let node = view.topology().get_node(node)?;
         node.is_up().then(|| get_peer(node))
-    }
-
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.0.shutdown.clone().run_until_cancelled_owned(task));
     }
 
     /// Probes `node` until it is ready or listed as down, unless a task already does.
@@ -339,7 +330,7 @@ impl PeerHealth {
         }
         let (health, record) = (self.clone(), record.clone());
         let (id, mut next_peer) = (node.id, Some(get_peer(node)));
-        self.spawn_task(async move {
+        self.0.tasks.spawn(async move {
             let mut interval = MIN_PROBE_INTERVAL;
             while let Some(peer) = next_peer
                 && !health.probe_peer(&peer, &record).await

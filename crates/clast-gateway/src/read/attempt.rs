@@ -7,20 +7,17 @@
 
 use std::{ops::Range, time::Duration};
 
-use bytes::Bytes;
-use clast_codec::Matrix;
 use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
 use clast_protocol::record::Record;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::sleep;
 
-use super::{
-    budget::{MemoryReservation, RecoveryBudget},
-    fragments::{DecodeMismatch, FragmentSet},
-    metrics::{FetchCause, ReadMetrics},
-    recoded::{Combiners, SumEvent, SumSet},
-    window::{IndexSet, SymbolMap, Window, collect_indices, get_index_range, iter_indices},
-};
+use super::budget::{MemoryReservation, RecoveryBudget};
+use super::fragments::{DecodeMismatch, FragmentSet};
+use super::holders::{Holders, Lateness, RequestError, RequestResult, Trigger};
+use super::metrics::{FetchCause, ReadMetrics};
+use super::recoded::{SumEvent, SumSet};
+use super::window::{IndexSet, SymbolMap, Window, collect_indices, get_index_range, iter_indices};
 
 /// The delay after which a hedge that exceeded a budget is tried again.
 const HEDGE_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -55,70 +52,12 @@ pub(super) enum ReadOrigin {
     Internal,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum RequestError {
-    /// The node or the slot file cannot be reached.
-    Unavailable,
-    /// The node has the slot file but did not supply a committed range of it.
-    Damaged,
-    /// The disk works, but has refused the request.
-    Overloaded,
-}
-
-pub(super) type RequestResult = Result<Bytes, RequestError>;
-
-/// Why an open request should no longer be awaited.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lateness {
-    /// The holder does not answer probes.
-    Unreachable,
-    /// The holder's queue delay does not explain the age of the request.
-    Overdue,
-}
-
-/// The holders of one window. `chunks` and `chunk` are indices in that window.
-pub(super) trait Holders: Combiners + Sync {
-    fn get_matrix(&self) -> &Matrix;
-    /// Returns the status of `slot` before any request.
-    fn assess_slot(&self, slot: usize) -> SlotStatus;
-    /// Returns, for each slot, the cost of using it as a source of a recovery.
-    fn estimate_costs(&self) -> Vec<Duration>;
-    /// Returns whether hedges around `slot` are exempt from their budget.
-    fn is_outage_confirmed(&self, slot: usize) -> bool;
-    /// Returns whether the disk of `slot` should get no read of a new client request.
-    fn is_backlogged(&self, slot: usize) -> bool;
-    /// Returns whether requests queue throughout the cluster, so that a recovery would add to an overload.
-    fn is_congested(&self) -> bool;
-    /// Returns as many unverified bytes as the records of `chunks` have.
-    fn read_run(
-        &self,
-        slot: usize,
-        chunks: Range<usize>,
-    ) -> impl Future<Output = RequestResult> + Send;
-    /// Completes when a request to `slot` that starts now is late.
-    fn wait_until_late(&self, slot: usize) -> impl Future<Output = Lateness> + Send;
-    fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool;
-    /// Queues a record for repair.
-    fn report_damage(&self, slot: usize, chunk: usize, is_read_error: bool);
-    /// Reports that a hedge has overtaken an overdue request to `slot`.
-    fn report_stuck_slot(&self, slot: usize);
-}
-
 enum Event<'a> {
     Response(usize, Range<usize>, RequestResult),
     /// Contains the future of the response.
     Late(usize, Lateness, BoxFuture<'a, Event<'a>>),
     Sum(SumEvent<'a>),
     HedgeRetry,
-}
-
-/// The reason for a plan.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Trigger {
-    Start,
-    Failure,
-    Late,
-    Overload,
 }
 
 pub(super) struct Attempt<'a, H> {

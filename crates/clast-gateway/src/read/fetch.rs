@@ -6,21 +6,22 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use clast_planner::VolumeId;
 use futures::future::try_join_all;
+use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{
-    ReadError,
-    attempt::{Attempt, AttemptError, ReadOrigin},
-    budget::RecoveryBudget,
-    cache::RunCache,
-    disk_cache::DiskCache,
-    metrics::ReadMetrics,
-    recoded_request::RecodingFailures,
-    request::RecordSource,
-    segment::Segment,
-    window::{ChunkRead, SymbolMap, Window},
-};
-use crate::context::Context;
+use super::attempt::{Attempt, AttemptError, ReadOrigin};
+use super::budget::RecoveryBudget;
+use super::cache::RunCache;
+use super::disk_cache::DiskCache;
+use super::metrics::ReadMetrics;
+use super::recoding_failures::RecodingFailures;
+use super::request::RecordSource;
+use super::segment::Segment;
+use super::window::{ChunkRead, SymbolMap, Window};
+use super::{ReadConfig, ReadError};
+use crate::cluster::ClusterHandle;
+use crate::damage::DamageReporter;
+use crate::peers::PeerHealth;
 
 /// How long a fetch waits for holders that neither answer nor refuse, if it cannot do without them.
 pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,7 +33,9 @@ const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The state that all fetches of a gateway share.
 pub(super) struct Fetcher {
-    pub context: Arc<Context>,
+    pub cluster: Arc<ClusterHandle>,
+    pub peer_health: PeerHealth,
+    damage_reporter: DamageReporter,
     pub metrics: ReadMetrics,
     budget: RecoveryBudget,
     pub recoding_failures: RecodingFailures,
@@ -48,29 +51,39 @@ fn count_symbols(reads: &[ChunkRead]) -> u64 {
 }
 
 impl Fetcher {
-    pub fn new(context: Arc<Context>, recovery_memory_limit: usize) -> Self {
-        let metrics = ReadMetrics::register_in(&mut context.metrics.lock());
-        let cache_size = context.config.cache_size;
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        config: &ReadConfig,
+        recovery_memory_limit: usize,
+        peer_health: PeerHealth,
+        damage_reporter: DamageReporter,
+        registry: &mut Registry,
+    ) -> Self {
+        let metrics = ReadMetrics::register_in(registry);
+        let cache_size = config.cache_size;
         Self {
+            peer_health,
+            damage_reporter,
             metrics,
             budget: RecoveryBudget::new(recovery_memory_limit),
             recoding_failures: RecodingFailures::default(),
-            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(context.profile, cache_size))),
-            disk_cache: context.config.disk_cache.as_ref().map(|config| {
-                DiskCache::start(config, context.profile, &mut context.metrics.lock())
-            }),
-            context,
+            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(cluster.profile, cache_size))),
+            disk_cache: config
+                .disk_cache
+                .as_ref()
+                .map(|config| DiskCache::start(config, cluster.profile, registry)),
+            cluster,
         }
     }
 
     /// Counts the slots of `volume` that are known to be lost, down or suspect.
     pub fn count_suspect_slots(&self, volume: VolumeId) -> usize {
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         let Some(volume) = view.get_volume(volume) else {
             return 0;
         };
         let suspects = volume.slots.iter().filter(|slot| {
-            !slot.is_available(view.topology()) || self.context.peer_health.is_suspect(slot.node)
+            !slot.is_available(view.topology()) || self.peer_health.is_suspect(slot.node)
         });
         suspects.count()
     }
@@ -137,7 +150,7 @@ impl Fetcher {
         origin: ReadOrigin,
     ) -> Result<SymbolMap, ReadError> {
         self.metrics.fetched_symbols.inc_by(count_symbols(reads));
-        let windows = Window::split_reads(self.context.profile, reads).into_iter();
+        let windows = Window::split_reads(self.cluster.profile, reads).into_iter();
         let fetches = Vec::from_iter(windows.map(|window| self.fetch_window(window, origin)));
         Ok(merge_symbols(try_join_all(fetches).await?))
     }
@@ -159,7 +172,7 @@ impl Fetcher {
             result => return result,
         };
         // The retry is useful without a refresh too: it replaces connections that were stale.
-        let _ = timeout(refresh_timeout, Box::pin(self.context.cluster.refresh())).await;
+        let _ = timeout(refresh_timeout, Box::pin(self.cluster.refresh_view())).await;
         self.run_attempt(window, origin, deadline + REFRESH_TIMEOUT)
             .await
     }
@@ -173,12 +186,14 @@ impl Fetcher {
         if Instant::now() >= deadline {
             return Err(AttemptError::Timeout);
         }
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         let volume = view
             .get_volume(window.get_volume_id())
             .ok_or(AttemptError::UnknownVolume)?;
         let source = RecordSource {
-            context: &self.context,
+            cluster: &self.cluster,
+            peer_health: &self.peer_health,
+            damage_reporter: &self.damage_reporter,
             metrics: &self.metrics,
             recoding_failures: &self.recoding_failures,
             topology: view.topology(),

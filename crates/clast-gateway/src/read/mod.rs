@@ -21,11 +21,14 @@ mod budget;
 mod cache;
 mod disk_cache;
 mod eviction;
+mod export;
 mod fetch;
 mod fragments;
+mod holders;
 mod metrics;
 mod recoded;
 mod recoded_request;
+mod recoding_failures;
 mod replacement;
 mod request;
 mod segment;
@@ -46,8 +49,10 @@ use bytes::Bytes;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
+use prometheus_client::registry::Registry;
 
 pub use self::disk_cache::DiskCacheConfig;
+pub use self::export::ExportError;
 pub(crate) use self::replacement::is_released;
 pub(crate) use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};
@@ -59,8 +64,11 @@ use self::{
     shedding::LoadShedder,
 };
 use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
+use crate::cluster::ClusterHandle;
 use crate::compute::start_task;
-use crate::context::Context;
+use crate::damage::DamageReporter;
+use crate::peers::PeerHealth;
+use crate::worker::TaskGroup;
 
 /// The memory of admitted reads grows with the threads, as the achievable read rate does.
 const MEMORY_PER_THREAD: usize = 48 << 20;
@@ -92,6 +100,17 @@ pub enum ReadError {
     },
 }
 
+/// The settings of the read path. The default has no cache.
+#[derive(Clone, Debug, Default)]
+pub struct ReadConfig {
+    /// The capacity of the data cache in bytes. Zero disables the cache.
+    pub cache_size: u64,
+    /// The data cache on a local disk, if there is one.
+    pub disk_cache: Option<DiskCacheConfig>,
+    /// The bytes that reads in progress may hold. The default depends on the number of threads.
+    pub read_memory: Option<usize>,
+}
+
 /// Reads file data from the storage nodes. Clones share the cache and the memory limit.
 #[derive(Clone)]
 pub struct Reader {
@@ -104,10 +123,17 @@ pub struct Reader {
 
 impl Reader {
     /// Creates the reader of a gateway and registers its metrics.
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        config: &ReadConfig,
+        peer_health: PeerHealth,
+        damage_reporter: DamageReporter,
+        tasks: &TaskGroup,
+        registry: &mut Registry,
+    ) -> Self {
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         let default_limit = (thread_count * MEMORY_PER_THREAD).max(MIN_MEMORY);
-        let memory_limit = context.config.read_memory.unwrap_or(default_limit);
+        let memory_limit = config.read_memory.unwrap_or(default_limit);
         let limits = AdmissionLimits {
             total_bytes: memory_limit,
             bytes_per_key: memory_limit / 4 * 3,
@@ -115,13 +141,20 @@ impl Reader {
             queue_timeout: QUEUE_TIMEOUT,
         };
         let reader = Self {
-            fetcher: Arc::new(Fetcher::new(context.clone(), memory_limit / 2)),
+            fetcher: Arc::new(Fetcher::new(
+                cluster,
+                config,
+                memory_limit / 2,
+                peer_health,
+                damage_reporter,
+                registry,
+            )),
             admission: Arc::new(Admission::new(limits)),
             shedder: Arc::new(LoadShedder::new()),
             downloads: Arc::new(DownloadRegistry::new(limits)),
             max_segment_length: memory_limit / MIN_CONCURRENT_SEGMENTS,
         };
-        context.spawn(reader.clone().evict_stalled_downloads());
+        tasks.spawn(reader.clone().evict_stalled_downloads());
         reader
     }
 
@@ -140,7 +173,7 @@ impl Reader {
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
         let open_download = async {
-            let congestion_delay = self.fetcher.context.peer_health.get_congestion_delay();
+            let congestion_delay = self.fetcher.peer_health.get_congestion_delay();
             let opening = (self.shedder.try_admit_read(&access_key, congestion_delay))
                 .ok_or(ReadError::SlowDown)?;
             let send_buffer = self
@@ -163,7 +196,7 @@ impl Reader {
         range: Range<u64>,
     ) -> Result<SegmentCursor, ReadError> {
         SegmentCursor::new(
-            self.fetcher.context.profile,
+            self.fetcher.cluster.profile,
             stripes,
             range,
             self.max_segment_length,
@@ -191,7 +224,7 @@ impl Reader {
         stripe: &Stripe,
         access_key: &str,
     ) -> Result<(), ReadError> {
-        let (profile, access_key) = (self.fetcher.context.profile, Arc::from(access_key));
+        let (profile, access_key) = (self.fetcher.cluster.profile, Arc::from(access_key));
         let permit = self
             .admission
             .admit_request(&access_key, stripe.length() as usize)

@@ -4,58 +4,14 @@
 //! or overdue is requested as a plain run, whose outcome is this gateway's own evidence. The sums
 //! of the other sites remain in use.
 
-use std::ops::Range;
-
-use bytes::Bytes;
-use clast_planner::SiteId;
 use clast_planner::read::{ReadPlan, SlotStatus};
-use clast_planner::recoded_read::{SiteSums, plan_site_sums, reuse_sums};
+use clast_planner::recoded_read::{plan_site_sums, reuse_sums};
 use clast_protocol::MAX_COMBINE_LENGTH;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
-use super::{
-    attempt::{Holders, Lateness, Trigger},
-    fragments::FragmentSet,
-    window::{IndexSet, Window, collect_indices, get_index_range, iter_indices},
-};
-
-/// A request to one combiner.
-#[derive(Clone)]
-pub(super) struct SumRequest {
-    pub sums: SiteSums,
-    /// One of `sums.slots`.
-    pub combiner_slot: usize,
-    pub chunks: Range<usize>,
-}
-
-impl SumRequest {
-    /// Returns the total length of the sums.
-    pub fn compute_length(&self, window: Window) -> usize {
-        self.sums.weights.len() * window.sum_record_lengths(collect_indices(self.chunks.clone()))
-    }
-}
-
-pub(super) enum SumResponse {
-    /// Unverified bytes of the expected length, without the terms of `omitted_slots`.
-    Sums {
-        bytes: Bytes,
-        omitted_slots: IndexSet,
-    },
-    /// This gateway cannot reach the holder of this slot.
-    Unreachable(usize),
-    Failed,
-}
-
-/// The holders of one window, as combiners and their sources.
-pub(super) trait Combiners {
-    /// Returns the site of `slot`, unless its records should be read as they are.
-    fn get_recoding_site(&self, slot: usize) -> Option<SiteId>;
-    /// Returns one of `slots`.
-    fn choose_combiner(&self, slots: &[usize]) -> usize;
-    fn read_sums(&self, request: SumRequest) -> impl Future<Output = SumResponse> + Send;
-    fn report_overdue_sums(&self, request: &SumRequest);
-    fn report_wrong_sums(&self, request: &SumRequest);
-}
+use super::fragments::FragmentSet;
+use super::holders::{Holders, Lateness, SumRequest, SumResponse, Trigger};
+use super::window::{IndexSet, Window, collect_indices, get_index_range, iter_indices};
 
 /// The first field of each variant is the index of a request in its [`SumSet`].
 pub(super) enum SumEvent<'a> {

@@ -1,20 +1,16 @@
 //! Requests to combiners, and the nodes that recoded reads avoid after a failure.
 
-use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use clast_planner::{NodeId, SiteId};
 use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
 use clast_rpc::{CallError, FormatVersion, Payload, TransportError};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{
-    recoded::{Combiners, SumRequest, SumResponse},
-    request::{MAX_QUEUE_DELAY, REQUEST_TIMEOUT, RecordSource, is_node_failure},
-    window::IndexSet,
-};
-use crate::context::get_peer;
+use super::holders::{Combiners, SumRequest, SumResponse};
+use super::request::{MAX_QUEUE_DELAY, REQUEST_TIMEOUT, RecordSource, is_node_failure};
+use super::window::IndexSet;
+use crate::cluster::get_peer;
 use crate::peers::OpenRequest;
 
 /// Shorter runs cost less to send than their ticket costs to verify.
@@ -26,31 +22,6 @@ const TICKET_LIFETIME: Duration = Duration::from_mins(1);
 const SOURCE_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 const SOURCE_EXCLUSION_DURATION: Duration = Duration::from_secs(30);
 const COMBINER_AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
-
-/// The last time at which each node took part in a failed request.
-#[derive(Default)]
-struct FailureTimes(Mutex<HashMap<NodeId, Instant>>);
-
-impl FailureTimes {
-    fn record_failure(&self, node: NodeId) {
-        self.0.lock().insert(node, Instant::now());
-    }
-
-    fn find_failure(&self, node: NodeId, max_age: Duration) -> Option<Instant> {
-        let time = self.0.lock().get(&node).copied();
-        time.filter(|time| time.elapsed() < max_age)
-    }
-}
-
-/// A failed request does not show whether the combiner or a source is at fault. So this record only
-/// selects how runs are fetched, and has no effect on a node's health or on repair.
-#[derive(Default)]
-pub(super) struct RecodingFailures {
-    /// These combine only if every other source has failed more recently.
-    combiners: FailureTimes,
-    /// These are read directly.
-    sources: FailureTimes,
-}
 
 impl RecordSource<'_> {
     fn get_holder_id(&self, slot: usize) -> NodeId {
@@ -77,12 +48,7 @@ impl RecordSource<'_> {
         let queue_delays = slots.iter().map(|&slot| self.get_load(slot).queue_delay);
         Some(Combine {
             sources,
-            ticket: self
-                .context
-                .config
-                .bundle
-                .gateway_keys()?
-                .sign_ticket(&claims),
+            ticket: self.cluster.bundle.gateway_keys()?.sign_ticket(&claims),
             range: claims.range,
             source_timeout: SOURCE_TIMEOUT_MARGIN + 2 * queue_delays.max()?,
         })
@@ -128,7 +94,7 @@ impl Combiners for RecordSource<'_> {
         let range = self.window.get_record_range(0..self.window.reads.len());
         let failures = &self.recoding_failures.sources;
         // While format 2 is active, some nodes may lack the methods.
-        let may_recode = self.context.rpc.get_active_format() > FormatVersion::V2
+        let may_recode = self.cluster.rpc.get_active_format() > FormatVersion::V2
             && range.end - range.start >= MIN_RUN_LENGTH
             && self.is_in_other_site(holder)
             && failures
@@ -153,10 +119,10 @@ impl Combiners for RecordSource<'_> {
         let Some(combine) = self.build_combine(&request, &combiner.name) else {
             return SumResponse::Failed;
         };
-        let (peer, peer_health) = (get_peer(combiner), &self.context.peer_health);
+        let (peer, peer_health) = (get_peer(combiner), self.peer_health);
         let open_request = |&slot| (slot, peer_health.open_request(self.get_holder_id(slot)));
         let open_requests = Vec::from_iter(request.sums.slots.iter().map(open_request));
-        let call = (self.context.rpc).call(&peer, &combine, Payload::empty(), REQUEST_TIMEOUT);
+        let call = (self.cluster.rpc).call(&peer, &combine, Payload::empty(), REQUEST_TIMEOUT);
         let start_time = Instant::now();
         match call.await {
             Ok((results, bytes)) => {

@@ -117,8 +117,8 @@ impl Fetcher {
         read: ChunkRead,
         origin: ReadOrigin,
     ) -> Option<Result<SymbolMap, AttemptError>> {
-        let (chunk, profile) = (read.chunk, self.context.profile);
-        let lookup = self.context.metadata.find_replacement_chunks(chunk.hash);
+        let (chunk, profile) = (read.chunk, self.cluster.profile);
+        let lookup = self.cluster.metadata.find_replacement_chunks(chunk.hash);
         let addresses = timeout(LOOKUP_TIMEOUT, lookup).await.ok()?.ok()?;
         let mut candidates =
             Vec::from_iter((addresses.into_iter()).map(|address| ChunkRef { address, ..chunk }));
@@ -142,7 +142,7 @@ impl Fetcher {
     }
 
     fn is_released(&self, chunk: &ChunkRef) -> bool {
-        is_released(&self.context.cluster.get_view(), chunk)
+        is_released(&self.cluster.get_view(), chunk)
     }
 }
 

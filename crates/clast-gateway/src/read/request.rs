@@ -9,15 +9,14 @@ use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
 use tokio::time::{Instant, sleep_until};
 
-use super::{
-    attempt::{Holders, Lateness, RequestError, RequestResult},
-    metrics::ReadMetrics,
-    recoded_request::RecodingFailures,
-    shedding::CONGESTION_THRESHOLD,
-    window::Window,
-};
-use crate::context::{Context, DamageReport, get_peer};
-use crate::peers::{PeerLoad, Transfer};
+use super::holders::{Holders, Lateness, RequestError, RequestResult};
+use super::metrics::ReadMetrics;
+use super::recoding_failures::RecodingFailures;
+use super::shedding::CONGESTION_THRESHOLD;
+use super::window::Window;
+use crate::cluster::{ClusterHandle, get_peer};
+use crate::damage::{DamageReport, DamageReporter};
+use crate::peers::{PeerHealth, PeerLoad, Transfer};
 
 /// Longer than any attempt, whose own timeout cancels its requests.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,7 +39,9 @@ const DAMAGED_SITE_COST: Duration = Duration::from_millis(15);
 
 /// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {
-    pub context: &'a Context,
+    pub cluster: &'a ClusterHandle,
+    pub peer_health: &'a PeerHealth,
+    pub damage_reporter: &'a DamageReporter,
     pub metrics: &'a ReadMetrics,
     pub recoding_failures: &'a RecodingFailures,
     pub topology: &'a Topology,
@@ -60,9 +61,7 @@ impl RecordSource<'_> {
     }
 
     pub(super) fn get_load(&self, slot: usize) -> PeerLoad {
-        self.context
-            .peer_health
-            .get_load(self.locate_record(slot, 0).1)
+        self.peer_health.get_load(self.locate_record(slot, 0).1)
     }
 
     fn build_request(&self, slot: usize, chunks: Range<usize>) -> Read {
@@ -76,7 +75,7 @@ impl RecordSource<'_> {
     }
 
     pub(super) fn is_in_other_site(&self, holder: &Node) -> bool {
-        let own_site = &self.context.config.bundle.identity().site;
+        let own_site = &self.cluster.bundle.identity().site;
         self.topology.get_site_name(holder.site) != Some(own_site)
     }
 
@@ -107,9 +106,7 @@ impl Holders for RecordSource<'_> {
             if (1..chunk_count).any(|chunk| self.locate_record(slot, chunk) != location) {
                 return SlotStatus::Failed;
             }
-        } else if entry.is_available(self.topology)
-            && !self.context.peer_health.is_suspect(entry.node)
-        {
+        } else if entry.is_available(self.topology) && !self.peer_health.is_suspect(entry.node) {
             return SlotStatus::Available;
         }
         SlotStatus::Suspect
@@ -128,8 +125,9 @@ impl Holders for RecordSource<'_> {
     }
 
     fn is_outage_confirmed(&self, slot: usize) -> bool {
-        let duration =
-            (self.context.peer_health).get_suspect_duration(self.locate_record(slot, 0).1);
+        let duration = self
+            .peer_health
+            .get_suspect_duration(self.locate_record(slot, 0).1);
         self.assess_slot(slot) != SlotStatus::Available
             && duration.is_none_or(|duration| duration >= OUTAGE_CONFIRMATION_DELAY)
     }
@@ -140,13 +138,11 @@ impl Holders for RecordSource<'_> {
     }
 
     fn is_congested(&self) -> bool {
-        self.context.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD
+        self.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD
     }
 
     async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
-        let Context {
-            rpc, peer_health, ..
-        } = self.context;
+        let (rpc, peer_health) = (&self.cluster.rpc, self.peer_health);
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
         let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
         let (open_request, start_time) = (peer_health.open_request(holder.id), Instant::now());
@@ -203,19 +199,19 @@ impl Holders for RecordSource<'_> {
             let mut due_time = start_time + OVERDUE_MARGIN;
             while Instant::now() < due_time {
                 sleep_until(due_time).await;
-                let delay = self.get_load(slot).queue_delay
-                    + self.context.peer_health.get_congestion_delay();
+                let delay =
+                    self.get_load(slot).queue_delay + self.peer_health.get_congestion_delay();
                 due_time = start_time + OVERDUE_MARGIN + 2 * delay;
             }
         };
         tokio::select! {
-            () = self.context.peer_health.wait_until_suspect(holder) => Lateness::Unreachable,
+            () = self.peer_health.wait_until_suspect(holder) => Lateness::Unreachable,
             () = wait_until_overdue => Lateness::Overdue,
         }
     }
 
     fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool {
-        self.context.has_valid_tag(record, row)
+        self.cluster.has_valid_tag(record, row)
     }
 
     fn report_damage(&self, slot: usize, chunk: usize, is_read_error: bool) {
@@ -226,12 +222,13 @@ impl Holders for RecordSource<'_> {
         };
         tracing::warn!(file = ?report.file, range = ?report.range, "a read found a damaged record");
         self.metrics.corrupt_fragments.inc();
-        self.context.report_damage(report);
+        self.damage_reporter.report_damage(report);
     }
 
     fn report_stuck_slot(&self, slot: usize) {
         if let Some(holder) = self.get_holder(slot) {
-            (self.context.peer_health).record_stuck_read(holder, self.build_request(slot, 0..1));
+            self.peer_health
+                .record_stuck_read(holder, self.build_request(slot, 0..1));
         }
     }
 }

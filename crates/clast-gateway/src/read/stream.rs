@@ -144,7 +144,7 @@ impl ReadAhead {
             {
                 degraded.push((
                     segment,
-                    suspect_count > self.fetcher.context.profile.tolerance(),
+                    suspect_count > self.fetcher.cluster.profile.tolerance(),
                 ));
             }
         }

@@ -22,7 +22,8 @@ use super::slot_files::{
 use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
-use crate::context::Context;
+use crate::certifier::Certifier;
+use crate::cluster::ClusterHandle;
 use crate::object::{ObjectError, Objects};
 use crate::read::Reader;
 use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
@@ -40,22 +41,24 @@ pub(super) struct Scan {
 /// Makes the records in the listed files of volume `id` readable, with their keys. Returns why the
 /// volume stays unreconciled, if it does.
 pub(super) async fn adopt_files(
-    context: &Context,
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
     reader: &Reader,
     objects: &Objects,
     view: &ClusterView,
     id: VolumeId,
     listing: &Listing<'_>,
 ) -> Result<Option<WaitReason>, ObjectError> {
-    let evidence = &mut collect_evidence(context, view, id, listing).await;
-    let Some((reconciled, scan)) = commit_and_scan(context, reader, listing, evidence).await?
+    let evidence = &mut collect_evidence(cluster, view, id, listing).await;
+    let Some((reconciled, scan)) =
+        commit_and_scan(cluster, certifier, reader, listing, evidence).await?
     else {
         return Ok(None);
     };
     if scan.has_unread_range {
         return Ok(Some(WaitReason::UnreadRange));
     }
-    let view = context.cluster.get_view();
+    let view = cluster.get_view();
     let (topology, volume, losses) = (view.topology(), &reconciled.volume, &scan.losses);
     // If their chunks return with another volume, its scan restores the index rows, and reads find
     // the chunks of each revision by their hashes. So these keys wait only for nodes.
@@ -67,30 +70,31 @@ pub(super) async fn adopt_files(
     if reason.is_some() {
         let ranges = find_lost_releases(topology, evidence, &reconciled, losses);
         let unmarked = ranges.difference(&volume.unreferenced);
-        let ranges = find_unreferenced_ranges(context, id, unmarked).await?;
-        replace_manifest_copies(context, objects, id, &ranges).await?;
-        mark_ranges(context, volume, ranges).await?;
+        let ranges = find_unreferenced_ranges(cluster, id, unmarked).await?;
+        replace_manifest_copies(cluster, objects, id, &ranges).await?;
+        mark_ranges(cluster, volume, ranges).await?;
     } else {
-        finish_reconciliation(context, volume).await?;
+        finish_reconciliation(cluster, volume).await?;
     }
     Ok(reason)
 }
 
 /// Commits the entry that `evidence` gives, and restores its keys. Returns `None` if there is no entry.
 pub(super) async fn commit_and_scan(
-    context: &Context,
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
     reader: &Reader,
     listing: &Listing<'_>,
     evidence: &mut Evidence,
 ) -> Result<Option<(Reconciled, Scan)>, MetadataError> {
     let mut is_audited = false;
-    while let Some(reconciled) = commit_entry(context, evidence).await? {
-        let scan = scan_entry(context, reader, &reconciled).await?;
+    while let Some(reconciled) = commit_entry(cluster, certifier, evidence).await? {
+        let scan = scan_entry(cluster, reader, &reconciled).await?;
         if is_audited || !scan.has_unread_range {
             return Ok(Some((reconciled, scan)));
         }
         // Files that match the entry can have a hole, such as that of a release in the lost history.
-        audit_matching_files(context, listing, evidence).await;
+        audit_matching_files(cluster, listing, evidence).await;
         is_audited = true;
     }
     Ok(None)
@@ -98,22 +102,22 @@ pub(super) async fn commit_and_scan(
 
 /// Restores the keys and the tag key of a committed entry, and returns what is still missing.
 async fn scan_entry(
-    context: &Context,
+    cluster: &ClusterHandle,
     reader: &Reader,
     reconciled: &Reconciled,
 ) -> Result<Scan, MetadataError> {
-    let (id, view) = (reconciled.volume.id, context.cluster.refresh().await?);
+    let (id, view) = (reconciled.volume.id, cluster.refresh_view().await?);
     if !reconciled.is_decodable {
         return Ok(Scan::default());
     }
-    let (scan, key_id) = restore_keys(context, reader, reconciled).await?;
+    let (scan, key_id) = restore_keys(cluster, reader, reconciled).await?;
     for name in &scan.losses.conflicting_objects {
         tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
     }
     // Unless the key is replaced, the volume would be reopened with the one in the table.
     if key_id > view.security().get_tag_key_id(id) {
         let rotation = UpdateSecurity::RotateTagKey(key_id);
-        context.metadata.update_security(rotation).await?;
+        cluster.metadata.update_security(rotation).await?;
     }
     Ok(scan)
 }
@@ -143,16 +147,16 @@ fn find_lost_releases(
 /// Inserts the manifest copies in `volume` into the open shards, and the index rows of the keys that
 /// have a chunk there. Returns what is still missing, and the tag key of the volume's records.
 async fn restore_keys(
-    context: &Context,
+    cluster: &ClusterHandle,
     reader: &Reader,
     reconciled: &Reconciled,
 ) -> Result<(Scan, u32), MetadataError> {
     let (volume, holes) = (&reconciled.volume, reconciled.holes.clone());
-    let (metadata, id) = (&context.metadata, volume.id);
+    let (metadata, id) = (&cluster.metadata, volume.id);
     let shards = (0..metadata.raft().get_catalog_shard_count()).map(GroupId::Catalog);
     let epochs = BTreeMap::from_iter(shards.map(|shard| (shard, OPEN_SHARD_EPOCH)));
     let (mut holes, mut report) = (HoleTable::from([(id, holes)]), RecoveryReport::default());
-    let rebuild = Rebuild::new(context, reader.clone(), &epochs, &mut holes, &mut report);
+    let rebuild = Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report);
     rebuild.scan_volume(volume).await?;
     let mut names = metadata.list_volume_files(id, FileName::default()).await?;
     while let Some(last_name) = names.last().cloned() {
@@ -169,9 +173,9 @@ async fn restore_keys(
     }
     rebuild.retry_unindexed_manifests().await?;
     // The scan of a volume whose entry is committed after this refresh finds the keys inserted above.
-    context.cluster.refresh().await?;
+    cluster.refresh_view().await?;
     let has_unread_index = (rebuild.unindexed.lock().values())
-        .any(|manifest| are_decodable(context, manifest.iter_attachment_chunks()));
+        .any(|manifest| are_decodable(cluster, manifest.iter_attachment_chunks()));
     let key_id = rebuild.max_key_id.into_inner();
     let (losses, holes) = (report.losses, &reconciled.holes.undecodable);
     let scan = Scan {
@@ -185,13 +189,14 @@ async fn restore_keys(
 
 /// Commits the entry that `evidence` gives, still unreconciled.
 async fn commit_entry(
-    context: &Context,
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
     evidence: &Evidence,
 ) -> Result<Option<Reconciled>, MetadataError> {
     loop {
-        let view = context.cluster.refresh().await?;
+        let view = cluster.refresh_view().await?;
         let current_evidence = Arc::new(update_evidence(evidence, &view));
-        let reconciled = derive_entry(context, &view, current_evidence.clone()).await;
+        let reconciled = derive_entry(cluster, certifier, &view, current_evidence.clone()).await;
         let Some(mut reconciled) =
             reconciled.filter(|entry| !current_evidence.is_uncommitted(entry))
         else {
@@ -203,7 +208,7 @@ async fn commit_entry(
             return Ok(Some(reconciled));
         }
         let epoch = entry.map(|entry| entry.epoch);
-        match context
+        match cluster
             .metadata
             .reconcile_volume(epoch, reconciled.volume, true)
             .await
@@ -253,10 +258,10 @@ fn has_same_content(left: &Volume, right: &Volume) -> bool {
 
 /// Makes the volume that was `scanned` an ordinary one. Keeps what repairs have changed since.
 pub(super) async fn finish_reconciliation(
-    context: &Context,
+    cluster: &ClusterHandle,
     scanned: &Volume,
 ) -> Result<(), MetadataError> {
-    let metadata = &context.metadata;
+    let metadata = &cluster.metadata;
     let volume = loop {
         let volume = metadata.get_volume(scanned.id).await?;
         if volume.write_epochs != scanned.write_epochs {
@@ -267,19 +272,19 @@ pub(super) async fn finish_reconciliation(
             result => break result?,
         }
     };
-    fence_complete_files(context, volume.clone()).await;
+    fence_complete_files(cluster, volume.clone()).await;
     tracing::info!(volume = %volume.id, length = volume.committed_length, "reconciled a volume");
     Ok(())
 }
 
 /// Fences the holders, and also those of repaired files with holes. A file that kept the reserved write
 /// epoch would not show the volume's length to the next recovery, which would wait for another file.
-async fn fence_complete_files(context: &Context, mut volume: Volume) {
-    let (id, view) = (volume.id, context.cluster.get_view());
+async fn fence_complete_files(cluster: &ClusterHandle, mut volume: Volume) {
+    let (id, view) = (volume.id, cluster.get_view());
     let holders = Vec::from_iter(iter_live_nodes(view.topology()).filter(|node| {
         (volume.slots.iter()).any(|slot| slot.node == node.id && !slot.damaged.is_empty())
     }));
-    let listing = list_slot_files(context, holders, &|other| other == id).await;
+    let listing = list_slot_files(cluster, holders, &|other| other == id).await;
     for (node, header) in listing.get_headers(id) {
         if let Some(slot) = volume.slots.get_mut(header.slot_file.slot.as_usize())
             && (slot.node, slot.generation) == (node.id, header.slot_file.generation)
@@ -289,5 +294,5 @@ async fn fence_complete_files(context: &Context, mut volume: Volume) {
             slot.damaged = RangeSet::default();
         }
     }
-    fence_holders(context, view.topology(), &volume).await;
+    fence_holders(cluster, view.topology(), &volume).await;
 }

@@ -4,12 +4,12 @@
 //! cannot hide a copy. Only the copies themselves are then read. The same scan finds the ranges that
 //! the lost history of `cluster` released in files that otherwise match the volume table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use clast_metadata::{ChunkRef, MetadataError};
+use clast_metadata::{ChunkRef, Manifest, MetadataError};
 use clast_planner::{RangeSet, Volume};
 use clast_protocol::SURVEY_WINDOW_LENGTH;
 use clast_protocol::record::ChunkKind;
@@ -18,14 +18,13 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::manifests::UnindexedManifests;
 use super::objects::get_record_range;
 use super::reconcile::find_known_holes;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 use crate::object::ManifestAssembler;
 use crate::read::Reader;
 
@@ -36,7 +35,8 @@ pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
 /// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
 pub(super) async fn scan_volumes(
-    context: &Arc<Context>,
+    cluster: &ClusterHandle,
+    reader: Reader,
     epochs: &BTreeMap<GroupId, u32>,
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
@@ -44,14 +44,14 @@ pub(super) async fn scan_volumes(
     for (&group, &epoch) in epochs {
         if let GroupId::Catalog(shard) = group {
             let uploads =
-                retry_request(|| context.metadata.list_aborted_uploads(shard, epoch)).await?;
+                retry_request(|| cluster.metadata.list_aborted_uploads(shard, epoch)).await?;
             report
                 .aborted_uploads
                 .extend(uploads.into_iter().map(Into::into));
         }
     }
-    let rebuild = Rebuild::new(context, Reader::new(context.clone()), epochs, holes, report);
-    let view = retry_request(|| context.cluster.refresh()).await?;
+    let rebuild = Rebuild::new(cluster, reader, epochs, holes, report);
+    let view = retry_request(|| cluster.refresh_view()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     let concurrency = concurrency.max(MIN_CONCURRENT_VOLUME_COUNT);
     stream::iter(view.archive_volumes().map(Ok))
@@ -62,7 +62,7 @@ pub(super) async fn scan_volumes(
 }
 
 pub(super) struct Rebuild<'a> {
-    pub context: &'a Context,
+    pub cluster: &'a ClusterHandle,
     pub epochs: &'a BTreeMap<GroupId, u32>,
     pub holes: Mutex<&'a mut HoleTable>,
     /// The manifest copies that one slot has proven and another lacks.
@@ -78,7 +78,7 @@ pub(super) struct Rebuild<'a> {
 
 impl<'a> Rebuild<'a> {
     pub(super) fn new(
-        context: &'a Context,
+        cluster: &'a ClusterHandle,
         reader: Reader,
         epochs: &'a BTreeMap<GroupId, u32>,
         holes: &'a mut HoleTable,
@@ -86,13 +86,13 @@ impl<'a> Rebuild<'a> {
     ) -> Self {
         Self {
             max_key_id: AtomicU32::new(0),
-            context,
+            cluster,
             epochs,
             holes: Mutex::new(holes),
             disputed_copies: Mutex::default(),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             reader,
-            assembler: Mutex::new(ManifestAssembler::new(context.keys.manifest_mac)),
+            assembler: Mutex::new(ManifestAssembler::new(cluster.keys.manifest_mac)),
             unindexed: Mutex::default(),
             report: Mutex::new(report),
         }
@@ -105,17 +105,17 @@ impl<'a> Rebuild<'a> {
     /// Scans one slot, and further slots for the ranges that any could not prove.
     pub(super) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
-        let mut scanned = find_known_holes(self.context.profile, volume);
+        let mut scanned = find_known_holes(self.cluster.profile, volume);
         let mut evidence = ReleaseEvidence::default();
         let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster);
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
         slots.rotate_left(id.0 as usize % volume.slots.len());
         if may_lack_releases {
-            sort_by_hole_bytes(self.context, volume, &mut slots).await;
+            sort_by_hole_bytes(self.cluster, volume, &mut slots).await;
         }
         for index in slots {
             // Repairs and releases continue while only shards are rebuilt.
-            let view = self.context.cluster.get_view();
+            let view = self.cluster.get_view();
             let volume = view.get_volume(id).map_or(volume, Arc::as_ref);
             volume
                 .released
@@ -150,7 +150,7 @@ impl<'a> Rebuild<'a> {
                 *absences = absences.difference(&volume.get_omitted_ranges(slot));
             }
             for range in evidence
-                .find_released_ranges(self.context.profile, &volume.matrix)
+                .find_released_ranges(self.cluster.profile, &volume.matrix)
                 .iter()
             {
                 holes.undecodable.insert(range.clone());
@@ -179,10 +179,10 @@ impl<'a> Rebuild<'a> {
         scanned: &mut RangeSet,
         evidence: &mut ReleaseEvidence,
     ) -> Result<ControlFlow<()>, MetadataError> {
-        let batch_length = get_batch_length(self.context.profile);
+        let batch_length = get_batch_length(self.cluster.profile);
         while !range.is_empty()
             && let Ok((outcome, _)) = audit_batch(
-                self.context,
+                self.cluster,
                 subject,
                 range.clone(),
                 batch_length,
@@ -200,7 +200,7 @@ impl<'a> Rebuild<'a> {
                     copies.push(record);
                 }
                 self.max_key_id.fetch_max(record.key_id, Ordering::Relaxed);
-                let record_range = get_record_range(self.context.profile, record.address);
+                let record_range = get_record_range(self.cluster.profile, record.address);
                 evidence.add_proven_record(record.kind, record_range.clone());
                 scanned.insert(record_range);
             }
@@ -228,3 +228,6 @@ impl<'a> Rebuild<'a> {
         })
     }
 }
+
+/// The manifests whose time index could not be read, by MAC. Only those that are kept are losses.
+pub(super) type UnindexedManifests = HashMap<[u8; 32], Manifest>;

@@ -3,13 +3,17 @@
 //! No process can decide that: a recovery may not know the absent holders, and an unmounted disk
 //! looks like a replaced one.
 
+use std::sync::Arc;
+
 use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use serde::{Deserialize, Serialize};
 
 use super::adoption::{commit_and_scan, finish_reconciliation};
 use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
-use crate::Gateway;
+use crate::certifier::Certifier;
+use crate::cluster::ClusterHandle;
+use crate::read::Reader;
 
 /// A request to make an unreconciled volume an ordinary one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +43,14 @@ pub enum FinalizationError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+/// Ends the wait for a volume's missing slot files at an operator's request.
+pub struct VolumeFinalizer {
+    pub cluster: Arc<ClusterHandle>,
+    pub certifier: Arc<Certifier>,
+    pub reader: Reader,
+}
+
+impl VolumeFinalizer {
     /// Adopts the reachable files of volume `id` with their keys, and makes it an ordinary volume.
     /// Does nothing unless it is unreconciled.
     pub async fn finalize_volume(
@@ -47,8 +58,8 @@ impl Gateway {
         id: VolumeId,
         request: FinalizationRequest,
     ) -> Result<(), FinalizationError> {
-        let context = &self.context;
-        let view = context.cluster.refresh().await?;
+        let cluster = &self.cluster;
+        let view = cluster.refresh_view().await?;
         if !view
             .get_volume(id)
             .is_some_and(|volume| volume.is_unreconciled())
@@ -59,19 +70,19 @@ impl Gateway {
             return Err(FinalizationError::Unconfirmed(id));
         }
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        let listing = list_slot_files(context, nodes.clone(), &|other| other == id).await;
+        let listing = list_slot_files(cluster, nodes.clone(), &|other| other == id).await;
         if let Some(node) = nodes.iter().find(|node| !listing.nodes.contains(&node.id)) {
             return Err(FinalizationError::UnlistedNode(node.name.clone()));
         }
-        let evidence = &mut collect_evidence(context, &view, id, &listing).await;
-        let adoption = commit_and_scan(context, &self.reader, &listing, evidence);
+        let evidence = &mut collect_evidence(cluster, &view, id, &listing).await;
+        let adoption = commit_and_scan(cluster, &self.certifier, &self.reader, &listing, evidence);
         if let Some((reconciled, scan)) = adoption.await? {
             if scan.has_unread_range {
                 return Err(FinalizationError::UnreadRange(id));
             }
-            finish_reconciliation(context, &reconciled.volume).await?;
+            finish_reconciliation(cluster, &reconciled.volume).await?;
             tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
-            context.cluster.refresh().await?;
+            cluster.refresh_view().await?;
         }
         Ok(())
     }

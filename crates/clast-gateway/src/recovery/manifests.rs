@@ -5,7 +5,6 @@
 //! discarded the first, so the second has a higher recovery epoch. Format 1 left only their times to
 //! compare.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use clast_metadata::{
@@ -22,9 +21,6 @@ use super::objects::{get_record_range, is_readable};
 use super::retry_request;
 use crate::object::{InvalidManifestCopy, ManifestCopy};
 use crate::waveform::{derive_rows, read_directory};
-
-/// The manifests whose time index could not be read, by MAC. Only those that are kept are losses.
-pub(super) type UnindexedManifests = HashMap<[u8; 32], Manifest>;
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
 const CHUNK_BYTES_PER_PERMIT: usize = 4096;
@@ -43,7 +39,7 @@ impl Rebuild<'_> {
         };
         let restore_copy = |copy| async move {
             let Ok(copy) = copy else {
-                let range = get_record_range(self.context.profile, address);
+                let range = get_record_range(self.cluster.profile, address);
                 self.report.lock().losses.add_range(address.volume, range);
                 return Ok(());
             };
@@ -68,7 +64,7 @@ impl Rebuild<'_> {
 
     /// `chunk` is the segment that completed `copy`.
     async fn restore_key(&self, copy: ManifestCopy, chunk: ChunkRef) -> Result<(), MetadataError> {
-        let (metadata, manifest) = (&self.context.metadata, copy.manifest);
+        let (metadata, manifest) = (&self.cluster.metadata, copy.manifest);
         // These rows are in the shards of the chunk hashes, whichever shard has the key. The copy does
         // not say which chunks are replacements, and those of earlier revisions may be lost.
         if manifest.revision > 0 {
@@ -81,7 +77,6 @@ impl Rebuild<'_> {
         if epoch == OPEN_SHARD_EPOCH
             && !self.epochs.contains_key(&GroupId::Cluster)
             && self
-                .context
                 .cluster
                 .get_view()
                 .get_bucket(&manifest.bucket)
@@ -89,7 +84,7 @@ impl Rebuild<'_> {
         {
             metadata.create_bucket(&manifest.bucket).await?;
         }
-        if self.context.rpc.get_active_format() < FormatVersion::V2 {
+        if self.cluster.rpc.get_active_format() < FormatVersion::V2 {
             // An open shard of format 1 accepts no copy, so a missing key awaits a gateway's scan.
             if epoch == OPEN_SHARD_EPOCH {
                 let lookup = || metadata.get_manifest(&manifest.bucket, &manifest.key);
@@ -116,13 +111,13 @@ impl Rebuild<'_> {
     }
 
     async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         retry_request(|| metadata.add_replacement_chunks(manifest.iter_chunks().collect())).await
     }
 
     /// Returns the recovery epoch of the shard of `manifest`, if that shard is being rebuilt.
     fn find_epoch(&self, manifest: &Manifest) -> Option<u32> {
-        let shard = (self.context.metadata).compute_shard(&manifest.bucket, &manifest.key);
+        let shard = (self.cluster.metadata).compute_shard(&manifest.bucket, &manifest.key);
         self.epochs.get(&GroupId::Catalog(shard)).copied()
     }
 
@@ -133,7 +128,7 @@ impl Rebuild<'_> {
         copy: Option<StoredCopy>,
         exclusion: Option<Exclusion>,
     ) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let (insert, mut replaced) = (self.build_insert(manifest).await, None);
         let manifest = &insert.manifest;
         loop {
@@ -192,7 +187,7 @@ impl Rebuild<'_> {
         {
             self.add_replacement_chunks(original).await?;
         }
-        let get_rank = |manifest| (is_readable(self.context, manifest), manifest.revision);
+        let get_rank = |manifest| (is_readable(self.cluster, manifest), manifest.revision);
         Ok(get_rank(copied) > get_rank(existing))
     }
 
@@ -202,8 +197,8 @@ impl Rebuild<'_> {
         if existing.write_id != copied.write_id {
             return false;
         }
-        let is_permitted = is_readable(self.context, copied);
-        if !is_permitted && !is_readable(self.context, existing) {
+        let is_permitted = is_readable(self.cluster, copied);
+        if !is_permitted && !is_readable(self.cluster, existing) {
             let losses = &mut self.report.lock().losses;
             losses.unreadable_objects.insert(copied.into());
         }

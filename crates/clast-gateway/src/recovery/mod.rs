@@ -36,31 +36,34 @@ mod voters;
 mod wait_reasons;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{MetadataError, OPEN_SHARD_EPOCH, encode_recovery_start};
+use clast_metadata::{MetadataClient, MetadataError, OPEN_SHARD_EPOCH, encode_recovery_start};
 use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
-use clast_rpc::{Client, FormatVersion, GatewayKeys, Peer};
+use clast_rpc::{Bundle, Client, FormatVersion, GatewayKeys, Peer, TransportConfig};
+use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::finalization::{FinalizationError, FinalizationRequest};
-pub(crate) use self::reconciler::spawn_reconciler;
+pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
+pub(crate) use self::reconciler::create_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
+pub(crate) use self::rollback::HistoryChecker;
 use self::rollback::SlotFileSurvey;
-pub(crate) use self::rollback::{
-    HistoryWatch, check_holders, describe_lost_history, monitor_history,
-};
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
 pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
-use crate::context::{Context, get_peer};
-use crate::gateway::{JoinMode, get_gateway_keys, join_cluster};
+use crate::certifier::Certifier;
+use crate::cluster::{ClusterHandle, ConnectError, get_gateway_keys, get_peer};
+use crate::damage::DamageReporter;
+use crate::peers::PeerHealth;
+use crate::read::{ReadConfig, Reader};
 use crate::waveform::marks::list_undecided_marks;
-use crate::{GatewayConfig, StartError};
+use crate::worker::TaskGroup;
 
 /// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(180);
@@ -88,13 +91,24 @@ pub enum RecoveryError {
     Timeout(GroupId),
     /// The bundle is not a gateway's.
     #[error(transparent)]
-    Start(#[from] StartError),
+    Connect(#[from] ConnectError),
     /// A node failed during the restore of a group.
     #[error(transparent)]
     Raft(#[from] RaftError),
     /// A restored group failed.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
+}
+
+/// How a recovery reaches the cluster.
+#[derive(Clone, Debug)]
+pub struct RecoveryConfig {
+    /// The credentials, which must have been issued for the gateway role.
+    pub bundle: Bundle,
+    /// Addresses of nodes through which the cluster is discovered.
+    pub seeds: Vec<SocketAddr>,
+    /// The settings of connections to nodes.
+    pub transport: TransportConfig,
 }
 
 /// The operator's choices.
@@ -109,19 +123,19 @@ pub struct RecoveryOptions {
 
 /// A surveyed cluster.
 pub struct Recovery {
-    config: GatewayConfig,
+    config: RecoveryConfig,
     keys: GatewayKeys,
     raft: RaftClient,
     survey: ClusterSurvey,
     /// Present once the `cluster` group has a leader.
-    context: Option<Arc<Context>>,
+    cluster: Option<Arc<ClusterHandle>>,
     /// The proof that the metadata is older than the slot files.
     lost_history: Option<String>,
 }
 
 impl Recovery {
     /// Surveys the nodes that the seeds of `config` lead to. Changes nothing.
-    pub async fn survey_cluster(config: GatewayConfig) -> Result<Self, RecoveryError> {
+    pub async fn survey_cluster(config: RecoveryConfig) -> Result<Self, RecoveryError> {
         let keys = get_gateway_keys(&config.bundle)?.clone();
         let rpc = Client::new(&config.bundle, config.transport);
         let raft = RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None);
@@ -135,12 +149,12 @@ impl Recovery {
             keys,
             raft,
             survey,
-            context: None,
+            cluster: None,
             lost_history: None,
         };
         if recovery.get_quorum_state(GroupId::Cluster) != QuorumState::Lost {
-            let context = recovery.connect_to_cluster().await?;
-            recovery.lost_history = recovery.prove_lost_history(&context).await?;
+            let cluster = recovery.connect_to_cluster().await?;
+            recovery.lost_history = recovery.prove_lost_history(&cluster).await?;
         }
         Ok(recovery)
     }
@@ -150,9 +164,9 @@ impl Recovery {
         let mut groups = Vec::new();
         for group in self.raft.list_groups() {
             let assessment = self.survey.assess_group(group);
-            let is_unfinished = match &self.context {
-                Some(context) if assessment.quorum != QuorumState::Lost => {
-                    retry_request(|| context.metadata.get_recovery_epoch(group))
+            let is_unfinished = match &self.cluster {
+                Some(cluster) if assessment.quorum != QuorumState::Lost => {
+                    retry_request(|| cluster.metadata.get_recovery_epoch(group))
                         .await?
                         .is_some()
                 }
@@ -187,11 +201,11 @@ impl Recovery {
         if self.lost_history.is_some() {
             self.stop_groups().await?;
         }
-        let (context, epochs) = self.restore_groups().await?;
-        let metadata = &context.metadata;
+        let (cluster, epochs) = self.restore_groups().await?;
+        let metadata = &cluster.metadata;
         let mut report = RecoveryReport {
             recovered_groups: epochs.keys().map(GroupId::to_string).collect(),
-            unreachable_nodes: self.list_unreachable_nodes(&context),
+            unreachable_nodes: self.list_unreachable_nodes(&cluster),
             ..RecoveryReport::default()
         };
         retry_request(|| metadata.end_sessions()).await?;
@@ -203,17 +217,25 @@ impl Recovery {
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             manifests::restore_withdrawals(metadata).await?;
-            holes = volumes::restore_volumes(&context, epoch, &mut report).await?;
+            let certifier = Certifier::new(cluster.profile);
+            holes = volumes::restore_volumes(&cluster, &certifier, epoch, &mut report).await?;
         }
         let scan_epochs = self.add_incomplete_shards(epochs.clone());
         if !options.skip_release_scan || scan_epochs.keys().any(|&group| group != GroupId::Cluster)
         {
             report_step("scanning the volumes for manifest copies and released ranges");
-            catalog::scan_volumes(&context, &scan_epochs, &mut holes, &mut report).await?;
+            catalog::scan_volumes(
+                &cluster,
+                create_reader(&cluster),
+                &scan_epochs,
+                &mut holes,
+                &mut report,
+            )
+            .await?;
         }
         report_step("checking every object against the volume table");
-        objects::check_objects(&context, &mut holes, &mut report).await?;
-        let view = retry_request(|| context.cluster.refresh()).await?;
+        objects::check_objects(&cluster, &mut holes, &mut report).await?;
+        let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {
             return Ok(report);
@@ -223,8 +245,8 @@ impl Recovery {
         let unread_ranges = report.losses.unreadable_ranges.iter();
         (report.unreconciled_volumes).extend(unread_ranges.map(|range| range.volume));
         if let Some(epoch) = cluster_epoch {
-            volumes::finalize_volumes(&context, epoch, &holes, &report).await?;
-        } else if context.rpc.get_active_format() >= FormatVersion::V2 {
+            volumes::finalize_volumes(&cluster, epoch, &holes, &report).await?;
+        } else if cluster.rpc.get_active_format() >= FormatVersion::V2 {
             for &volume in &report.unreconciled_volumes {
                 retry_request(|| metadata.mark_volume_unreconciled(volume)).await?;
             }
@@ -232,7 +254,7 @@ impl Recovery {
             return Err(RecoveryError::InactiveFormat);
         }
         for (&group, &epoch) in &epochs {
-            wait_for_voters(group, || self.assess_voters(&context, group)).await?;
+            wait_for_voters(group, || self.assess_voters(&cluster, group)).await?;
             retry_request(|| metadata.finish_recovery(group, epoch)).await?;
         }
         report.is_complete = true;
@@ -251,11 +273,14 @@ impl Recovery {
     }
 
     /// Compares the slot files with an open `cluster` group, and with the shards if all are open.
-    async fn prove_lost_history(&self, context: &Context) -> Result<Option<String>, MetadataError> {
+    async fn prove_lost_history(
+        &self,
+        cluster: &ClusterHandle,
+    ) -> Result<Option<String>, MetadataError> {
         let mut are_shards_open = true;
         for group in self.raft.list_groups() {
             if self.get_quorum_state(group) == QuorumState::Lost
-                || (retry_request(|| context.metadata.get_recovery_epoch(group)).await?).is_some()
+                || (retry_request(|| cluster.metadata.get_recovery_epoch(group)).await?).is_some()
             {
                 if group == GroupId::Cluster {
                     return Ok(None);
@@ -263,17 +288,17 @@ impl Recovery {
                 are_shards_open = false;
             }
         }
-        let (view, mut survey) = (context.cluster.get_view(), SlotFileSurvey::default());
+        let (view, mut survey) = (cluster.get_view(), SlotFileSurvey::default());
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        survey.add_nodes(context, &nodes, None).await;
-        let view = retry_request(|| context.cluster.refresh()).await?;
-        let tails = survey.find_tails(context.profile, &view, |_| are_shards_open);
-        retry_request(|| survey.prove_lost_history(context, &view, &tails)).await
+        survey.add_nodes(cluster, &nodes, None).await;
+        let view = retry_request(|| cluster.refresh_view()).await?;
+        let tails = survey.find_tails(cluster.profile, &view, |_| are_shards_open);
+        retry_request(|| survey.prove_lost_history(cluster, &view, &tails)).await
     }
 
     /// Ends the quorum of every group, so that this run or a later one restores all of them.
     async fn stop_groups(&mut self) -> Result<(), RecoveryError> {
-        self.context = None;
+        self.cluster = None;
         (self
             .survey
             .fence_all_groups(self.get_next_epoch()?, &self.keys))
@@ -306,50 +331,48 @@ impl Recovery {
     /// Gives every lost group a leader, and returns the epoch of each unfinished recovery.
     async fn restore_groups(
         &mut self,
-    ) -> Result<(Arc<Context>, BTreeMap<GroupId, u32>), RecoveryError> {
+    ) -> Result<(Arc<ClusterHandle>, BTreeMap<GroupId, u32>), RecoveryError> {
         let next_epoch = self.get_next_epoch()?;
         self.restore_if_lost(GroupId::Cluster, next_epoch).await?;
         // The node table may lead to survivors of a shard that the seeds did not.
-        let context = self.connect_to_cluster().await?;
+        let cluster = self.connect_to_cluster().await?;
         let mut epochs = BTreeMap::new();
         for group in self.raft.list_groups() {
             if group != GroupId::Cluster {
                 self.restore_if_lost(group, next_epoch).await?;
             }
-            let epoch = retry_request(|| context.metadata.get_recovery_epoch(group)).await?;
+            let epoch = retry_request(|| cluster.metadata.get_recovery_epoch(group)).await?;
             epochs.extend(epoch.map(|epoch| (group, epoch)));
         }
-        Ok((context, epochs))
+        Ok((cluster, epochs))
     }
 
     /// Loads the state of the `cluster` group, and extends the survey to its node table.
-    async fn connect_to_cluster(&mut self) -> Result<Arc<Context>, RecoveryError> {
-        if let Some(context) = &self.context {
-            return Ok(context.clone());
+    async fn connect_to_cluster(&mut self) -> Result<Arc<ClusterHandle>, RecoveryError> {
+        if let Some(cluster) = &self.cluster {
+            return Ok(cluster.clone());
         }
-        let mut config = self.config.clone();
-        config.seeds = Vec::from_iter(self.survey.list_nodes().iter().map(|node| node.address));
-        // The scrub finds any damage that the recovery's reads would report.
-        let (damage_sender, _) = tokio::sync::mpsc::channel(1);
+        let seeds = Vec::from_iter(self.survey.list_nodes().iter().map(|node| node.address));
+        let (bundle, transport) = (&self.config.bundle, self.config.transport);
         let join = timeout(
             GROUP_TIMEOUT,
-            join_cluster(config, JoinMode::Recover, damage_sender),
+            ClusterHandle::connect(bundle, seeds, None, transport, MetadataClient::for_recovery),
         );
-        let context = join
+        let cluster = join
             .await
             .map_err(|_| RecoveryError::Timeout(GroupId::Cluster))??;
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         let members =
             (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
         self.survey = self
             .raft
-            .survey_cluster(members.map(get_peer).collect(), context.profile.tolerance())
+            .survey_cluster(members.map(get_peer).collect(), cluster.profile.tolerance())
             .await;
-        Ok(self.context.insert(Arc::new(context)).clone())
+        Ok(self.cluster.insert(Arc::new(cluster)).clone())
     }
 
-    fn list_unreachable_nodes(&self, context: &Context) -> Vec<String> {
-        let (view, reachable) = (context.cluster.get_view(), self.survey.list_nodes());
+    fn list_unreachable_nodes(&self, cluster: &ClusterHandle) -> Vec<String> {
+        let (view, reachable) = (cluster.get_view(), self.survey.list_nodes());
         (view.topology().nodes())
             .filter(|node| node.membership != Membership::Removed)
             .filter(|node| {
@@ -362,14 +385,14 @@ impl Recovery {
     }
 
     /// Compares the voters of `group` with the number that the reachable nodes allow.
-    async fn assess_voters(&self, context: &Context, group: GroupId) -> VoterProgress {
-        let (view, raft) = (context.cluster.get_view(), context.metadata.raft());
+    async fn assess_voters(&self, cluster: &ClusterHandle, group: GroupId) -> VoterProgress {
+        let (view, raft) = (cluster.get_view(), cluster.metadata.raft());
         let candidates = self.survey.list_nodes().into_iter().filter(|node| {
             let entry = view.topology().find_node(&node.name);
             self.survey.can_host_replica(&node.name, group)
                 && entry.is_some_and(|entry| entry.is_writable())
         });
-        let expected_count = candidates.count().min(context.profile.voter_count());
+        let expected_count = candidates.count().min(cluster.profile.voter_count());
         if raft.describe_groups().await.iter().any(|description| {
             description.group == group
                 && description.leader.is_some()
@@ -398,4 +421,17 @@ where
             result => return result,
         }
     }
+}
+
+/// Returns a reader without a cache, whose damage reports and metrics are dropped.
+fn create_reader(cluster: &Arc<ClusterHandle>) -> Reader {
+    let (tasks, (damage_reporter, _)) = (TaskGroup::default(), DamageReporter::create_queue());
+    Reader::new(
+        cluster.clone(),
+        &ReadConfig::default(),
+        PeerHealth::new(cluster, tasks.clone()),
+        damage_reporter,
+        &tasks,
+        &mut Registry::default(),
+    )
 }

@@ -11,7 +11,7 @@ use clast_protocol::record::get_record_length;
 use super::coverage::has_full_rank;
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
     address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
@@ -20,11 +20,11 @@ pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range
 /// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
 /// and creates the buckets that are missing.
 pub(super) async fn check_objects(
-    context: &Context,
+    cluster: &ClusterHandle,
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
-    let metadata = &context.metadata;
+    let metadata = &cluster.metadata;
     for shard in 0..metadata.raft().get_catalog_shard_count() {
         let mut page: Vec<Manifest> = Vec::new();
         loop {
@@ -32,21 +32,21 @@ pub(super) async fn check_objects(
             if page.is_empty() {
                 break;
             }
-            check_page(context, &page, holes, report).await?;
+            check_page(cluster, &page, holes, report).await?;
         }
     }
     Ok(())
 }
 
 async fn check_page(
-    context: &Context,
+    cluster: &ClusterHandle,
     page: &[Manifest],
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
-    let view = retry_request(|| context.cluster.refresh()).await?;
+    let view = retry_request(|| cluster.refresh_view()).await?;
     let mut checker = ChunkChecker {
-        profile: context.profile,
+        profile: cluster.profile,
         view: &view,
         holes,
         verdicts: HashMap::new(),
@@ -55,7 +55,7 @@ async fn check_page(
         report.object_count += 1;
         let bucket = &manifest.bucket;
         if view.get_bucket(bucket).is_none() && report.added_buckets.insert(bucket.clone()) {
-            retry_request(|| context.metadata.create_bucket(bucket)).await?;
+            retry_request(|| cluster.metadata.create_bucket(bucket)).await?;
         }
         if !checker
             .retain_undecodable_chunks(manifest.stripes.iter_chunks())
@@ -78,15 +78,18 @@ async fn check_page(
 }
 
 /// Returns whether the volume table shows every chunk of `manifest` as decodable.
-pub(super) fn is_readable(context: &Context, manifest: &Manifest) -> bool {
-    are_decodable(context, manifest.iter_chunks())
+pub(super) fn is_readable(cluster: &ClusterHandle, manifest: &Manifest) -> bool {
+    are_decodable(cluster, manifest.iter_chunks())
 }
 
 /// Returns whether the volume table shows each of `chunks` as decodable.
-pub(super) fn are_decodable(context: &Context, mut chunks: impl Iterator<Item = ChunkRef>) -> bool {
+pub(super) fn are_decodable(
+    cluster: &ClusterHandle,
+    mut chunks: impl Iterator<Item = ChunkRef>,
+) -> bool {
     let mut checker = ChunkChecker {
-        profile: context.profile,
-        view: &context.cluster.get_view(),
+        profile: cluster.profile,
+        view: &cluster.get_view(),
         holes: &mut HoleTable::new(),
         verdicts: HashMap::new(),
     };

@@ -17,10 +17,12 @@ use tokio::time::{Instant, sleep};
 use super::adoption::adopt_files;
 use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
-use super::wait_reasons::WaitReason;
-use crate::context::{Context, is_assigned};
+use super::wait_reasons::{WaitReason, WaitReasons};
+use crate::certifier::Certifier;
+use crate::cluster::{ClusterHandle, is_assigned};
 use crate::object::Objects;
 use crate::read::Reader;
+use crate::worker::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have
@@ -28,30 +30,40 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(7 * 24);
 
-/// Starts the background task.
-pub(crate) fn spawn_reconciler(context: &Arc<Context>, reader: Reader, objects: Objects) {
+/// Returns the worker that adopts returning slot files.
+pub(crate) fn create_reconciler(
+    cluster: &Arc<ClusterHandle>,
+    reader: Reader,
+    objects: Objects,
+    certifier: Arc<Certifier>,
+    wait_reasons: WaitReasons,
+) -> Worker {
     let mut reconciler = Reconciler {
-        context: context.clone(),
+        cluster: cluster.clone(),
+        certifier,
+        wait_reasons,
         reader,
         objects,
         view: Arc::default(),
         node_revisions: BTreeMap::new(),
         candidates: BTreeMap::new(),
     };
-    context.spawn(async move {
+    Worker::new(async move {
         loop {
             sleep(POLL_INTERVAL).await;
-            if reconciler.context.rpc.get_active_format() >= FormatVersion::V2 {
+            if reconciler.cluster.rpc.get_active_format() >= FormatVersion::V2 {
                 reconciler.update_view();
                 reconciler.find_returned_files().await;
                 reconciler.reconcile_due_volumes().await;
             }
         }
-    });
+    })
 }
 
 struct Reconciler {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    certifier: Arc<Certifier>,
+    wait_reasons: WaitReasons,
     reader: Reader,
     objects: Objects,
     view: Arc<ClusterView>,
@@ -68,26 +80,26 @@ struct Candidate {
     retry: Option<(Instant, Duration)>,
 }
 
-fn is_candidate(context: &Context, view: &ClusterView, id: VolumeId) -> bool {
+fn is_candidate(cluster: &ClusterHandle, view: &ClusterView, id: VolumeId) -> bool {
     let is_of_lost_history =
         !id.is_staging() && id.get_recovery_epoch() < view.next_generation().get_recovery_epoch();
     (view.get_volume(id)).map_or(is_of_lost_history, |volume| volume.is_unreconciled())
-        && is_assigned(context, view, id.0)
+        && is_assigned(cluster, view, id.0)
 }
 
 impl Reconciler {
     fn update_view(&mut self) {
-        let (context, view) = (&self.context, self.context.cluster.get_view());
+        let (cluster, view) = (&self.cluster, self.cluster.get_view());
         if !view.live_gateways().eq(self.view.live_gateways()) {
             self.view = Arc::default();
             self.node_revisions.clear();
         }
         self.candidates
-            .retain(|&id, _| is_candidate(context, &view, id));
-        (context.wait_reasons.lock()).retain(|id, _| self.candidates.contains_key(id));
+            .retain(|&id, _| is_candidate(cluster, &view, id));
+        (self.wait_reasons.0.lock()).retain(|id, _| self.candidates.contains_key(id));
         let mut has_reconciled_volume = false;
         for id in view.diff_volumes(&self.view) {
-            if is_candidate(context, &view, id) {
+            if is_candidate(cluster, &view, id) {
                 let [before, after] = [&self.view, &view].map(|view| {
                     (view.get_volume(id)).map(|volume| (&volume.slots, &volume.unreferenced))
                 });
@@ -112,7 +124,7 @@ impl Reconciler {
     }
 
     async fn find_returned_files(&mut self) {
-        let (context, view) = (self.context.clone(), self.view.clone());
+        let (cluster, view) = (self.cluster.clone(), self.view.clone());
         if self.candidates.is_empty() && view.next_generation().get_recovery_epoch() == 0 {
             return;
         }
@@ -121,8 +133,8 @@ impl Reconciler {
         });
         let mut nodes = Vec::from_iter(iter_live_nodes(view.topology()));
         nodes.retain(|node| !self.node_revisions.contains_key(&node.id));
-        let is_selected = |id| is_candidate(&context, &view, id);
-        let listing = list_slot_files(&context, nodes.clone(), &is_selected).await;
+        let is_selected = |id| is_candidate(&cluster, &view, id);
+        let listing = list_slot_files(&cluster, nodes.clone(), &is_selected).await;
         nodes.retain(|node| listing.nodes.contains(&node.id));
         (self.node_revisions).extend(nodes.iter().map(|node| (node.id, node.revision)));
         // A node that returns without a file can end the wait too.
@@ -132,7 +144,7 @@ impl Reconciler {
                 .into_iter()
                 .flat_map(|volume| &volume.slots);
             let awaits_nodes = matches!(
-                context.wait_reasons.lock().get(&id),
+                self.wait_reasons.0.lock().get(&id),
                 Some(WaitReason::AbsentNodes(_))
             );
             let is_empty = (view.get_volume(id)).is_some_and(|volume| volume.committed_length == 0);
@@ -154,8 +166,9 @@ impl Reconciler {
     }
 
     async fn reconcile_due_volumes(&mut self) {
-        let (context, reader, view) = (&self.context, &self.reader, &self.view);
-        let objects = &self.objects;
+        let (cluster, reader, view) = (&self.cluster, &self.reader, &self.view);
+        let (objects, certifier, wait_reasons) =
+            (&self.objects, &self.certifier, &self.wait_reasons);
         let due_ids = BTreeSet::from_iter(self.candidates.iter().filter_map(|(&id, candidate)| {
             (candidate
                 .retry
@@ -166,19 +179,20 @@ impl Reconciler {
             return;
         }
         let nodes = iter_live_nodes(view.topology()).collect();
-        let listing = &list_slot_files(context, nodes, &|id| due_ids.contains(&id)).await;
+        let listing = &list_slot_files(cluster, nodes, &|id| due_ids.contains(&id)).await;
         let mut attempts = Vec::new();
         for (&id, candidate) in &mut self.candidates {
             if due_ids.contains(&id) {
                 let attempt = async move {
                     candidate.add_files(listing.get_headers(id));
-                    let adoption = adopt_files(context, reader, objects, view, id, listing);
+                    let adoption =
+                        adopt_files(cluster, certifier, reader, objects, view, id, listing);
                     let reason = adoption
                         .await
                         .unwrap_or_else(|error| Some(WaitReason::Failure(error.to_string())));
                     if let Some(reason) = reason {
                         tracing::warn!(volume = %id, %reason, "reconciliation will be retried");
-                        context.wait_reasons.lock().insert(id, reason);
+                        wait_reasons.0.lock().insert(id, reason);
                     }
                     candidate.schedule_retry();
                 };

@@ -16,18 +16,18 @@ use clast_rpc::Payload;
 use futures::future::join_all;
 
 use super::coverage::has_full_rank;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// Short, because one stalled holder delays the scan of each of its volumes by this much.
 const HOLE_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sorts `slots` by descending hole bytes, so that the first has applied the most releases.
 pub(super) async fn sort_by_hole_bytes(
-    context: &Context,
+    cluster: &ClusterHandle,
     volume: &Volume,
     slots: &mut [SlotIndex],
 ) {
-    let view = &context.cluster.get_view();
+    let view = &cluster.get_view();
     let hole_bytes = join_all(volume.iter_slots().map(|(index, slot)| async move {
         let holder = view
             .topology()
@@ -36,7 +36,7 @@ pub(super) async fn sort_by_hole_bytes(
         let request = CountHoleBytes {
             slot_file: volume.get_slot_file(index),
         };
-        let result = context
+        let result = cluster
             .rpc
             .call(
                 &get_peer(holder),

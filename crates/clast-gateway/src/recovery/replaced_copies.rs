@@ -42,7 +42,7 @@ impl Rebuild<'_> {
     }
 
     fn get_volume_range(&self, address: ChunkAddress) -> VolumeRange {
-        let record = get_record_range(self.context.profile, address);
+        let record = get_record_range(self.cluster.profile, address);
         VolumeRange {
             volume: address.volume,
             start: record.start,
@@ -56,7 +56,7 @@ impl Rebuild<'_> {
         volume: &Volume,
         unreadable: &Mutex<UnreadableCopies>,
     ) {
-        let profile = self.context.profile;
+        let profile = self.cluster.profile;
         let batch_length = get_batch_length(profile);
         let mut scanned = volume.released.clone();
         for (index, slot) in volume.iter_slots() {
@@ -66,7 +66,7 @@ impl Rebuild<'_> {
             };
             let subject = AuditSubject::for_slot(volume, index, node);
             let audit_range =
-                |range| audit_batch(self.context, &subject, range, batch_length, AUDIT_TIMEOUT);
+                |range| audit_batch(self.cluster, &subject, range, batch_length, AUDIT_TIMEOUT);
             for mut range in scanned.find_gaps(0..volume.committed_length) {
                 while !range.is_empty() && !unreadable.lock().is_empty() {
                     let Ok((outcome, _)) = audit_range(range.clone()).await else {

@@ -24,7 +24,7 @@ use super::RETRY_DELAY;
 use super::reconcile::{Evidence, VerifiedFile};
 use super::runs::{intersect_runs, list_committed_runs};
 use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the requests that a node can cause by claiming a long file.
@@ -52,14 +52,14 @@ pub(super) fn iter_live_nodes(topology: &Topology) -> impl Iterator<Item = &Node
 
 /// Lists the files of `nodes` that belong to a volume which `is_selected`.
 pub(super) async fn list_slot_files<'a>(
-    context: &Context,
+    cluster: &ClusterHandle,
     nodes: Vec<&'a Node>,
     is_selected: &(dyn Fn(VolumeId) -> bool + Sync),
 ) -> Listing<'a> {
     let mut calls = Vec::new();
     for node in nodes {
         calls.push(async move {
-            let mut headers = list_headers(context, node).await?;
+            let mut headers = list_headers(cluster, node).await?;
             let oldest = (headers.iter().map(|header| header.slot_file.generation)).min();
             headers.retain(|header| is_selected(header.slot_file.volume));
             headers.shrink_to_fit();
@@ -79,10 +79,10 @@ pub(super) async fn list_slot_files<'a>(
 }
 
 /// Waits for a node that started during the outage to register and finish its restart check.
-async fn list_headers(context: &Context, node: &Node) -> Option<Vec<SlotHeader>> {
+async fn list_headers(cluster: &ClusterHandle, node: &Node) -> Option<Vec<SlotHeader>> {
     let (peer, deadline) = (get_peer(node), Instant::now() + NODE_TIMEOUT);
     loop {
-        match context
+        match cluster
             .rpc
             .call(&peer, &ListSlotHeaders, Payload::empty(), NODE_TIMEOUT)
             .await
@@ -97,7 +97,7 @@ async fn list_headers(context: &Context, node: &Node) -> Option<Vec<SlotHeader>>
 
 /// Returns the entry of volume `id`, and its files in `listing` that match it or pass an audit.
 pub(super) async fn collect_evidence(
-    context: &Context,
+    cluster: &ClusterHandle,
     view: &ClusterView,
     id: VolumeId,
     listing: &Listing<'_>,
@@ -107,7 +107,7 @@ pub(super) async fn collect_evidence(
     for (node, header) in headers {
         match entry.and_then(|entry| match_entry(entry, node.id, header)) {
             Some(file) => files.push(file),
-            None => audits.push(audit_file(context, node, header)),
+            None => audits.push(audit_file(cluster, node, header)),
         }
     }
     files.extend(join_all(audits).await.into_iter().flatten());
@@ -115,8 +115,8 @@ pub(super) async fn collect_evidence(
     let tag_key_id = files.iter().filter_map(|file| file.tag_key_id).max();
     files.retain(|file| file.tag_key_id.is_none() || file.tag_key_id == tag_key_id);
     Evidence {
-        profile: context.profile,
-        format: context.rpc.get_active_format(),
+        profile: cluster.profile,
+        format: cluster.rpc.get_active_format(),
         id,
         entry: entry.cloned(),
         template_matrix: view.template_matrix().cloned(),
@@ -129,7 +129,7 @@ pub(super) async fn collect_evidence(
 
 /// Audits the files that `evidence` took from the entry, which finds the holes that it does not list.
 pub(super) async fn audit_matching_files(
-    context: &Context,
+    cluster: &ClusterHandle,
     listing: &Listing<'_>,
     evidence: &mut Evidence,
 ) {
@@ -139,7 +139,7 @@ pub(super) async fn audit_matching_files(
             .find(|(node, header)| (node.id, header.slot_file) == (file.node, file.id));
         if let Some((node, header)) = listed.filter(|_| file.tag_key_id.is_none()) {
             audits.push(async move {
-                if let Some(audited) = audit_file(context, node, header).await {
+                if let Some(audited) = audit_file(cluster, node, header).await {
                     // An audit can only take records away, so a node cannot add forged ones.
                     file.runs = intersect_runs(&file.runs, &audited.runs);
                 }
@@ -175,7 +175,11 @@ fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<Veri
 }
 
 /// Asks `node` what a file holds and makes it prove that. Returns `None` if it fails to.
-async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Option<VerifiedFile> {
+async fn audit_file(
+    cluster: &ClusterHandle,
+    node: &Node,
+    header: &SlotHeader,
+) -> Option<VerifiedFile> {
     let (peer, slot_file) = (get_peer(node), header.slot_file);
     let mut file = VerifiedFile {
         node: node.id,
@@ -189,7 +193,7 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
     let mut offset = 0;
     while offset < header.length.min(MAX_SLOT_LENGTH) {
         let request = SurveySlot { slot_file, offset };
-        let call = context
+        let call = cluster
             .rpc
             .call(&peer, &request, Payload::empty(), NODE_TIMEOUT);
         let (survey, _) = call.await.ok()?;
@@ -198,7 +202,7 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
             file.row = survey.row;
         }
         for (write_epoch, range) in survey.runs {
-            if file.row.len() != context.profile.symbol_count()
+            if file.row.len() != cluster.profile.symbol_count()
                 || file.row.iter().all(|&weight| weight == 0)
             {
                 // Zero payloads and tags are valid for the zero row, so its audit proves nothing.
@@ -215,7 +219,7 @@ async fn audit_file(context: &Context, node: &Node, header: &SlotHeader) -> Opti
             let (mut start, mut valid) = (range.start, RangeSet::default());
             while start < range.end {
                 let audit = audit_batch(
-                    context,
+                    cluster,
                     &subject,
                     start..range.end,
                     SURVEY_WINDOW_LENGTH,

@@ -17,7 +17,8 @@ use super::holders::replace_unknown_holders;
 use super::reconcile::{Evidence, Holes, Reconciled};
 use super::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
 use super::{RecoveryReport, retry_request};
-use crate::context::{Context, get_peer};
+use crate::certifier::Certifier;
+use crate::cluster::{ClusterHandle, get_peer};
 
 pub(super) const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
 
@@ -26,13 +27,14 @@ pub(super) type HoleTable = BTreeMap<VolumeId, Holes>;
 
 /// Commits a sealed entry for every volume that the table or any node knows of. Changes no file.
 pub(super) async fn restore_volumes(
-    context: &Context,
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
     recovery_epoch: u32,
     report: &mut RecoveryReport,
 ) -> Result<HoleTable, MetadataError> {
-    let view = &retry_request(|| context.cluster.refresh()).await?;
+    let view = &retry_request(|| cluster.refresh_view()).await?;
     let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-    let mut listing = list_slot_files(context, nodes.clone(), &|_| true).await;
+    let mut listing = list_slot_files(cluster, nodes.clone(), &|_| true).await;
     let silent_nodes = nodes
         .iter()
         .filter(|node| !listing.nodes.contains(&node.id));
@@ -47,8 +49,8 @@ pub(super) async fn restore_volumes(
     ids.sort_by_key(|id| Reverse(id.get_sequence_number()));
     stream::iter(ids)
         .map(|id| async move {
-            let evidence = Arc::new(collect_evidence(context, view, id, listing).await);
-            let reconciled = derive_entry(context, view, evidence.clone()).await;
+            let evidence = Arc::new(collect_evidence(cluster, view, id, listing).await);
+            let reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
             (listing.get_headers(id).len(), evidence, reconciled)
         })
         .buffered(MAX_CONCURRENT_VOLUME_COUNT)
@@ -73,7 +75,7 @@ pub(super) async fn restore_volumes(
         .flat_map(|entry| stream::iter(entry.map(Ok)))
         .try_for_each_concurrent(MAX_CONCURRENT_VOLUME_COUNT, |(volume, key_id)| async move {
             let entry = view.get_volume(volume.id).map(Arc::as_ref);
-            commit_volume(context, recovery_epoch, entry, volume, key_id)
+            commit_volume(cluster, recovery_epoch, entry, volume, key_id)
                 .await
                 .map(drop)
         })
@@ -83,14 +85,15 @@ pub(super) async fn restore_volumes(
 
 /// Reconciles `evidence`, with holders that are in `view` or unknown.
 pub(super) async fn derive_entry(
-    context: &Context,
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
     view: &ClusterView,
     evidence: Arc<Evidence>,
 ) -> Option<Reconciled> {
-    let reconciliation = (context.certifier).run_blocking(move || evidence.reconcile_volume());
-    let (mut reconciled, format) = (reconciliation.await?, context.rpc.get_active_format());
+    let reconciliation = certifier.run_blocking(move || evidence.reconcile_volume());
+    let (mut reconciled, format) = (reconciliation.await?, cluster.rpc.get_active_format());
     replace_unknown_holders(
-        context.profile,
+        cluster.profile,
         view.topology(),
         format,
         &mut reconciled.volume,
@@ -118,7 +121,7 @@ fn limit_tag_key(
 
 /// Replaces `entry` with `volume`, and returns the result, which is unreconciled if `volume` is.
 async fn commit_volume(
-    context: &Context,
+    cluster: &ClusterHandle,
     recovery_epoch: u32,
     entry: Option<&Volume>,
     mut volume: Volume,
@@ -129,7 +132,7 @@ async fn commit_volume(
     let is_unreconciled =
         is_unreconciled && !clast_faults::is_fault_set("bug_reopen_unreadable_volume");
     loop {
-        let has_fields = context.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS;
+        let has_fields = cluster.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS;
         volume.unreconciled = is_unreconciled && has_fields;
         if !has_fields {
             // A gateway marks these ranges after the activation.
@@ -138,7 +141,7 @@ async fn commit_volume(
                 request_reserved_write_epoch(&mut volume, entry, recovery_epoch);
             }
         }
-        let metadata = &context.metadata;
+        let metadata = &cluster.metadata;
         let commit = || metadata.restore_volume(recovery_epoch, volume.clone(), tag_key_id);
         volume = retry_request(commit).await?;
         // In formats 1 and 2, a command that is applied twice passes the reserved write epoch.
@@ -201,12 +204,12 @@ fn record_outcome(
 /// Commits what the scan and the check found, and fences the writers of the lost history on the
 /// holders (I9). Neither an unreconciled volume nor a staging volume is truncated.
 pub(super) async fn finalize_volumes(
-    context: &Context,
+    cluster: &ClusterHandle,
     recovery_epoch: u32,
     holes: &HoleTable,
     report: &RecoveryReport,
 ) -> Result<(), MetadataError> {
-    let view = &retry_request(|| context.cluster.refresh()).await?;
+    let view = &retry_request(|| cluster.refresh_view()).await?;
     let volumes = view
         .volumes()
         .filter_map(|volume| Some(Ok((volume, holes.get(&volume.id)?))));
@@ -225,12 +228,12 @@ pub(super) async fn finalize_volumes(
             mark_damaged_ranges(&mut volume, holes);
             volume.prune_retained_files();
             if volume != **entry {
-                volume = commit_volume(context, recovery_epoch, Some(entry), volume, None).await?;
+                volume = commit_volume(cluster, recovery_epoch, Some(entry), volume, None).await?;
             }
             if !volume.is_unreconciled() && !volume.id.is_staging() {
                 // An entry of format 1 or 2 has not stored the marks.
                 volume.mark_unreferenced(&unreferenced);
-                fence_holders(context, view.topology(), &volume).await;
+                fence_holders(cluster, view.topology(), &volume).await;
             }
             Ok(())
         })
@@ -259,7 +262,7 @@ fn mark_damaged_ranges(volume: &mut Volume, holes: &Holes) {
 }
 
 /// An append needs every holder, so one that takes the new write epoch is enough.
-pub(super) async fn fence_holders(context: &Context, topology: &Topology, volume: &Volume) {
+pub(super) async fn fence_holders(cluster: &ClusterHandle, topology: &Topology, volume: &Volume) {
     let slots = (volume.iter_slots()).filter(|(_, slot)| {
         slot.is_available(topology) && volume.get_referenced_damage(slot).is_empty()
     });
@@ -269,10 +272,10 @@ pub(super) async fn fence_holders(context: &Context, topology: &Topology, volume
             write_epoch: volume.current_write_epoch(),
             length: volume.committed_length,
             optional_tail_length: volume.get_optional_tail_length(slot),
-            history: context.get_history(),
+            history: cluster.get_history(),
         };
         let peer = get_peer(topology.get_node(slot.node)?);
-        context
+        cluster
             .rpc
             .call(&peer, &request, Payload::empty(), NODE_TIMEOUT)
             .await

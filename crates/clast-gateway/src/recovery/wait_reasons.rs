@@ -1,14 +1,14 @@
 //! Decides whether a volume must stay unreconciled, and explains that to the operator.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use clast_metadata::ClusterView;
 use clast_planner::{Membership, Node, Topology, VolumeId};
 use parking_lot::Mutex;
 
 use super::reconcile::{Evidence, Reconciled};
-use crate::context::Context;
-use crate::status::format_names;
+use crate::names::format_names;
 
 const MAX_EXPLAINED_VOLUME_COUNT: usize = 5;
 
@@ -28,11 +28,12 @@ pub(crate) enum WaitReason {
 }
 
 /// The reasons of the volumes that this gateway reconciles.
-pub(crate) type WaitReasons = Mutex<BTreeMap<VolumeId, WaitReason>>;
+#[derive(Clone, Default)]
+pub struct WaitReasons(pub(super) Arc<Mutex<BTreeMap<VolumeId, WaitReason>>>);
 
 /// Returns the status notice about unreconciled volumes, if there are any.
 pub(crate) fn describe_unreconciled_volumes(
-    context: &Context,
+    reasons: &WaitReasons,
     view: &ClusterView,
 ) -> Option<String> {
     let volumes = Vec::from_iter(view.volumes().filter(|volume| volume.is_unreconciled()));
@@ -44,7 +45,7 @@ pub(crate) fn describe_unreconciled_volumes(
          any node that still has its disks from before the recovery. If none can return, run \
          `clast volume finalize ID`."
     );
-    let reasons = context.wait_reasons.lock();
+    let reasons = reasons.0.lock();
     let explanations = volumes.iter().filter_map(|volume| {
         let reason = reasons.get(&volume.id)?;
         Some(format!(" Volume {} waits because {reason}.", volume.id))

@@ -17,29 +17,29 @@ use futures::future::{join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// Bounds the size of a volume's entry, which every gateway holds and every change rewrites.
 const MAX_RELEASED_RANGE_COUNT: usize = 16_384;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn drain_queues(
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
     released_bytes: Counter,
 ) -> Result<(), MetadataError> {
-    let shards = 0..context.metadata.raft().get_catalog_shard_count();
-    let results = join_all(shards.map(|shard| drain_queue(&context, shard, &released_bytes))).await;
+    let shards = 0..cluster.metadata.raft().get_catalog_shard_count();
+    let results = join_all(shards.map(|shard| drain_queue(&cluster, shard, &released_bytes))).await;
     results.into_iter().collect()
 }
 
 async fn drain_queue(
-    context: &Context,
+    cluster: &ClusterHandle,
     shard: u32,
     released_bytes: &Counter,
 ) -> Result<(), MetadataError> {
-    let metadata = &context.metadata;
+    let metadata = &cluster.metadata;
     let mut has_more = true;
-    while has_more && is_responsible(context, shard.into()) {
+    while has_more && is_responsible(cluster, shard.into()) {
         let mut addresses = metadata
             .list_unreferenced_chunks(shard, MAX_PAGE_LENGTH)
             .await?;
@@ -48,11 +48,11 @@ async fn drain_queue(
         }
         has_more = addresses.len() == MAX_PAGE_LENGTH;
         // This view has every chunk that was committed before it was queued.
-        let view = context.cluster.refresh().await?;
+        let view = cluster.refresh_view().await?;
         addresses.sort_by_key(|address| address.volume);
         let mut releases = Vec::new();
         for group in addresses.chunk_by(|left, right| left.volume == right.volume) {
-            releases.push(release_chunks(context, &view, group[0].volume, group));
+            releases.push(release_chunks(cluster, &view, group[0].volume, group));
         }
         try_join_all(releases).await?;
         let byte_count = addresses
@@ -68,7 +68,7 @@ async fn drain_queue(
 }
 
 async fn release_chunks(
-    context: &Context,
+    cluster: &ClusterHandle,
     view: &ClusterView,
     id: VolumeId,
     addresses: &[ChunkAddress],
@@ -84,9 +84,9 @@ async fn release_chunks(
         tracing::warn!(volume = %id, chunk_count = addresses.len(), "keeping unreferenced chunks, because a recovery could not read all of the volume");
         return Ok(());
     }
-    let ranges = find_record_ranges(context.profile, volume, addresses);
-    (context.metadata.release_ranges(volume, ranges.clone())).await?;
-    deallocate_ranges(context, id, &ranges).await
+    let ranges = find_record_ranges(cluster.profile, volume, addresses);
+    (cluster.metadata.release_ranges(volume, ranges.clone())).await?;
+    deallocate_ranges(cluster, id, &ranges).await
 }
 
 pub(super) fn has_too_many_released_ranges(volume: &Volume) -> bool {
@@ -114,11 +114,11 @@ pub(super) fn find_record_ranges<M>(
 /// Asks each live holder of volume `id` once to free the released `ranges`. One that misses the request
 /// catches up from the volume table.
 pub(super) async fn deallocate_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     id: VolumeId,
     ranges: &RangeSet,
 ) -> Result<(), MetadataError> {
-    let view = context.cluster.refresh().await?;
+    let view = cluster.refresh_view().await?;
     let Some(volume) = view.get_volume(id) else {
         return Ok(());
     };
@@ -144,10 +144,10 @@ pub(super) async fn deallocate_ranges(
             slot_file: volume.get_slot_file(index),
             write_epoch: volume.current_write_epoch(),
             ranges: merged.clone(),
-            history: context.get_history(),
+            history: cluster.get_history(),
         };
         calls.push(async move {
-            let result = context
+            let result = cluster
                 .rpc
                 .call(&get_peer(node), &request, Payload::empty(), REQUEST_TIMEOUT)
                 .await;

@@ -4,6 +4,7 @@
 //! cannot damage an object.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, MetadataError, Rejection, Upload};
 use clast_planner::Timestamp;
@@ -11,24 +12,27 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::history::HistoryGuard;
 use crate::object::MAX_PART_NUMBER;
 
 pub(super) async fn expire_uploads(
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    history: HistoryGuard,
+    upload_expiry: Duration,
     expired_count: Counter,
 ) -> Result<(), MetadataError> {
     // In metadata from a backup, an open upload may have been completed since.
-    if !context.is_history_consistent() {
+    if !history.is_history_consistent() {
         return Ok(());
     }
-    let buckets = Vec::from_iter(context.cluster.get_view().buckets().cloned());
+    let buckets = Vec::from_iter(cluster.get_view().buckets().cloned());
     for bucket in buckets {
-        let mut uploads = list_open_uploads(&context, bucket.name);
-        while is_responsible(&context, bucket.created_at.0)
+        let mut uploads = list_open_uploads(&cluster, bucket.name);
+        while is_responsible(&cluster, bucket.created_at.0)
             && let Some(upload) = uploads.try_next().await?
         {
-            match abort_if_idle(&context, &upload, &expired_count).await {
+            match abort_if_idle(&cluster, &upload, upload_expiry, &expired_count).await {
                 Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
                 result => result?,
             }
@@ -39,7 +43,7 @@ pub(super) async fn expire_uploads(
 
 /// Lists the open uploads of `bucket`, one page at a time.
 pub(super) fn list_open_uploads(
-    context: &Context,
+    cluster: &ClusterHandle,
     bucket: String,
 ) -> BoxStream<'_, Result<Upload, MetadataError>> {
     let request = ListRequest {
@@ -51,7 +55,7 @@ pub(super) fn list_open_uploads(
         let Some((mut request, id_marker)) = cursor else {
             return Ok::<_, MetadataError>(None);
         };
-        let page = context.metadata.list_uploads(&request, id_marker).await?;
+        let page = cluster.metadata.list_uploads(&request, id_marker).await?;
         request.start_after = page.next_marker;
         let id_marker = page.items.last().map(|upload| upload.id);
         let cursor = request
@@ -64,22 +68,22 @@ pub(super) fn list_open_uploads(
 }
 
 async fn abort_if_idle(
-    context: &Context,
+    cluster: &ClusterHandle,
     upload: &Upload,
+    upload_expiry: Duration,
     expired_count: &Counter,
 ) -> Result<(), MetadataError> {
-    let is_recent =
-        |time| Timestamp::now().saturating_duration_since(time) < context.config.upload_expiry;
+    let is_recent = |time| Timestamp::now().saturating_duration_since(time) < upload_expiry;
     if is_recent(upload.created_at) {
         return Ok(());
     }
     let name = upload.to_ref();
-    let listing = context
+    let listing = cluster
         .metadata
         .list_parts(&name, 0, MAX_PART_NUMBER as usize)
         .await?;
     if !listing.parts.iter().any(|part| is_recent(part.created_at)) {
-        context.metadata.abort_upload(&name).await?;
+        cluster.metadata.abort_upload(&name).await?;
         tracing::info!(name.bucket, name.key, %name.id, "aborted an expired multipart upload");
         expired_count.inc();
     }

@@ -15,22 +15,22 @@ use tokio::time::{Instant, sleep};
 
 use super::is_responsible;
 use super::references::find_unreferenced_ranges;
-use crate::context::Context;
-use crate::repair::get_sweep_pause;
-use crate::status::format_names;
+use crate::cluster::ClusterHandle;
+use crate::names::format_names;
+use crate::pacing::get_sweep_pause;
 
 /// Up to this bound, the interval between two searches is the time since the last relevant change.
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_hours(24);
 
 /// Marks `ranges` of `volume`. Until the format has marks, they stay ordinary ranges.
 pub(crate) async fn mark_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     volume: &Volume,
     ranges: RangeSet,
 ) -> Result<(), MetadataError> {
     let byte_count = ranges.total_length();
-    if byte_count > 0 && context.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS {
-        (context
+    if byte_count > 0 && cluster.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS {
+        (cluster
             .metadata
             .set_unreferenced_marks(volume, ranges, true))
         .await?;
@@ -41,15 +41,15 @@ pub(crate) async fn mark_ranges(
 
 /// Clears the marks of `volume` to which the catalog refers, and returns the others.
 pub(super) async fn verify_marks(
-    context: &Context,
+    cluster: &ClusterHandle,
     volume: &Volume,
 ) -> Result<RangeSet, MetadataError> {
     let confirmed =
-        find_unreferenced_ranges(context, volume.id, volume.unreferenced.clone()).await?;
+        find_unreferenced_ranges(cluster, volume.id, volume.unreferenced.clone()).await?;
     let referenced = volume.unreferenced.difference(&confirmed);
     let byte_count = referenced.total_length();
     if byte_count > 0 {
-        (context
+        (cluster
             .metadata
             .set_unreferenced_marks(volume, referenced, false))
         .await?;
@@ -59,7 +59,7 @@ pub(super) async fn verify_marks(
 }
 
 /// Returns the status notice about marked ranges, if there are any.
-pub(crate) fn describe_marked_volumes(_: &Context, view: &ClusterView) -> Option<String> {
+pub(crate) fn describe_marked_volumes(view: &ClusterView) -> Option<String> {
     let volumes = (view.volumes()).filter(|volume| !volume.unreferenced.is_empty());
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(
@@ -76,11 +76,11 @@ struct Schedule {
 }
 
 /// Verifies the marks of this gateway's volumes, until the gateway shuts down.
-pub(super) async fn run_mark_verifier(context: Arc<Context>) {
+pub(super) async fn run_mark_verifier(cluster: Arc<ClusterHandle>) {
     let mut schedules = HashMap::<VolumeId, Schedule>::new();
     let mut previous_unreconciled = Vec::new();
     loop {
-        let (view, now) = (context.cluster.get_view(), Instant::now());
+        let (view, now) = (cluster.get_view(), Instant::now());
         let (mut marked, mut unreconciled) = (Vec::new(), Vec::new());
         for volume in view.volumes() {
             consume_budget().await;
@@ -96,7 +96,7 @@ pub(super) async fn run_mark_verifier(context: Arc<Context>) {
             previous_unreconciled = unreconciled;
         }
         let mut previous_schedules = std::mem::take(&mut schedules);
-        for volume in (marked.iter()).filter(|volume| is_responsible(&context, volume.id.0)) {
+        for volume in (marked.iter()).filter(|volume| is_responsible(&cluster, volume.id.0)) {
             let mut schedule = (previous_schedules.remove(&volume.id))
                 .filter(|schedule| schedule.marks == volume.unreferenced)
                 .unwrap_or_else(|| Schedule {
@@ -105,7 +105,7 @@ pub(super) async fn run_mark_verifier(context: Arc<Context>) {
                     due_time: now,
                 });
             if schedule.due_time <= now {
-                match verify_marks(&context, volume).await {
+                match verify_marks(&cluster, volume).await {
                     Ok(_) => {
                         schedule.due_time =
                             now + MAX_SEARCH_INTERVAL.min(now - schedule.change_time)

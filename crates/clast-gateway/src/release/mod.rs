@@ -1,7 +1,7 @@
 //! Frees the space of chunks that no manifest does or ever can refer to.
 //!
 //! Every such chunk passes through the release queue of a catalog shard. The catalog queues the
-//! chunks that it has seen, `pending` adds those of requests that failed earlier, and `expiry`
+//! chunks that it has seen, the write path adds those of requests that failed earlier, and `expiry`
 //! aborts idle multipart uploads. `drain` empties the queues. `staging` frees staging volumes instead.
 //!
 //! A range to which nothing only *seems* to refer is not freed (I10). `references` searches the catalog,
@@ -12,7 +12,6 @@ mod drain;
 mod expiry;
 mod marks;
 mod orphans;
-mod pending;
 mod references;
 mod staging;
 mod unreferenced;
@@ -20,24 +19,33 @@ mod unreferenced;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ClusterView, MetadataError};
+use clast_metadata::ClusterView;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 
 pub(crate) use self::marks::{describe_marked_volumes, mark_ranges};
-pub(crate) use self::pending::{AbandonedChunks, PendingChunk, queue_abandoned_chunks};
 pub(crate) use self::references::{
     ReferenceSearch, find_unreferenced_ranges, replace_manifest_copies,
 };
-pub use self::unreferenced::ReleaseError;
-use crate::context::{Context, is_assigned};
+pub use self::unreferenced::{RangeReleaser, ReleaseError};
+use crate::cluster::{ClusterHandle, is_assigned};
+use crate::history::HistoryGuard;
 use crate::metrics::AddMetric;
+use crate::pending::{AbandonedChunks, queue_abandoned_chunks};
+use crate::worker::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
 
-/// Starts the background tasks. `initial_view` precedes the registration of this gateway's session.
-pub(crate) fn spawn(context: &Arc<Context>, initial_view: Arc<ClusterView>) {
-    let mut registry = context.metrics.lock();
+/// Returns the workers. `initial_view` precedes the registration of this gateway's session.
+pub(crate) fn create_workers(
+    cluster: &Arc<ClusterHandle>,
+    initial_view: Arc<ClusterView>,
+    upload_expiry: Duration,
+    abandoned_chunks: AbandonedChunks,
+    history: HistoryGuard,
+    registry: &mut Registry,
+) -> Vec<Worker> {
     let released_bytes: Counter =
         registry.add_metric("released_bytes", "Chunk bytes released, before coding");
     let expired_uploads: Counter =
@@ -46,49 +54,40 @@ pub(crate) fn spawn(context: &Arc<Context>, initial_view: Arc<ClusterView>) {
         "deleted_staging_volumes",
         "Staging volumes deleted after their uploads closed",
     );
-    drop(registry);
-    context.spawn_after_history_check(
-        staging::StagingCollector::new(Arc::clone(context), deleted_volumes).run_passes(),
-    );
-    context.spawn_after_history_check(orphans::run_orphan_marker(
-        Arc::clone(context),
-        initial_view,
-    ));
-    context.spawn(marks::run_mark_verifier(Arc::clone(context)));
-    let scan_interval =
-        (context.config.upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
 
-    spawn_periodic(context, POLL_INTERVAL, |context| async move {
-        queue_abandoned_chunks(&context).await
+    let queueing = Worker::from_pass("queue abandoned chunks", POLL_INTERVAL, {
+        let cluster = cluster.clone();
+        move || queue_abandoned_chunks(cluster.clone(), abandoned_chunks.clone())
     });
-    spawn_periodic(context, POLL_INTERVAL, move |context| {
-        drain::drain_queues(context, released_bytes.clone())
+    let draining = Worker::from_pass("drain release queues", POLL_INTERVAL, {
+        let cluster = cluster.clone();
+        move || drain::drain_queues(cluster.clone(), released_bytes.clone())
     });
-    spawn_periodic(context, scan_interval, move |context| {
-        expiry::expire_uploads(context, expired_uploads.clone())
-    });
-}
-
-fn spawn_periodic<F>(
-    context: &Arc<Context>,
-    interval: Duration,
-    run_pass: impl Fn(Arc<Context>) -> F + Send + 'static,
-) where
-    F: Future<Output = Result<(), MetadataError>> + Send,
-{
-    let task_context = Arc::clone(context);
-    context.spawn_after_history_check(async move {
-        loop {
-            tokio::time::sleep(interval).await;
-            let pass = run_pass(Arc::clone(&task_context));
-            if let Err(error) = pass.await {
-                tracing::debug!(%error, "releasing space will be retried");
-            }
+    let scan_interval = (upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
+    let expiry = Worker::from_pass("expire uploads", scan_interval, {
+        let cluster = cluster.clone();
+        move || {
+            expiry::expire_uploads(
+                cluster.clone(),
+                history.clone(),
+                upload_expiry,
+                expired_uploads.clone(),
+            )
         }
     });
+    let collector = staging::StagingCollector::new(cluster.clone(), deleted_volumes);
+    vec![
+        Worker::new(collector.run_passes()).require_history_check(),
+        Worker::new(orphans::run_orphan_marker(cluster.clone(), initial_view))
+            .require_history_check(),
+        Worker::new(marks::run_mark_verifier(cluster.clone())),
+        queueing.require_history_check(),
+        draining.require_history_check(),
+        expiry.require_history_check(),
+    ]
 }
 
 /// Returns whether this gateway should now do the share of the work that `key` identifies.
-fn is_responsible(context: &Context, key: u64) -> bool {
-    is_assigned(context, &context.cluster.get_view(), key)
+fn is_responsible(cluster: &ClusterHandle, key: u64) -> bool {
+    is_assigned(cluster, &cluster.get_view(), key)
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::references::find_unreferenced_records;
 use super::{POLL_INTERVAL, mark_ranges};
-use crate::context::{Context, is_assigned};
+use crate::cluster::{ClusterHandle, is_assigned};
 
 /// Lets the session's last commands be applied, and its queued chunks be released.
 const SEARCH_DELAY: Duration = Duration::from_secs(20);
@@ -48,20 +48,20 @@ fn find_lease_state(view: &ClusterView, session: GatewaySession) -> Option<bool>
 
 /// Searches the volumes of this gateway's previous session, which `initial_view` shows if it precedes
 /// the registration, and then its share of the volumes of each expired lease.
-pub(super) async fn run_orphan_marker(context: Arc<Context>, initial_view: Arc<ClusterView>) {
+pub(super) async fn run_orphan_marker(cluster: Arc<ClusterHandle>, initial_view: Arc<ClusterView>) {
     let schedule_search = |epoch| (Instant::now() + SEARCH_DELAY, epoch);
     let mut searches = VecDeque::from_iter(
         iter_owned_epochs(&initial_view)
-            .filter(|epoch| epoch.session.gateway == context.session.gateway)
+            .filter(|epoch| epoch.session.gateway == cluster.session.gateway)
             .map(schedule_search),
     );
     let mut previous_view = initial_view;
     loop {
         sleep(POLL_INTERVAL).await;
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         let is_expired = |epoch: &OwnedEpoch| {
             find_lease_state(&view, epoch.session) == Some(false)
-                && is_assigned(&context, &view, epoch.volume.0)
+                && is_assigned(&cluster, &view, epoch.volume.0)
         };
         searches.extend(
             iter_owned_epochs(&previous_view)
@@ -70,7 +70,7 @@ pub(super) async fn run_orphan_marker(context: Arc<Context>, initial_view: Arc<C
         );
         previous_view = view;
         if let Some((_, epoch)) = searches.pop_front_if(|(due_time, _)| *due_time <= Instant::now())
-            && let Err(error) = mark_orphans(&context, epoch).await
+            && let Err(error) = mark_orphans(&cluster, epoch).await
         {
             tracing::debug!(volume = %epoch.volume, %error, "the search for unreferenced stripes will be retried");
             searches.push_back(schedule_search(epoch));
@@ -78,11 +78,11 @@ pub(super) async fn run_orphan_marker(context: Arc<Context>, initial_view: Arc<C
     }
 }
 
-async fn mark_orphans(context: &Context, epoch: OwnedEpoch) -> Result<(), MetadataError> {
-    let view = context.cluster.refresh().await?;
+async fn mark_orphans(cluster: &ClusterHandle, epoch: OwnedEpoch) -> Result<(), MetadataError> {
+    let view = cluster.refresh_view().await?;
     // A revived session still knows its chunks, and an unreconciled volume may restore keys.
     if find_lease_state(&view, epoch.session) == Some(true)
-        || context.rpc.get_active_format() < FormatVersion::UNREFERENCED_MARKS
+        || cluster.rpc.get_active_format() < FormatVersion::UNREFERENCED_MARKS
         || view.volumes().any(|volume| volume.is_unreconciled())
     {
         return Ok(());
@@ -90,15 +90,15 @@ async fn mark_orphans(context: &Context, epoch: OwnedEpoch) -> Result<(), Metada
     if let Some(volume) = view.get_volume(epoch.volume)
         && let Some(range) = volume.get_committed_range(epoch.write_epoch)
     {
-        let unreferenced = find_unreferenced_records(context, volume.id, range).await?;
+        let unreferenced = find_unreferenced_records(cluster, volume.id, range).await?;
         let unreferenced = unreferenced.difference(&volume.released);
         // Shorter ranges, such as replaced manifest copies, are not worth an operator's attention.
-        let min_length = get_record_length(&context.profile, context.profile.chunk_size()) as u64;
+        let min_length = get_record_length(&cluster.profile, cluster.profile.chunk_size()) as u64;
         let ranges = unreferenced
             .iter()
             .filter(|range| range.end - range.start >= min_length)
             .collect();
-        mark_ranges(context, volume, ranges).await?;
+        mark_ranges(cluster, volume, ranges).await?;
     }
     Ok(())
 }

@@ -12,19 +12,18 @@ use clast_planner::{RangeSet, VolumeId};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::expiry::list_open_uploads;
-use crate::context::Context;
-use crate::integrity::MAX_CONCURRENT_LOOKUP_COUNT;
+use crate::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use crate::object::{MAX_PART_NUMBER, ObjectError, Objects};
 use crate::read::get_record_range;
 
 /// Returns those of `ranges` to no part of which a key or an open upload refers.
 pub(crate) async fn find_unreferenced_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     volume: VolumeId,
     ranges: RangeSet,
 ) -> Result<RangeSet, MetadataError> {
     let mut search = ReferenceSearch {
-        context,
+        cluster,
         volume,
         ranges,
         referring_keys: BTreeSet::new(),
@@ -36,22 +35,22 @@ pub(crate) async fn find_unreferenced_ranges(
 
 /// Returns the parts of `range` that hold no chunk of a key, of its manifest copy or of an open upload.
 pub(super) async fn find_unreferenced_records(
-    context: &Context,
+    cluster: &ClusterHandle,
     volume: VolumeId,
     range: Range<u64>,
 ) -> Result<RangeSet, MetadataError> {
     let mut search = ReferenceSearch {
-        context,
+        cluster,
         volume,
         ranges: RangeSet::from_iter(Some(range.clone())),
         referring_keys: BTreeSet::new(),
         referenced_records: Some(Vec::new()),
     };
     search.remove_referenced_ranges().await?;
-    for shard in 0..context.metadata.raft().get_catalog_shard_count() {
+    for shard in 0..cluster.metadata.raft().get_catalog_shard_count() {
         let mut range = range.clone();
         while !range.is_empty() {
-            let copies = list_next_copies(context, shard, volume, &mut range).await?;
+            let copies = list_next_copies(cluster, shard, volume, &mut range).await?;
             search
                 .examine_keys(copies.into_iter().map(|(_, name)| name).collect())
                 .await?;
@@ -64,12 +63,12 @@ pub(super) async fn find_unreferenced_records(
 
 /// Returns a page of the manifest copies of `shard` in `range`, and moves the start of `range` beyond it.
 async fn list_next_copies(
-    context: &Context,
+    cluster: &ClusterHandle,
     shard: u32,
     volume: VolumeId,
     range: &mut Range<u64>,
 ) -> Result<Vec<(u64, FileName)>, MetadataError> {
-    let copies = (context.metadata)
+    let copies = (cluster.metadata)
         .list_volume_copies(shard, volume, range.clone())
         .await?;
     range.start = copies.last().map_or(range.end, |(offset, _)| offset + 1);
@@ -78,16 +77,16 @@ async fn list_next_copies(
 
 /// Stores the manifest copies that the catalog records in `ranges` again. A search ignores those.
 pub(crate) async fn replace_manifest_copies(
-    context: &Context,
+    cluster: &ClusterHandle,
     objects: &Objects,
     volume: VolumeId,
     ranges: &RangeSet,
 ) -> Result<(), ObjectError> {
-    let metadata = &context.metadata;
+    let metadata = &cluster.metadata;
     for shard in 0..metadata.raft().get_catalog_shard_count() {
         for mut range in ranges.iter() {
             while !range.is_empty() {
-                let copies = list_next_copies(context, shard, volume, &mut range).await?;
+                let copies = list_next_copies(cluster, shard, volume, &mut range).await?;
                 let chunks = copies.chunk_by(|left, right| left.0 == right.0);
                 let replacements = Vec::from_iter(chunks.map(|rows| {
                     let names = rows.iter().map(|(_, name)| name.clone()).collect();
@@ -105,7 +104,7 @@ pub(crate) async fn replace_manifest_copies(
 
 /// The state of one search.
 pub(crate) struct ReferenceSearch<'a> {
-    pub context: &'a Context,
+    pub cluster: &'a ClusterHandle,
     pub volume: VolumeId,
     /// The ranges in no part of which a reference has been found.
     pub ranges: RangeSet,
@@ -119,7 +118,7 @@ pub(crate) struct ReferenceSearch<'a> {
 impl ReferenceSearch<'_> {
     /// Reduces `ranges` to those to which nothing in the catalog refers.
     pub async fn remove_referenced_ranges(&mut self) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let known_keys = Vec::from_iter(mem::take(&mut self.referring_keys));
         self.examine_keys(known_keys).await?;
         if !self.ranges.is_empty() {
@@ -150,7 +149,7 @@ impl ReferenceSearch<'_> {
     }
 
     async fn examine_keys(&mut self, names: Vec<FileName>) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let lookups = stream::iter(names).map(|name| metadata.get_key_state(name));
         let mut states = lookups.buffered(MAX_CONCURRENT_LOOKUP_COUNT);
         while !self.ranges.is_empty()
@@ -167,11 +166,11 @@ impl ReferenceSearch<'_> {
     }
 
     async fn examine_uploads(&mut self) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
-        let view = self.context.cluster.refresh().await?;
+        let metadata = &self.cluster.metadata;
+        let view = self.cluster.refresh_view().await?;
         let buckets = Vec::from_iter(
             view.buckets()
-                .map(|bucket| list_open_uploads(self.context, bucket.name.clone())),
+                .map(|bucket| list_open_uploads(self.cluster, bucket.name.clone())),
         );
         let mut uploads = stream::iter(buckets).flatten().boxed();
         while let Some(upload) = uploads.try_next().await? {
@@ -197,7 +196,7 @@ impl ReferenceSearch<'_> {
     fn remove_ranges(&mut self, chunks: impl Iterator<Item = ChunkRef>) -> bool {
         let records = chunks
             .filter(|chunk| chunk.address.volume == self.volume)
-            .map(|chunk| get_record_range(self.context.profile, &chunk));
+            .map(|chunk| get_record_range(self.cluster.profile, &chunk));
         if let Some(referenced_records) = &mut self.referenced_records {
             referenced_records.extend(records);
             return false;

@@ -14,7 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use super::drain::{deallocate_ranges, find_record_ranges, has_too_many_released_ranges};
 use super::is_responsible;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(5);
@@ -52,15 +52,15 @@ impl Schedule {
 
 /// Frees the space of all staging volumes, while this gateway is responsible for that.
 pub(super) struct StagingCollector {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
     schedules: BTreeMap<VolumeId, Schedule>,
     deleted_count: Counter,
 }
 
 impl StagingCollector {
-    pub(super) fn new(context: Arc<Context>, deleted_count: Counter) -> Self {
+    pub(super) fn new(cluster: Arc<ClusterHandle>, deleted_count: Counter) -> Self {
         Self {
-            context,
+            cluster,
             schedules: BTreeMap::new(),
             deleted_count,
         }
@@ -69,9 +69,9 @@ impl StagingCollector {
     pub(super) async fn run_passes(mut self) {
         loop {
             tokio::time::sleep(MIN_CHECK_INTERVAL).await;
-            let view = self.context.cluster.get_view();
+            let view = self.cluster.get_view();
             self.update_schedules(&view);
-            if is_responsible(&self.context, VolumeId::STAGING_BASE.0)
+            if is_responsible(&self.cluster, VolumeId::STAGING_BASE.0)
                 && let Err(error) = self.collect_due_volumes(&view).await
             {
                 tracing::debug!(%error, "collecting staging volumes will be retried");
@@ -91,7 +91,7 @@ impl StagingCollector {
     }
 
     async fn collect_due_volumes(&mut self, view: &ClusterView) -> Result<(), MetadataError> {
-        let (metadata, now) = (&self.context.metadata, Instant::now());
+        let (metadata, now) = (&self.cluster.metadata, Instant::now());
         let mut due_ids = Vec::new();
         for volume in view.staging_volumes() {
             let schedule = &self.schedules[&volume.id];
@@ -129,7 +129,7 @@ impl StagingCollector {
         view: &ClusterView,
         mut ids: Vec<VolumeId>,
     ) -> Result<(), MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let fence = build_fence(self.schedules.keys().copied(), &ids);
         metadata.fence_staging_volumes(&fence).await?;
         let used_ids = metadata.find_used_staging_volumes(ids.clone()).await?;
@@ -147,18 +147,18 @@ impl StagingCollector {
 
     /// Releases what no part uses of the fenced `volume`, if that is at least a quarter of its data.
     async fn trim_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
-        let context = &self.context;
-        let addresses = context.metadata.list_staged_chunks(volume.id).await?;
+        let cluster = &self.cluster;
+        let addresses = cluster.metadata.list_staged_chunks(volume.id).await?;
         let stored = RangeSet::from_iter(volume.released.find_gaps(0..volume.committed_length));
-        let unused = stored.difference(&find_record_ranges(context.profile, volume, &addresses));
+        let unused = stored.difference(&find_record_ranges(cluster.profile, volume, &addresses));
         if unused.is_empty()
             || 4 * unused.total_length() < stored.total_length()
             || has_too_many_released_ranges(volume)
         {
             return Ok(());
         }
-        (context.metadata.release_ranges(volume, unused.clone())).await?;
-        deallocate_ranges(context, volume.id, &unused).await
+        (cluster.metadata.release_ranges(volume, unused.clone())).await?;
+        deallocate_ranges(cluster, volume.id, &unused).await
     }
 }
 

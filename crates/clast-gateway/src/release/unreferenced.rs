@@ -1,14 +1,17 @@
 //! Frees the ranges that are marked `unreferenced`, which only an operator may request (I10).
 
+use std::sync::Arc;
+
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::VolumeId;
 
 use super::drain::deallocate_ranges;
 use super::marks::verify_marks;
 use super::references::replace_manifest_copies;
-use crate::Gateway;
-use crate::object::ObjectError;
-use crate::status::format_names;
+use crate::cluster::ClusterHandle;
+use crate::history::HistoryGuard;
+use crate::names::format_names;
+use crate::object::{ObjectError, Objects};
 
 /// Why the marked ranges of a volume were not released.
 #[derive(Debug, thiserror::Error)]
@@ -29,12 +32,19 @@ pub enum ReleaseError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+/// Releases marked ranges at an operator's request.
+pub struct RangeReleaser {
+    pub cluster: Arc<ClusterHandle>,
+    pub objects: Objects,
+    pub history: HistoryGuard,
+}
+
+impl RangeReleaser {
     /// Releases the marked ranges of volume `id` in which a new search finds no reference, and clears
     /// the mark of the others.
     pub async fn release_unreferenced_ranges(&self, id: VolumeId) -> Result<(), ReleaseError> {
-        let (context, metadata) = (&self.context, &self.context.metadata);
-        context.confirm_history().await?;
+        let (cluster, metadata) = (&self.cluster, &self.cluster.metadata);
+        self.history.confirm_history().await?;
         let volume = loop {
             self.require_reconciled_volumes().await?;
             let volume = metadata.get_volume(id).await?;
@@ -42,15 +52,15 @@ impl Gateway {
                 return Ok(());
             }
             // A fence is permanent, so wrong marks are cleared first.
-            if verify_marks(context, &volume).await? != volume.unreferenced {
+            if verify_marks(cluster, &volume).await? != volume.unreferenced {
                 continue;
             }
             metadata.fence_unreferenced_ranges(&volume).await?;
-            if verify_marks(context, &volume).await? == volume.unreferenced {
+            if verify_marks(cluster, &volume).await? == volume.unreferenced {
                 break volume;
             }
         };
-        replace_manifest_copies(context, &self.objects, id, &volume.unreferenced).await?;
+        replace_manifest_copies(cluster, &self.objects, id, &volume.unreferenced).await?;
         self.require_reconciled_volumes().await?;
         match metadata.release_unreferenced_ranges(&volume).await {
             Err(MetadataError::Rejected(Rejection::Conflict)) => {
@@ -60,11 +70,11 @@ impl Gateway {
         }
         let byte_count = volume.unreferenced.total_length();
         tracing::warn!(volume = %id, byte_count, "released unreferenced ranges at an operator's request");
-        Ok(deallocate_ranges(context, id, &volume.unreferenced).await?)
+        Ok(deallocate_ranges(cluster, id, &volume.unreferenced).await?)
     }
 
     async fn require_reconciled_volumes(&self) -> Result<(), ReleaseError> {
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         let volumes = view.volumes().filter(|volume| volume.is_unreconciled());
         let ids = Vec::from_iter(volumes.map(|volume| volume.id.to_string()));
         format_names(&ids).map_or(Ok(()), |ids| Err(ReleaseError::UnreconciledVolumes(ids)))

@@ -8,17 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::MetadataError;
 use clast_planner::{Node, NodeId, VolumeId};
-use clast_protocol::{DeleteSlot, ListSlots, SlotError};
-use clast_rpc::{CallError, Payload};
+use clast_protocol::{DeleteSlot, ListSlots};
+use clast_rpc::Payload;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::is_assigned;
-use super::salvage::salvage_file;
-use crate::audit::AuditError;
-use crate::context::{Context, get_peer};
+use super::salvage::{CollectError, salvage_file};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// Batches deletions, and lets reads that were planned on the old generation finish.
 const COLLECTION_DELAY: Duration = Duration::from_secs(2);
@@ -30,19 +28,9 @@ const EARLY_SCAN_DELAY: Duration = Duration::from_secs(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_NODE_COUNT: usize = 8;
 
-#[derive(Debug, thiserror::Error)]
-pub(super) enum CollectError {
-    #[error(transparent)]
-    Audit(#[from] AuditError),
-    #[error(transparent)]
-    Node(#[from] CallError<SlotError>),
-    #[error(transparent)]
-    Metadata(#[from] MetadataError),
-}
-
-pub(super) async fn run_collector(context: Arc<Context>) {
-    let mut views = context.cluster.subscribe();
-    let mut previous = context.cluster.get_view();
+pub(super) async fn run_collector(cluster: Arc<ClusterHandle>) {
+    let mut views = cluster.watcher.subscribe();
+    let mut previous = cluster.get_view();
     let mut pending_nodes = BTreeSet::new();
     let mut salvaged_nodes = BTreeMap::<VolumeId, BTreeSet<NodeId>>::new();
     let mut full_scan_time = Instant::now();
@@ -67,7 +55,7 @@ pub(super) async fn run_collector(context: Arc<Context>) {
         previous = Arc::clone(&view);
 
         pending_nodes.retain(|&node| {
-            view.topology().get_node(node).is_some() && is_assigned(&context, &view, node.0.into())
+            view.topology().get_node(node).is_some() && is_assigned(&cluster, &view, node.0.into())
         });
         let nodes = pending_nodes
             .iter()
@@ -81,7 +69,7 @@ pub(super) async fn run_collector(context: Arc<Context>) {
             continue;
         }
         let mut results = stream::iter(nodes)
-            .map(|node| async { (collect_node(&context, &node).await, node) })
+            .map(|node| async { (collect_node(&cluster, &node).await, node) })
             .buffer_unordered(MAX_CONCURRENT_NODE_COUNT);
         while let Some((result, node)) = results.next().await {
             match result {
@@ -100,23 +88,23 @@ pub(super) async fn run_collector(context: Arc<Context>) {
 }
 
 /// Returns the volumes of the files that `node` keeps because they are salvaged.
-async fn collect_node(context: &Context, node: &Node) -> Result<Vec<VolumeId>, CollectError> {
+async fn collect_node(cluster: &ClusterHandle, node: &Node) -> Result<Vec<VolumeId>, CollectError> {
     let peer = get_peer(node);
-    let (mut summaries, _) = context
+    let (mut summaries, _) = cluster
         .rpc
         .call(&peer, &ListSlots, Payload::empty(), REQUEST_TIMEOUT)
         .await?;
-    let cached_view = context.cluster.get_view();
+    let cached_view = cluster.get_view();
     summaries.retain(|summary| cached_view.is_superseded(summary.slot_file));
     if summaries.is_empty() {
         return Ok(Vec::new());
     }
-    let view = context.cluster.refresh().await?;
+    let view = cluster.refresh_view().await?;
     summaries.retain(|summary| view.is_superseded(summary.slot_file));
     let (mut salvaged_volumes, mut last_error) = (Vec::new(), None);
     for summary in summaries {
         // A file that cannot be examined is kept, and does not delay the others.
-        let result = salvage_file(context, &view, node, summary).await;
+        let result = salvage_file(cluster, &view, node, summary).await;
         if result.map_err(|error| last_error = Some(error)) != Ok(false) {
             salvaged_volumes.push(summary.slot_file.volume);
             continue;
@@ -127,18 +115,18 @@ async fn collect_node(context: &Context, node: &Node) -> Result<Vec<VolumeId>, C
         let slot_file = summary.slot_file;
         // After a recovery, the table can also lack a staging volume that was never deleted (I10).
         if view.get_volume(slot_file.volume).is_none() {
-            let used_ids = (context.metadata).find_used_staging_volumes(vec![slot_file.volume]);
+            let used_ids = (cluster.metadata).find_used_staging_volumes(vec![slot_file.volume]);
             if !used_ids.await?.is_empty() {
                 continue;
             }
         }
-        context
+        cluster
             .rpc
             .call(
                 &peer,
                 &DeleteSlot {
                     slot_file,
-                    history: context.get_history(),
+                    history: cluster.get_history(),
                 },
                 Payload::empty(),
                 REQUEST_TIMEOUT,

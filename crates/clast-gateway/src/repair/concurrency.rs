@@ -11,6 +11,8 @@ use clast_planner::{GatewayId, rendezvous};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
+use crate::pacing::count_disks_per_gateway;
+
 const MIN_CHAIN_LIMIT: usize = 8;
 const MAX_CHAIN_LIMIT: usize = 64;
 /// While one volume streams, another is planned, audited or committed.
@@ -47,13 +49,6 @@ pub(super) fn get_chain_limit(view: &ClusterView, gateway: GatewayId) -> usize {
 pub(super) fn iter_coordinators(view: &ClusterView) -> impl Iterator<Item = GatewayId> {
     (view.volumes_with_transfers())
         .flat_map(|volume| rendezvous::select_gateways(volume.id.0, view.live_gateways(), 1))
-}
-
-/// Divides the disks of the nodes that are up among the live gateways.
-pub(crate) fn count_disks_per_gateway(view: &ClusterView) -> usize {
-    let nodes = view.topology().nodes().filter(|node| node.is_up());
-    let disk_count: usize = nodes.map(|node| node.disks.entries.len().max(1)).sum();
-    disk_count.div_ceil(view.live_gateways().count().max(1))
 }
 
 /// The running chains of one I/O class.

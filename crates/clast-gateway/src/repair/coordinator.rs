@@ -11,20 +11,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError, Rejection, RepairCounters, TransferTarget};
-use clast_planner::repair::{Newcomer, Target};
+use clast_planner::repair::{Newcomer, RepairSchedule, Target};
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
-use clast_protocol::IoClass;
-use parking_lot::Mutex;
 
-use super::concurrency::ChainWindow;
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
-use super::metrics::RepairMetrics;
 use super::omission::{Omissions, has_restored_nothing};
-use super::planning::{TargetPlanner, has_new_damage, is_plan_obsolete};
-use super::throttle::Throttle;
+use super::planning::{has_new_damage, is_plan_obsolete};
 use super::transfer::run_transfers;
-use super::{RepairError, build_schedule, is_assigned, wait_for_view};
-use crate::context::Context;
+use super::{Coordinator, RepairError, is_assigned, wait_for_view};
 
 /// The number of plans tried before the volume returns to the queue, beyond those that
 /// `tolerance` colluding newcomers can fail.
@@ -33,33 +27,9 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const CRITICAL_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The state that all repairs of this gateway share.
-pub(super) struct Coordinator {
-    pub context: Arc<Context>,
-    pub metrics: RepairMetrics,
-    /// Traffic that the next commit or abort adds to the cluster's counters.
-    pub unreported_traffic: Mutex<RepairCounters>,
-    pub throttle: Throttle,
-    /// Indexed by class.
-    pub chain_windows: [ChainWindow; IoClass::ALL.len()],
-    pub planner: TargetPlanner,
-    /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
-    /// all correct the same imbalance.
-    move_planning: tokio::sync::Mutex<()>,
-}
-
 impl Coordinator {
-    pub fn new(context: Arc<Context>) -> Self {
-        let metrics = RepairMetrics::new(&mut context.metrics.lock());
-        Self {
-            planner: TargetPlanner::new(context.clone()),
-            context,
-            chain_windows: Default::default(),
-            throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
-            move_planning: tokio::sync::Mutex::default(),
-            metrics,
-            unreported_traffic: Mutex::default(),
-        }
+    pub fn build_schedule<'a>(&self, view: &'a ClusterView) -> RepairSchedule<'a> {
+        RepairSchedule::new(self.cluster.profile, self.delays, view.topology())
     }
 
     /// Repairs the due slots of volume `id`, or else moves its misplaced ones. On success the
@@ -67,7 +37,7 @@ impl Coordinator {
     pub async fn repair_volume(&self, id: VolumeId) -> Result<(), RepairError> {
         let mut history = NewcomerHistory::default();
         let max_attempt_count =
-            MAX_ATTEMPT_COUNT + MAX_INTERRUPTION_COUNT * self.context.profile.tolerance();
+            MAX_ATTEMPT_COUNT + MAX_INTERRUPTION_COUNT * self.cluster.profile.tolerance();
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -84,15 +54,15 @@ impl Coordinator {
                 ) => history.record_interruption(),
                 result => return result,
             }
-            self.context.cluster.refresh().await?;
+            self.cluster.refresh_view().await?;
         }
     }
 
     /// Certifies the rows of the next repair of volume `id`, and changes nothing in the cluster.
     pub async fn prepare_repair(&self, id: VolumeId) {
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         if let Some(volume) = view.get_volume(id)
-            && let Some(assessment) = build_schedule(&self.context, &view).assess_volume(volume)
+            && let Some(assessment) = self.build_schedule(&view).assess_volume(volume)
         {
             let slots = assessment.get_due_slots(assessment.start_time);
             self.planner.certify_in_advance(&view, volume, &slots).await;
@@ -104,16 +74,16 @@ impl Coordinator {
         id: VolumeId,
         history: &mut NewcomerHistory,
     ) -> Result<(), RepairError> {
-        let context = &self.context;
+        let cluster = &self.cluster;
         let start_time = Instant::now();
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         let Some(volume) = view
             .get_volume(id)
-            .filter(|_| is_assigned(context, &view, id.0))
+            .filter(|_| is_assigned(cluster, &view, id.0))
         else {
             return Ok(());
         };
-        let assessment = build_schedule(context, &view).assess_volume(volume);
+        let assessment = self.build_schedule(&view).assess_volume(volume);
         let certification_timeout = match &assessment {
             _ if history.requires_exact_rows => Duration::ZERO,
             Some(assessment) if assessment.is_critical => CRITICAL_CERTIFICATION_TIMEOUT,
@@ -153,7 +123,7 @@ impl Coordinator {
             |view: &ClusterView| is_plan_obsolete(view, &planned, &topology).then_some(());
         let omitted = tokio::select! {
             biased;
-            () = wait_for_view(context, detect_obsolescence) => return Err(RepairError::PlanObsolete),
+            () = wait_for_view(cluster, detect_obsolescence) => return Err(RepairError::PlanObsolete),
             () = self.wait_until_repair_is_due(&planned), if is_move => return Err(RepairError::PlanObsolete),
             result = run_transfers(self, &planned, &reverified, is_move) => result?,
         };
@@ -174,7 +144,7 @@ impl Coordinator {
         );
         self.planner.reverifier.discard_results(id);
         // Damage that was found meanwhile explains an omission, and the next plan accounts for it.
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         let is_explained = view
             .get_volume(id)
             .is_some_and(|volume| has_new_damage(volume, &planned));
@@ -191,7 +161,7 @@ impl Coordinator {
         certification_timeout: Duration,
     ) -> Result<Option<Arc<Volume>>, RepairError> {
         let _guard = self.move_planning.lock().await;
-        let view = self.context.cluster.get_view();
+        let view = self.cluster.get_view();
         let newcomers = self.planner.select_moves(&view, volume)?;
         if newcomers.is_empty() {
             return Ok(None);
@@ -199,7 +169,7 @@ impl Coordinator {
         let planned = self
             .begin_transfers(&view, volume, &newcomers, certification_timeout)
             .await?;
-        self.context.cluster.refresh().await?;
+        self.cluster.refresh_view().await?;
         Ok(Some(planned))
     }
 
@@ -207,9 +177,9 @@ impl Coordinator {
     async fn wait_until_repair_is_due(&self, planned: &Volume) {
         loop {
             tokio::time::sleep(PREEMPTION_CHECK_INTERVAL).await;
-            let (view, now) = (self.context.cluster.get_view(), Timestamp::now());
+            let (view, now) = (self.cluster.get_view(), Timestamp::now());
             if let Some(volume) = view.get_volume(planned.id)
-                && let Some(assessment) = build_schedule(&self.context, &view).assess_volume(volume)
+                && let Some(assessment) = self.build_schedule(&view).assess_volume(volume)
                 && assessment.start_time <= now
             {
                 let is_unavailable =
@@ -238,7 +208,7 @@ impl Coordinator {
         let targets = targets
             .into_iter()
             .map(|Target { slot, node, row }| TransferTarget { slot, node, row });
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         metadata
             .begin_repair(volume.id, volume.epoch, targets.collect())
             .await
@@ -263,7 +233,7 @@ impl Coordinator {
                     counters.fresh_slot_count += 1;
                 }
             }
-            self.context
+            self.cluster
                 .metadata
                 .commit_repair(volume.id, volume.epoch, counters)
         })
@@ -276,7 +246,7 @@ impl Coordinator {
             return Ok(());
         }
         self.finish_transfers(|counters| {
-            self.context
+            self.cluster
                 .metadata
                 .abort_repair(volume.id, volume.epoch, counters)
         })
@@ -297,7 +267,7 @@ impl Coordinator {
             *self.unreported_traffic.lock() += traffic;
         }
         result?;
-        self.context.cluster.refresh().await?;
+        self.cluster.refresh_view().await?;
         Ok(())
     }
 }

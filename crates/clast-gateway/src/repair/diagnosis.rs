@@ -75,10 +75,10 @@ impl Span<'_> {
     }
 
     fn has_released_range(&self) -> bool {
-        let context = &self.coordinator.context;
+        let cluster = &self.coordinator.cluster;
         let Range { start, end } = self.plan.range;
-        let range = start..end.min(start + get_batch_length(context.profile));
-        let view = context.cluster.get_view();
+        let range = start..end.min(start + get_batch_length(cluster.profile));
+        let view = cluster.get_view();
         view.get_volume(self.volume.id)
             .is_some_and(|volume| volume.released.overlaps(&range))
     }
@@ -101,7 +101,7 @@ impl Span<'_> {
         hops: &[Hop],
         timeout: Duration,
     ) -> Result<Vec<(SlotIndex, Range<u64>)>, MetadataError> {
-        let min_length = get_batch_length(self.coordinator.context.profile);
+        let min_length = get_batch_length(self.coordinator.cluster.profile);
         let inspections = try_join_all(hops.iter().map(|hop| {
             self.observe_slot(hop)
                 .inspect_range(self.plan.range.clone(), min_length, timeout)
@@ -172,9 +172,9 @@ impl Span<'_> {
         index: usize,
         side: TraceSide,
     ) -> Result<Option<InputFault>, NoTrace> {
-        let context = &self.coordinator.context;
+        let cluster = &self.coordinator.cluster;
         let seed = AuditSeed::generate();
-        let (report, proofs) = context
+        let (report, proofs) = cluster
             .rpc
             .call(
                 &plan.hops[index].peer,
@@ -190,7 +190,7 @@ impl Span<'_> {
         let proof_length = proofs.len() / rows.len();
         let is_valid = rows.iter().enumerate().all(|(row_index, row)| {
             let proof = &proofs[row_index * proof_length..][..proof_length];
-            verify_proof(context, &seed, row, &report.records, proof)
+            verify_proof(cluster, &seed, row, &report.records, proof)
         });
         let claimed_fault = report.input_fault.filter(|_| side == TraceSide::Input);
         Ok(if is_valid {
@@ -211,7 +211,8 @@ impl Span<'_> {
 
     fn observe_slot(&self, hop: &Hop) -> ObservedSlot<'_> {
         ObservedSlot {
-            context: &self.coordinator.context,
+            cluster: &self.coordinator.cluster,
+            finding_counters: &self.coordinator.finding_counters,
             view: &self.view,
             volume: &self.volume,
             slot: hop.slot,

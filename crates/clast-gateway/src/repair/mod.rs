@@ -47,15 +47,24 @@ mod undecodable;
 
 use std::sync::Arc;
 
-use clast_metadata::{ClusterView, MetadataError};
+use clast_metadata::{MetadataError, RepairCounters};
 use clast_planner::NodeId;
-use clast_planner::repair::{RepairDelays, RepairSchedule, UnrepairableRange};
+use clast_planner::repair::{RepairDelays, RepairMode, UnrepairableRange};
+use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 
-pub(crate) use self::concurrency::count_disks_per_gateway;
-pub(crate) use self::sweep::get_sweep_pause;
-pub(crate) use self::undecodable::spawn_range_examiner;
-use crate::context::{Context, is_assigned, wait_for_view};
+use self::concurrency::ChainWindow;
+use self::metrics::RepairMetrics;
+use self::planning::TargetPlanner;
+use self::throttle::Throttle;
+pub(crate) use self::undecodable::create_range_examiner;
+use crate::certifier::Certifier;
+use crate::cluster::{ClusterHandle, is_assigned, wait_for_view};
+use crate::integrity::FindingCounters;
+use crate::peers::PeerHealth;
+use crate::worker::{TaskGroup, Worker};
 
 /// Why the repair of a volume did not commit.
 #[derive(Debug, thiserror::Error)]
@@ -84,25 +93,74 @@ enum RepairError {
     Metadata(#[from] MetadataError),
 }
 
-/// Starts the repair scheduler and the slot file collector. Both stop at shutdown.
-pub(crate) fn spawn(context: &Arc<Context>) {
-    context.spawn_after_history_check(scheduler::run_scheduler(Arc::clone(context)));
-    context.spawn_after_history_check(collector::run_collector(Arc::clone(context)));
-}
-
 /// Returns whether the volume table can record that a transfer omits a range.
-fn may_omit_ranges(context: &Context) -> bool {
+fn may_omit_ranges(cluster: &ClusterHandle) -> bool {
     #[cfg(feature = "fault-injection")]
     if clast_faults::is_fault_set("bug_stop_repair_at_undecodable_record") {
         return false;
     }
-    context.rpc.get_active_format() >= FormatVersion::V2
+    cluster.rpc.get_active_format() >= FormatVersion::V2
 }
 
-pub(crate) fn build_schedule<'a>(context: &Context, view: &'a ClusterView) -> RepairSchedule<'a> {
-    let delays = RepairDelays {
-        repair_delay: context.config.repair_delay,
-        site_outage_delay: context.config.site_outage_delay,
+/// The state that all repairs of this gateway share.
+struct Coordinator {
+    cluster: Arc<ClusterHandle>,
+    delays: RepairDelays,
+    peer_health: PeerHealth,
+    finding_counters: FindingCounters,
+    tasks: TaskGroup,
+    metrics: RepairMetrics,
+    /// Traffic that the next commit or abort adds to the cluster's counters.
+    unreported_traffic: Mutex<RepairCounters>,
+    throttle: Throttle,
+    /// Indexed by class.
+    chain_windows: [ChainWindow; IoClass::ALL.len()],
+    planner: TargetPlanner,
+    /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
+    /// all correct the same imbalance.
+    move_planning: tokio::sync::Mutex<()>,
+}
+
+/// The settings of repair.
+#[derive(Clone, Copy, Debug)]
+pub struct RepairConfig {
+    /// How long a node or a site is down before its slots are repaired.
+    pub delays: RepairDelays,
+    /// Whether a lost unit row is restored exactly or replaced by a fresh row.
+    pub mode: RepairMode,
+}
+
+/// Returns the workers that repair and move slots, and delete superseded slot files.
+pub fn create_workers(
+    cluster: &Arc<ClusterHandle>,
+    config: RepairConfig,
+    peer_health: &PeerHealth,
+    certifier: &Arc<Certifier>,
+    finding_counters: &FindingCounters,
+    tasks: &TaskGroup,
+    registry: &mut Registry,
+) -> Vec<Worker> {
+    let metrics = RepairMetrics::new(registry);
+    let coordinator = Coordinator {
+        cluster: cluster.clone(),
+        delays: config.delays,
+        peer_health: peer_health.clone(),
+        finding_counters: finding_counters.clone(),
+        tasks: tasks.clone(),
+        planner: TargetPlanner::new(
+            cluster.clone(),
+            config.mode,
+            peer_health.clone(),
+            certifier.clone(),
+        ),
+        chain_windows: Default::default(),
+        throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
+        move_planning: tokio::sync::Mutex::default(),
+        metrics,
+        unreported_traffic: Mutex::default(),
     };
-    RepairSchedule::new(context.profile, delays, view.topology())
+    vec![
+        Worker::new(scheduler::run_scheduler(Arc::new(coordinator))).require_history_check(),
+        Worker::new(collector::run_collector(cluster.clone())).require_history_check(),
+    ]
 }

@@ -10,7 +10,7 @@ use clast_protocol::Deallocate;
 use clast_rpc::Payload;
 
 use super::stalls::HOP_TIMEOUT;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// The omitted ranges of each staged generation that has any.
 pub(super) type Omissions = BTreeMap<Generation, RangeSet>;
@@ -23,24 +23,24 @@ pub(super) type Omissions = BTreeMap<Generation, RangeSet>;
 ///
 /// A node's failure is tolerated, because neither scrub nor repair reads an omitted range.
 pub(super) async fn deallocate_omitted_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     id: VolumeId,
     generations: &[Generation],
 ) -> Result<(), MetadataError> {
-    let view = context.cluster.refresh().await?;
+    let view = cluster.refresh_view().await?;
     let volume = view.get_volume(id).ok_or(Rejection::NoSuchVolume(id))?;
     for transfer in &volume.transfers {
         if generations.contains(&transfer.generation)
             && let Some(node) = view.topology().get_node(transfer.node)
         {
             let request = Deallocate {
-                history: context.get_history(),
+                history: cluster.get_history(),
                 slot_file: volume.get_transfer_file(transfer),
                 write_epoch: volume.current_write_epoch(),
                 ranges: transfer.omitted.clone(),
             };
             let peer = get_peer(node);
-            let call = (context.rpc).call(&peer, &request, Payload::empty(), HOP_TIMEOUT);
+            let call = (cluster.rpc).call(&peer, &request, Payload::empty(), HOP_TIMEOUT);
             if let Err(error) = call.await {
                 tracing::warn!(node = node.name, %error, "cannot deallocate omitted ranges");
             }

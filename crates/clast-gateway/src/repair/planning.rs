@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, SpaceRequirements, Target,
-    apply_targets, check_repairable, draw_targets, find_ranges_beyond_tolerance,
+    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, RepairMode, SpaceRequirements,
+    Target, apply_targets, check_repairable, draw_targets, find_ranges_beyond_tolerance,
     find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
@@ -18,7 +18,9 @@ use super::receivers::ReceiverLoads;
 use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
-use crate::context::Context;
+use crate::certifier::Certifier;
+use crate::cluster::ClusterHandle;
+use crate::peers::PeerHealth;
 
 /// The number of rejected draws after which the rows are restored exactly.
 const MAX_DRAW_COUNT: u64 = 16;
@@ -30,7 +32,10 @@ const SILENT_NODE_PENALTY: usize = 1 << 24;
 const GROWTH_DURATION: Duration = Duration::from_secs(15);
 
 pub(super) struct TargetPlanner {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    mode: RepairMode,
+    peer_health: PeerHealth,
+    certifier: Arc<Certifier>,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -40,9 +45,17 @@ pub(super) struct TargetPlanner {
 }
 
 impl TargetPlanner {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        mode: RepairMode,
+        peer_health: PeerHealth,
+        certifier: Arc<Certifier>,
+    ) -> Self {
         Self {
-            context,
+            cluster,
+            mode,
+            peer_health,
+            certifier,
             newcomer_failure_times: Mutex::default(),
             volume_count_peak: Mutex::new((0, Instant::now())),
             reverifier: Reverifier::default(),
@@ -60,7 +73,7 @@ impl TargetPlanner {
         let mut failure_times = self.newcomer_failure_times.lock();
         failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
         MovePlanner::new(
-            self.context.profile,
+            self.cluster.profile,
             view.topology(),
             view.count_planned_slots(),
             |node| !failure_times.contains_key(&node.id),
@@ -119,10 +132,10 @@ impl TargetPlanner {
         if slots.is_empty() {
             return Ok((slots, ReverifiedRanges::default()));
         }
-        let (context, profile) = (&self.context, self.context.profile);
+        let (cluster, profile) = (&self.cluster, self.cluster.profile);
         let reverified = self
             .reverifier
-            .audit_volume(context, topology, volume)
+            .audit_volume(cluster, topology, volume)
             .await;
         let cleared = reverified.clear_marks(volume);
         let planner = ChainPlanner {
@@ -141,7 +154,7 @@ impl TargetPlanner {
                 return Ok(true);
             }
             check_repairable(profile, topology, &cleared, index)?;
-            if !unrepairable.is_empty() && !may_omit_ranges(context) {
+            if !unrepairable.is_empty() && !may_omit_ranges(cluster) {
                 return Err(RepairError::FormatInactive);
             }
             Ok(!slot.is_available(topology) || unrepairable != slot.damaged)
@@ -164,7 +177,7 @@ impl TargetPlanner {
         slots: Vec<SlotIndex>,
         failed_newcomers: &BTreeSet<NodeId>,
     ) -> Result<Vec<Newcomer>, RepairError> {
-        let (profile, topology) = (self.context.profile, view.topology());
+        let (profile, topology) = (self.cluster.profile, view.topology());
         let space =
             SpaceRequirements::new(volume, view.volumes_with_transfers().map(AsRef::as_ref));
         let newcomers = ReceiverLoads::predict_loads(profile, view, volume.id).choose_newcomers(
@@ -174,7 +187,7 @@ impl TargetPlanner {
                 !failed_newcomers.contains(&node.id)
                     && can_store(node, space.get_required_bytes(node.id))
             },
-            |node| usize::from(is_silent(&self.context, node)) * SILENT_NODE_PENALTY,
+            |node| usize::from(is_silent(&self.peer_health, node)) * SILENT_NODE_PENALTY,
         );
         if newcomers.is_empty() {
             return Err(describe_missing_newcomer(topology, volume, slots[0]));
@@ -207,15 +220,10 @@ impl TargetPlanner {
         newcomers: &[Newcomer],
         timeout: Duration,
     ) -> Vec<Target> {
-        let Context {
-            profile,
-            certifier,
-            config,
-            ..
-        } = &*self.context;
+        let (profile, certifier) = (self.cluster.profile, &self.certifier);
         let draw = |mode, draw_index| {
             draw_targets(
-                *profile,
+                profile,
                 view.topology(),
                 volume,
                 newcomers,
@@ -225,7 +233,7 @@ impl TargetPlanner {
         };
         let search = async {
             for draw_index in 0..MAX_DRAW_COUNT {
-                let targets = draw(Some(config.repair_mode), draw_index);
+                let targets = draw(Some(self.mode), draw_index);
                 let updated = apply_targets(&volume.matrix, &targets);
                 if certifier
                     .certify_update(Arc::clone(&volume.matrix), updated)
@@ -237,7 +245,7 @@ impl TargetPlanner {
             None
         };
         if !timeout.is_zero()
-            && find_ranges_beyond_tolerance(*profile, view.topology(), volume).is_empty()
+            && find_ranges_beyond_tolerance(profile, view.topology(), volume).is_empty()
             && let Ok(Some(targets)) = tokio::time::timeout(timeout, search).await
         {
             return targets;

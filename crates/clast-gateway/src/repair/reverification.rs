@@ -17,7 +17,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::audit::{AuditError, AuditSubject, get_batch_length};
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 use crate::integrity::inspect_file;
 
 /// How long the retries of a repair rely on an earlier audit instead of reading the file again.
@@ -64,12 +64,12 @@ impl Reverifier {
     /// one that stalls could make them insufficient.
     pub async fn audit_volume(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
         topology: &Topology,
         volume: &Volume,
     ) -> ReverifiedRanges {
         (self.results.lock()).retain(|_, (time, _)| time.elapsed() < RESULT_LIFETIME);
-        let needed = &find_ranges_beyond_tolerance(context.profile, topology, volume);
+        let needed = &find_ranges_beyond_tolerance(cluster.profile, topology, volume);
         let audit_file = |slot_file: SlotFileId, node: NodeId, row: Vec<u8>, ranges: RangeSet| async move {
             let subject = AuditSubject {
                 peer: get_peer(
@@ -82,7 +82,7 @@ impl Reverifier {
                 class: IoClass::Repair,
                 volume,
             };
-            self.find_valid_ranges(context, &subject, ranges.intersection(needed))
+            self.find_valid_ranges(cluster, &subject, ranges.intersection(needed))
                 .await
         };
         let get_row = |slot: SlotIndex| volume.matrix.row(slot.as_usize()).to_vec();
@@ -128,14 +128,14 @@ impl Reverifier {
     /// Returns the parts of `ranges` that pass an audit, or `None` if there are none.
     async fn find_valid_ranges(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
         subject: &AuditSubject<'_>,
         ranges: RangeSet,
     ) -> Option<RangeSet> {
         let (time, verified) = self.results.lock().get(&subject.slot_file).cloned().unzip();
         let mut verified = verified.unwrap_or_default().intersection(&ranges);
         let unverified = ranges.difference(&verified);
-        if let Err(error) = add_verified_ranges(context, subject, unverified, &mut verified).await {
+        if let Err(error) = add_verified_ranges(cluster, subject, unverified, &mut verified).await {
             tracing::debug!(slot_file = ?subject.slot_file, %error, "audit failed");
         }
         if verified.is_empty() {
@@ -149,16 +149,16 @@ impl Reverifier {
 
 /// Adds the valid parts of `ranges` to `verified`, until the node fails to answer.
 pub(super) async fn add_verified_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     ranges: RangeSet,
     verified: &mut RangeSet,
 ) -> Result<(), AuditError> {
-    let batch_length = get_batch_length(context.profile);
+    let batch_length = get_batch_length(cluster.profile);
     for mut range in ranges.iter() {
         while !range.is_empty() {
             let inspection = inspect_file(
-                context,
+                cluster,
                 subject,
                 range.clone(),
                 batch_length,

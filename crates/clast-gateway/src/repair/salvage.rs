@@ -3,26 +3,25 @@
 //! Its holder may have been replaced while every range was still decodable, so the volume table knows
 //! neither the file nor its row. The node names the row, and an audit proves it.
 
-use clast_metadata::ClusterView;
+use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_ranges};
 use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
-use clast_protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotSummary, SurveySlot};
-use clast_rpc::{Payload, Peer};
+use clast_protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotSummary, SurveySlot};
+use clast_rpc::{CallError, Payload, Peer};
 
-use super::collector::CollectError;
 use super::may_omit_ranges;
 use super::reverification::add_verified_ranges;
-use crate::audit::{AUDIT_TIMEOUT, AuditSubject};
-use crate::context::{Context, get_peer};
+use crate::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// Returns whether the file of `summary` on `node` must be kept, and then lists it in its volume.
 pub(super) async fn salvage_file(
-    context: &Context,
+    cluster: &ClusterHandle,
     view: &ClusterView,
     node: &Node,
     summary: SlotSummary,
 ) -> Result<bool, CollectError> {
-    let (id, profile, topology) = (summary.slot_file, context.profile, view.topology());
+    let (id, profile, topology) = (summary.slot_file, cluster.profile, view.topology());
     let Some(volume) = view.get_volume(id.volume) else {
         return Ok(false);
     };
@@ -32,7 +31,7 @@ pub(super) async fn salvage_file(
         return Ok(false);
     }
     // The files of an unreconciled volume are left to its reconciliation.
-    if !may_omit_ranges(context)
+    if !may_omit_ranges(cluster)
         || volume.is_unreconciled()
         || volume
             .salvaged_files
@@ -42,7 +41,7 @@ pub(super) async fn salvage_file(
         return Ok(true);
     }
     let peer = get_peer(node);
-    let Some(row) = find_row(context, &peer, id, &undecodable).await? else {
+    let Some(row) = find_row(cluster, &peer, id, &undecodable).await? else {
         return Ok(false);
     };
     let subject = AuditSubject {
@@ -56,11 +55,11 @@ pub(super) async fn salvage_file(
         find_unrepairable_ranges(profile, topology, volume, &row),
         RangeSet::default(),
     );
-    add_verified_ranges(context, &subject, needed, &mut verified).await?;
+    add_verified_ranges(cluster, &subject, needed, &mut verified).await?;
     if verified.is_empty() {
         return Ok(false);
     }
-    context
+    cluster
         .metadata
         .add_salvaged_file(SalvagedFile {
             id,
@@ -74,7 +73,7 @@ pub(super) async fn salvage_file(
 
 /// Returns the row that `peer` claims for `slot_file`, or `None` if it has no record in `ranges`.
 async fn find_row(
-    context: &Context,
+    cluster: &ClusterHandle,
     peer: &Peer,
     slot_file: SlotFileId,
     ranges: &RangeSet,
@@ -89,15 +88,25 @@ async fn find_row(
                 slot_file,
                 offset: window.start,
             };
-            let (survey, _) = context
+            let (survey, _) = cluster
                 .rpc
                 .call(peer, &request, Payload::empty(), AUDIT_TIMEOUT)
                 .await?;
-            if survey.row.len() == context.profile.symbol_count() {
+            if survey.row.len() == cluster.profile.symbol_count() {
                 return Ok(Some(survey.row));
             }
             surveyed_end = window.start + SURVEY_WINDOW_LENGTH;
         }
     }
     Ok(None)
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum CollectError {
+    #[error(transparent)]
+    Audit(#[from] AuditError),
+    #[error(transparent)]
+    Node(#[from] CallError<SlotError>),
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
 }

@@ -16,13 +16,12 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
 use super::concurrency::{MAX_VOLUME_LIMIT, get_volume_limit};
-use super::coordinator::Coordinator;
 use super::planning::has_new_damage;
 use super::queue::RepairQueue;
 use super::stuck::{StuckReasons, run_publisher};
 use super::sweep::Sweep;
-use super::{RepairError, build_schedule, is_assigned};
-use crate::context::Context;
+use super::{Coordinator, RepairError, is_assigned};
+use crate::cluster::ClusterHandle;
 
 /// Further workers for critical volumes, because each of the others may run for hours.
 const RESERVED_WORKER_COUNT: usize = 8;
@@ -35,7 +34,7 @@ const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PREPARATION_LEAD_MS: u64 = 4000;
 
 struct Scheduler {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
     coordinator: Arc<Coordinator>,
     view: Arc<ClusterView>,
     /// This gateway's volumes that are unhealthy or have transfers.
@@ -58,18 +57,19 @@ struct Attempt {
     is_outdated: bool,
 }
 
-pub(super) async fn run_scheduler(context: Arc<Context>) {
-    let mut views = context.cluster.subscribe();
+pub(super) async fn run_scheduler(coordinator: Arc<Coordinator>) {
+    let cluster = Arc::clone(&coordinator.cluster);
+    let mut views = cluster.watcher.subscribe();
     let view = Arc::clone(&views.borrow_and_update());
     let volumes = view.volumes().map(|volume| volume.id).collect();
     let stuck_reasons = StuckReasons::default();
-    context.spawn(run_publisher(
-        Arc::clone(&context),
+    coordinator.tasks.spawn(run_publisher(
+        Arc::clone(&cluster),
         Arc::clone(&stuck_reasons),
     ));
     let mut scheduler = Scheduler {
-        coordinator: Arc::new(Coordinator::new(Arc::clone(&context))),
-        context,
+        coordinator,
+        cluster,
         view,
         degraded_volumes: HashSet::new(),
         queue: RepairQueue::default(),
@@ -114,7 +114,7 @@ pub(super) async fn run_scheduler(context: Arc<Context>) {
 
 impl Scheduler {
     async fn update_view(&mut self) {
-        let previous = std::mem::replace(&mut self.view, self.context.cluster.get_view());
+        let previous = std::mem::replace(&mut self.view, self.cluster.get_view());
         let mut volumes: HashSet<_> = self.view.diff_volumes(&previous).into_iter().collect();
         for &id in &volumes {
             let Some((volume, previous)) = self.view.get_volume(id).zip(previous.get_volume(id))
@@ -161,15 +161,15 @@ impl Scheduler {
     }
 
     async fn assess_volumes(&mut self, volumes: HashSet<VolumeId>) {
-        let (context, view) = (&self.context, &self.view);
-        let schedule = LazyCell::new(|| build_schedule(context, view));
+        let (cluster, view) = (&self.cluster, &self.view);
+        let schedule = LazyCell::new(|| self.coordinator.build_schedule(view));
         for id in volumes {
             consume_budget().await;
             self.queue.remove_volume(id);
             self.prepared_volumes.remove(&id);
             let volume = view
                 .get_volume(id)
-                .filter(|_| is_assigned(context, view, id.0));
+                .filter(|_| is_assigned(cluster, view, id.0));
             let degraded_volume = volume.filter(|volume| {
                 !volume.transfers.is_empty() || !volume.is_healthy(view.topology())
             });
@@ -206,7 +206,7 @@ impl Scheduler {
         let volume_limit = LazyCell::new(|| get_volume_limit(&view));
         while let Some(volume) = self.queue.pop_due_volume(now, |priority| {
             has_free_worker(
-                self.context.profile,
+                self.cluster.profile,
                 priority,
                 self.tasks.len(),
                 *volume_limit,

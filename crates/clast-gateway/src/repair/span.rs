@@ -17,12 +17,11 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
 use super::concurrency::get_chain_limit;
-use super::coordinator::Coordinator;
 use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
-use super::wait_for_view;
+use super::{Coordinator, wait_for_view};
 use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
-use crate::context::get_peer;
+use crate::cluster::get_peer;
 
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;
@@ -84,7 +83,7 @@ impl Span<'_> {
     /// Runs the chains within the limits on rates and concurrency.
     pub async fn stream_records(&self) -> Result<StreamReport, SpanFailure> {
         let Coordinator {
-            context,
+            cluster,
             throttle,
             metrics,
             ..
@@ -92,7 +91,7 @@ impl Span<'_> {
         let RangePlan { range, chains } = &self.plan;
         let length_limit = throttle
             .acquire_tokens(
-                context,
+                cluster,
                 self.view.topology(),
                 &self.plan,
                 self.get_length_limit(),
@@ -132,11 +131,15 @@ impl Span<'_> {
 
     /// Returns the index of a hop once its node is silent or down, long before a request times out.
     pub async fn wait_for_helper_failure(&self, chain: &Chain) -> usize {
-        let context = &self.coordinator.context;
+        let cluster = &self.coordinator.cluster;
         let mut silent_hops: FuturesUnordered<_> = (0..chain.hops.len())
             .filter(|&index| !self.avoided_helpers.contains(&chain.hops[index].node))
             .map(|index| async move {
-                wait_until_silent(context, self.get_node(chain.hops[index].node)).await;
+                wait_until_silent(
+                    &self.coordinator.peer_health,
+                    self.get_node(chain.hops[index].node),
+                )
+                .await;
                 index
             })
             .collect();
@@ -146,7 +149,7 @@ impl Span<'_> {
         };
         tokio::select! {
             Some(index) = silent_hops.next() => index,
-            index = wait_for_view(context, find_down_hop) => index,
+            index = wait_for_view(cluster, find_down_hop) => index,
         }
     }
 
@@ -184,9 +187,9 @@ impl Span<'_> {
         plan: &ChainPlan,
         queue_delay: &mut Duration,
     ) -> Result<ChainReport, SpanFailure> {
-        let (context, chain) = (&self.coordinator.context, &self.plan.chains[chain_index]);
+        let (cluster, chain) = (&self.coordinator.cluster, &self.plan.chains[chain_index]);
         let to_failure = |error| self.build_failure(chain_index, error);
-        let run = ChainRun::begin_transfers(&context.rpc, plan, self.volume.committed_length)
+        let run = ChainRun::begin_transfers(&cluster.rpc, plan, self.volume.committed_length)
             .await
             .map_err(to_failure)?;
 
@@ -195,9 +198,9 @@ impl Span<'_> {
         let weight = chain
             .hops
             .len()
-            .div_ceil(context.profile.group_size())
+            .div_ceil(cluster.profile.group_size())
             .max(1);
-        let get_limit = || get_chain_limit(&context.cluster.get_view(), context.session.gateway);
+        let get_limit = || get_chain_limit(&cluster.get_view(), cluster.session.gateway);
         let window = &self.coordinator.chain_windows[self.class as usize];
         let span_length = plan.span.range.end - plan.span.range.start;
         let is_paced = weight > 1 && span_length >= MIN_PACED_LENGTH;
@@ -207,7 +210,7 @@ impl Span<'_> {
 
         let stream = async {
             self.begin_trace(chain_index, plan).await?;
-            run.stream_records(&context.keys.gateway)
+            run.stream_records(&cluster.keys.gateway)
                 .await
                 .map_err(to_failure)
         };
@@ -234,7 +237,7 @@ impl Span<'_> {
         let Some(trace) = plan.trace else {
             return Ok(());
         };
-        let rpc = &self.coordinator.context.rpc;
+        let rpc = &self.coordinator.cluster.rpc;
         let calls = (0..plan.hops.len()).map(|hop| async move {
             rpc.call(
                 &plan.hops[hop].peer,
@@ -263,7 +266,7 @@ impl Span<'_> {
             class: self.class,
         };
         let range = self.plan.range.start..end;
-        let message = match audit_range(&self.coordinator.context, &subject, range, u64::MAX).await
+        let message = match audit_range(&self.coordinator.cluster, &subject, range, u64::MAX).await
         {
             Ok(outcome) if outcome.damaged.is_empty() => {
                 self.coordinator.unreported_traffic.lock().audit_bytes += outcome.proof_bytes;
@@ -339,7 +342,7 @@ impl Span<'_> {
     }
 
     fn get_length_limit(&self) -> u64 {
-        let batch_length = get_batch_length(self.coordinator.context.profile);
+        let batch_length = get_batch_length(self.coordinator.cluster.profile);
         let target_count: usize = self
             .plan
             .chains
@@ -379,11 +382,11 @@ impl Span<'_> {
 impl Drop for Span<'_> {
     /// Frees the traces. A hop that misses the request frees its trace after a timeout.
     fn drop(&mut self) {
-        let context = &self.coordinator.context;
+        let cluster = &self.coordinator.cluster;
         for (chain, &trace) in self.plan.chains.iter().zip(&self.traces) {
             for hop in &chain.hops {
-                let (rpc, peer) = (context.rpc.clone(), get_peer(self.get_node(hop.node)));
-                context.spawn(async move {
+                let (rpc, peer) = (cluster.rpc.clone(), get_peer(self.get_node(hop.node)));
+                self.coordinator.tasks.spawn(async move {
                     drop(
                         rpc.call(&peer, &EndTrace { trace }, Payload::empty(), HOP_TIMEOUT)
                             .await,

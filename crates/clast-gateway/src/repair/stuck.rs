@@ -12,7 +12,7 @@ use clast_metadata::{MetadataError, StuckVolumes};
 use clast_planner::VolumeId;
 use parking_lot::Mutex;
 
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PUBLISHED_VOLUME_COUNT: usize = 100;
@@ -20,29 +20,28 @@ const MAX_PUBLISHED_VOLUME_COUNT: usize = 100;
 /// The last error of each stuck volume of this gateway.
 pub(super) type StuckReasons = Arc<Mutex<BTreeMap<VolumeId, String>>>;
 
-pub(super) async fn run_publisher(context: Arc<Context>, reasons: StuckReasons) {
+pub(super) async fn run_publisher(cluster: Arc<ClusterHandle>, reasons: StuckReasons) {
     loop {
         tokio::time::sleep(PUBLICATION_INTERVAL).await;
-        if let Err(error) = publish_changes(&context, &reasons).await {
+        if let Err(error) = publish_changes(&cluster, &reasons).await {
             tracing::debug!(%error, "cannot publish the stuck volumes");
         }
     }
 }
 
-async fn publish_changes(context: &Context, reasons: &StuckReasons) -> Result<(), MetadataError> {
-    let gateway = context.session.gateway;
-    let published = context
-        .cluster
-        .get_view()
-        .get_stuck_volumes(gateway)
-        .cloned();
+async fn publish_changes(
+    cluster: &ClusterHandle,
+    reasons: &StuckReasons,
+) -> Result<(), MetadataError> {
+    let gateway = cluster.session.gateway;
+    let published = cluster.get_view().get_stuck_volumes(gateway).cloned();
     let published = published.unwrap_or_default();
     let mut current = summarize_reasons(&reasons.lock(), published.revision);
     if current == published {
         return Ok(());
     }
     current.revision += 1;
-    context
+    cluster
         .metadata
         .report_stuck_volumes(gateway, current.clone())
         .await?;
@@ -53,7 +52,7 @@ async fn publish_changes(context: &Context, reasons: &StuckReasons) -> Result<()
     } else if current.count == 0 {
         tracing::info!("no repair of this gateway is stuck any longer");
     }
-    context.cluster.refresh().await.map(drop)
+    cluster.refresh_view().await.map(drop)
 }
 
 fn summarize_reasons(reasons: &BTreeMap<VolumeId, String>, revision: u64) -> StuckVolumes {

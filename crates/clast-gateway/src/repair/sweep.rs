@@ -4,28 +4,18 @@
 //! points to it. The volume table is swept periodically instead, in random order, so that a joining
 //! node gets a sample of old and new data.
 
-use std::time::Duration;
-
 use clast_metadata::ClusterView;
 use clast_planner::VolumeId;
 use clast_planner::repair::{Newcomer, list_draining_slots};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::coordinator::Coordinator;
-use super::is_assigned;
 use super::receivers::list_repairing_sites;
+use super::{Coordinator, is_assigned};
+use crate::pacing::{MIN_SWEEP_PAUSE, get_sweep_pause};
 
-const MIN_PAUSE: Duration = Duration::from_secs(2);
-/// The pause between sweeps grows with the volume table, so their share of the CPU does not.
-const PAUSE_PER_VOLUME: Duration = Duration::from_millis(2);
 /// The mean number of this gateway's volumes that are examined without yielding to the runtime.
 const BATCH_LENGTH: usize = 64;
-
-/// Returns the pause between two passes over the volume table of `view`.
-pub(crate) fn get_sweep_pause(view: &ClusterView) -> Duration {
-    MIN_PAUSE + PAUSE_PER_VOLUME * view.volume_count() as u32
-}
 
 pub(super) struct Sweep {
     remaining_volumes: Vec<VolumeId>,
@@ -36,7 +26,7 @@ impl Sweep {
     pub fn new() -> Self {
         Self {
             remaining_volumes: Vec::new(),
-            resume_time: Instant::now() + MIN_PAUSE,
+            resume_time: Instant::now() + MIN_SWEEP_PAUSE,
         }
     }
 
@@ -59,14 +49,14 @@ impl Sweep {
         }
         let planner = coordinator.planner.build_move_planner(view);
         // A move would take disk time from the repair, which also changes the balance.
-        let repairing_sites = list_repairing_sites(coordinator.context.profile, view);
+        let repairing_sites = list_repairing_sites(coordinator.cluster.profile, view);
         let competes_with_repair = |newcomer: &Newcomer| {
             (view.topology().get_node(newcomer.node))
                 .is_some_and(|node| repairing_sites.contains(&node.site))
         };
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
             .take(BATCH_LENGTH * view.live_gateways().count().max(1))
-            .filter(|id| is_assigned(&coordinator.context, view, id.0))
+            .filter(|id| is_assigned(&coordinator.cluster, view, id.0))
             .filter_map(|id| view.get_volume(id))
             .filter(|volume| volume.transfers.is_empty() && volume.has_all_slots(view.topology()))
             .find(|volume| {

@@ -16,7 +16,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
 use super::concurrency::iter_coordinators;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 /// An idle bucket holds the tokens of this many seconds.
 const BURST_SECONDS: f64 = 1.0;
@@ -146,14 +146,14 @@ impl Throttle {
     /// they may stream.
     pub async fn acquire_tokens(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
         topology: &Topology,
         plan: &RangePlan,
         max_length: u64,
     ) -> u64 {
         let counts = FragmentCounts::new(topology, &plan.chains);
         let max_length = max_length.min(plan.range.end - plan.range.start);
-        let get_rates = || divide_rates(&context.cluster.get_view(), context.session.gateway);
+        let get_rates = || divide_rates(&cluster.get_view(), cluster.session.gateway);
         self.wait_for_tokens(&counts, max_length, get_rates).await
     }
 

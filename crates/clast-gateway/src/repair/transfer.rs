@@ -23,7 +23,6 @@ use clast_planner::{NodeId, Transfer, Volume};
 use clast_protocol::{ChainError, IoClass, TraceId};
 use futures::future::OptionFuture;
 
-use super::coordinator::Coordinator;
 use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
 use super::omission::{Omissions, deallocate_omitted_ranges};
@@ -31,7 +30,7 @@ use super::reverification::ReverifiedRanges;
 use super::silence::is_silent;
 use super::span::{Span, SpanFailure, StreamReport};
 use super::stalls::StallHistory;
-use super::{RepairError, may_omit_ranges};
+use super::{Coordinator, RepairError, may_omit_ranges};
 use crate::audit::get_batch_length;
 
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
@@ -52,7 +51,7 @@ pub(super) async fn run_transfers(
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
     for transfer in &volume.transfers {
         let group = coordinator
-            .context
+            .cluster
             .profile
             .group_of(transfer.slot.as_usize());
         groups
@@ -163,7 +162,7 @@ impl<'a> GroupTransfer<'a> {
     }
 
     fn select_class(&self, view: &ClusterView, volume: &Volume) -> IoClass {
-        let profile = self.coordinator.context.profile;
+        let profile = self.coordinator.cluster.profile;
         if self.is_move {
             IoClass::Background
         } else if RepairPriority::new(volume, view.topology()).is_urgent(profile) {
@@ -176,7 +175,7 @@ impl<'a> GroupTransfer<'a> {
     /// Plans the first unreleased span at or after `offset`. If there is none, the span is empty
     /// and only extends the staged files to the committed length.
     fn plan_span(&self, offset: u64) -> Result<Span<'a>, RepairError> {
-        let view = self.coordinator.context.cluster.get_view();
+        let view = self.coordinator.cluster.get_view();
         if self
             .find_newcomer(|node| view.topology().get_node(node).is_none())
             .is_some()
@@ -192,8 +191,12 @@ impl<'a> GroupTransfer<'a> {
         let length = volume.committed_length;
         let is_traced = offset < self.trace_end;
         let mut avoided_helpers = self.stalls.avoided_helpers.clone();
-        let context = &self.coordinator.context;
-        avoided_helpers.extend(volume.iter_nodes().filter(|&node| is_silent(context, node)));
+        let peer_health = &self.coordinator.peer_health;
+        avoided_helpers.extend(
+            volume
+                .iter_nodes()
+                .filter(|&node| is_silent(peer_health, node)),
+        );
         let partial = match volume.released.find_gaps(offset..length).into_iter().next() {
             Some(range) => {
                 self.plan_chains(&view, volume, &targets, range, is_traced, &avoided_helpers)?
@@ -234,7 +237,7 @@ impl<'a> GroupTransfer<'a> {
         volume: &Volume,
         partial: &PartialPlan,
     ) -> Result<(), RepairError> {
-        let profile = self.coordinator.context.profile;
+        let profile = self.coordinator.cluster.profile;
         let is_fresh =
             |transfer: &Transfer| transfer.row != volume.matrix.row(transfer.slot.as_usize());
         if volume.transfers.iter().any(is_fresh)
@@ -257,9 +260,9 @@ impl<'a> GroupTransfer<'a> {
         avoided_helpers: &BTreeSet<NodeId>,
     ) -> Result<PartialPlan, RepairError> {
         let volume = &*self.reverified.clear_marks(volume);
-        let context = &self.coordinator.context;
+        let cluster = &self.coordinator.cluster;
         let build_planner = |exclusions| ChainPlanner {
-            profile: context.profile,
+            profile: cluster.profile,
             topology: view.topology(),
             volume,
             exclusions,
@@ -284,7 +287,7 @@ impl<'a> GroupTransfer<'a> {
             .or_else(|_| planner.plan_range(targets, range.clone()))
             .map(PartialPlan::from)
             .or_else(|error| {
-                if may_omit_ranges(context) {
+                if may_omit_ranges(cluster) {
                     planner.plan_partial_range(targets, range, &self.reverified.files)
                 } else {
                     Err(error)
@@ -328,7 +331,7 @@ impl<'a> GroupTransfer<'a> {
 
     async fn commit_checkpoint(&self) -> Result<(), MetadataError> {
         let generations = self.transfers.iter().map(|transfer| transfer.generation);
-        let metadata = &self.coordinator.context.metadata;
+        let metadata = &self.coordinator.cluster.metadata;
         metadata
             .record_repair_progress(
                 self.volume.id,
@@ -344,9 +347,9 @@ impl<'a> GroupTransfer<'a> {
     async fn commit_omissions(self) -> Result<Omissions, RepairError> {
         if !self.omitted.is_empty() {
             self.commit_checkpoint().await?;
-            let (context, id) = (&self.coordinator.context, self.volume.id);
+            let (cluster, id) = (&self.coordinator.cluster, self.volume.id);
             let generations = Vec::from_iter(self.omitted.keys().copied());
-            deallocate_omitted_ranges(context, id, &generations).await?;
+            deallocate_omitted_ranges(cluster, id, &generations).await?;
         }
         Ok(self.omitted)
     }
@@ -357,7 +360,7 @@ impl<'a> GroupTransfer<'a> {
         span: &Span<'_>,
         failure: SpanFailure,
     ) -> Result<(), RepairError> {
-        let (profile, offset) = (self.coordinator.context.profile, span.plan.range.start);
+        let (profile, offset) = (self.coordinator.cluster.profile, span.plan.range.start);
         let diagnosis = span.diagnose_failure(&failure).await?;
         tracing::warn!(volume = %self.volume.id, offset, ?diagnosis, error = failure.error.to_string(), "repair span failed");
         match diagnosis {

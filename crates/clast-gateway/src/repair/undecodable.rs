@@ -5,37 +5,44 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clast_metadata::{ClusterView, FileName};
-use clast_planner::repair::{RepairSchedule, find_rank_deficient_ranges, is_usable};
+use clast_planner::repair::{RepairDelays, RepairSchedule, find_rank_deficient_ranges, is_usable};
 use clast_planner::{RangeSet, Timestamp, Volume, VolumeId};
 use tokio::task::coop::consume_budget;
 
-use super::sweep::get_sweep_pause;
-use super::{build_schedule, is_assigned, may_omit_ranges};
-use crate::context::Context;
+use super::{is_assigned, may_omit_ranges};
+use crate::cluster::ClusterHandle;
 use crate::object::{ObjectError, Objects};
+use crate::pacing::get_sweep_pause;
 use crate::release::{ReferenceSearch, mark_ranges, replace_manifest_copies};
+use crate::worker::Worker;
 
-/// Starts the task, which stops at shutdown.
-pub(crate) fn spawn_range_examiner(context: &Arc<Context>, objects: Objects) {
+/// Returns the worker that marks undecodable ranges.
+pub(crate) fn create_range_examiner(
+    cluster: &Arc<ClusterHandle>,
+    delays: RepairDelays,
+    objects: Objects,
+) -> Worker {
     let examiner = RangeExaminer {
-        context: Arc::clone(context),
+        cluster: Arc::clone(cluster),
+        delays,
         objects,
     };
-    context.spawn(examiner.run_passes());
+    Worker::new(examiner.run_passes())
 }
 
 struct RangeExaminer {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    delays: RepairDelays,
     objects: Objects,
 }
 
 impl RangeExaminer {
     async fn run_passes(self) {
-        let context = &self.context;
+        let cluster = &self.cluster;
         let mut referring_keys = HashMap::new();
         loop {
-            let (view, start_time) = (context.cluster.get_view(), Instant::now());
-            let schedule = build_schedule(context, &view);
+            let (view, start_time) = (cluster.get_view(), Instant::now());
+            let schedule = RepairSchedule::new(cluster.profile, self.delays, view.topology());
             let mut previous_keys = std::mem::take(&mut referring_keys);
             for volume in view.volumes() {
                 consume_budget().await;
@@ -71,15 +78,15 @@ impl RangeExaminer {
         schedule: &RepairSchedule<'_>,
         volume: &Volume,
     ) -> RangeSet {
-        let context = &self.context;
+        let cluster = &self.cluster;
         if !volume.is_healthy(view.topology())
             && !volume.is_unreconciled()
-            && may_omit_ranges(context)
-            && is_assigned(context, view, volume.id.0)
+            && may_omit_ranges(cluster)
+            && is_assigned(cluster, view, volume.id.0)
             && let Some(assessment) = schedule.assess_volume(volume)
         {
             let due_slots = assessment.get_due_slots(Timestamp::now());
-            return find_rank_deficient_ranges(context.profile, volume, |index, slot| {
+            return find_rank_deficient_ranges(cluster.profile, volume, |index, slot| {
                 is_usable(view.topology(), slot) || !due_slots.contains(&index)
             })
             .difference(&volume.unreferenced);
@@ -96,7 +103,7 @@ impl RangeExaminer {
         referring_keys: BTreeSet<FileName>,
     ) -> Result<BTreeSet<FileName>, ObjectError> {
         let mut search = ReferenceSearch {
-            context: &self.context,
+            cluster: &self.cluster,
             volume: volume.id,
             ranges: undecodable.clone(),
             referring_keys,
@@ -106,8 +113,8 @@ impl RangeExaminer {
         // An outage makes whole volumes undecodable, and their copies return with their holders.
         let awaits_holders = !volume.has_all_slots(view.topology()) && search.ranges != undecodable;
         if !awaits_holders {
-            replace_manifest_copies(&self.context, &self.objects, volume.id, &undecodable).await?;
-            mark_ranges(&self.context, volume, search.ranges).await?;
+            replace_manifest_copies(&self.cluster, &self.objects, volume.id, &undecodable).await?;
+            mark_ranges(&self.cluster, volume, search.ranges).await?;
         }
         for name in &search.referring_keys {
             if let Err(error) = self
@@ -128,7 +135,7 @@ impl RangeExaminer {
         volume: VolumeId,
         ranges: &RangeSet,
     ) -> Result<(), ObjectError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let Some(manifest) = metadata.get_latest_manifest(name.clone()).await? else {
             return Ok(());
         };

@@ -13,11 +13,11 @@ use clast_protocol::AddRevocations;
 use clast_rpc::{Payload, Revocation};
 use futures::future::join_all;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
-use super::SecurityError;
-use crate::Gateway;
-use crate::context::{Context, get_peer};
+use super::{CredentialCommands, SecurityError};
+use crate::cluster::{ClusterHandle, get_peer};
 
 const DELIVERY_INTERVAL: Duration = Duration::from_secs(1);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,28 +42,28 @@ pub struct RevocationReport {
     pub unconfirmed_nodes: Vec<String>,
 }
 
-impl Gateway {
+impl CredentialCommands {
     /// Commits `command`, then delivers it to every reachable node.
     pub async fn revoke_certificates(
         &self,
         command: RevokeCertificates,
     ) -> Result<RevocationReport, SecurityError> {
-        let context = &self.context;
-        check_command(context, &command).await?;
+        let cluster = &self.cluster;
+        check_command(cluster, &command).await?;
         let revoked: Vec<_> = command
             .revocations
             .iter()
             .map(|entry| entry.name.clone())
             .collect();
         let update = UpdateSecurity::RevokeCertificates(command.revocations);
-        context.metadata.update_security(update).await?;
+        cluster.metadata.update_security(update).await?;
         tracing::info!(names = ?revoked, "revoked certificates");
 
-        let view = context.cluster.refresh().await?;
+        let view = cluster.refresh_view().await?;
         let revocations = &view.security().revocations;
-        enforce_revocations(context, revocations).await;
+        enforce_revocations(cluster, revocations).await;
         let nodes = iter_members(&view).filter(|node| !revoked.contains(&node.name));
-        let results = deliver_revocations(context, nodes.collect(), revocations).await;
+        let results = deliver_revocations(cluster, nodes.collect(), revocations).await;
         let failures = results
             .into_iter()
             .filter(|(_, is_confirmed)| !is_confirmed);
@@ -75,11 +75,11 @@ impl Gateway {
 }
 
 async fn check_command(
-    context: &Context,
+    cluster: &ClusterHandle,
     command: &RevokeCertificates,
 ) -> Result<(), SecurityError> {
     let refuse = |reason| Err(SecurityError::Refused(reason));
-    let bundle = &context.config.bundle;
+    let bundle = &cluster.bundle;
     for revocation in &command.revocations {
         let name = &revocation.name;
         let verification = bundle.revocations().verify_revocation(revocation);
@@ -89,7 +89,7 @@ async fn check_command(
                 "{name} is serving this request; send it to another gateway"
             ));
         }
-        if !command.allow_unregistered && !context.metadata.has_registered(name).await? {
+        if !command.allow_unregistered && !cluster.metadata.has_registered(name).await? {
             return refuse(format!(
                 "no node or gateway named {name:?} has ever joined; pass --allow-unregistered to revoke it anyway"
             ));
@@ -103,21 +103,21 @@ fn iter_members(view: &ClusterView) -> impl Iterator<Item = &Node> {
     nodes.filter(|node| node.membership != Membership::Removed)
 }
 
-pub(super) async fn distribute_revocations(context: Arc<Context>) {
+pub(super) async fn distribute_revocations(cluster: Arc<ClusterHandle>) {
     let mut revocations = Arc::default();
     let mut confirmed_revisions = HashMap::new();
     loop {
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         if revocations != view.security().revocations {
             revocations = view.security().revocations.clone();
             confirmed_revisions.clear();
-            enforce_revocations(&context, &revocations).await;
+            enforce_revocations(&cluster, &revocations).await;
         }
         if !revocations.is_empty() {
             let nodes = iter_members(&view)
                 .filter(|node| confirmed_revisions.get(&node.id) != Some(&node.revision))
                 .collect();
-            for (node, is_confirmed) in deliver_revocations(&context, nodes, &revocations).await {
+            for (node, is_confirmed) in deliver_revocations(&cluster, nodes, &revocations).await {
                 confirmed_revisions.extend(is_confirmed.then_some((node.id, node.revision)));
             }
         }
@@ -126,8 +126,8 @@ pub(super) async fn distribute_revocations(context: Arc<Context>) {
 }
 
 /// Applies `revocations` to this gateway's own connections.
-async fn enforce_revocations(context: &Context, revocations: &BTreeMap<String, Revocation>) {
-    let bundle = context.config.bundle.clone();
+async fn enforce_revocations(cluster: &ClusterHandle, revocations: &BTreeMap<String, Revocation>) {
+    let bundle = cluster.bundle.clone();
     let revocations: Vec<_> = revocations.values().cloned().collect();
     let task =
         clast_rpc::spawn_blocking(move || bundle.revocations().add_revocations(&revocations));
@@ -138,25 +138,25 @@ async fn enforce_revocations(context: &Context, revocations: &BTreeMap<String, R
 
 /// Returns each of `nodes` with whether it has confirmed.
 async fn deliver_revocations<'a>(
-    context: &Context,
+    cluster: &ClusterHandle,
     nodes: Vec<&'a Node>,
     revocations: &BTreeMap<String, Revocation>,
 ) -> Vec<(&'a Node, bool)> {
     let revocations: Vec<_> = revocations.values().cloned().collect();
     let calls = nodes
         .iter()
-        .map(|node| deliver_to_node(context, node, &revocations));
+        .map(|node| deliver_to_node(cluster, node, &revocations));
     let results = join_all(calls).await;
     nodes.into_iter().zip(results).collect()
 }
 
-async fn deliver_to_node(context: &Context, node: &Node, revocations: &[Revocation]) -> bool {
+async fn deliver_to_node(cluster: &ClusterHandle, node: &Node, revocations: &[Revocation]) -> bool {
     let peer = get_peer(node);
     for batch in revocations.chunks(MAX_REVOCATIONS_PER_CALL) {
         let request = AddRevocations {
             revocations: batch.to_vec(),
         };
-        let call = context
+        let call = cluster
             .rpc
             .call(&peer, &request, Payload::empty(), DELIVERY_TIMEOUT);
         if let Err(error) = call.await {
@@ -167,9 +167,9 @@ async fn deliver_to_node(context: &Context, node: &Node, revocations: &[Revocati
     true
 }
 
-pub(super) fn register_expiry_metric(context: &Context) {
-    let expires_at = Timestamp::from(context.config.bundle.certificate().expires_at);
-    context.metrics.lock().register(
+pub(super) fn register_expiry_metric(cluster: &ClusterHandle, registry: &mut Registry) {
+    let expires_at = Timestamp::from(cluster.bundle.certificate().expires_at);
+    registry.register(
         "certificate_expiry_timestamp_seconds",
         "Unix time at which the certificate in this gateway's bundle expires",
         ConstGauge::new((expires_at.0 / 1000) as i64),

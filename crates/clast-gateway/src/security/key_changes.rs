@@ -10,8 +10,7 @@ use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::key_commands::{find_key, is_last_administrator};
-use super::{KeyReport, KeyStore, SecurityError, check_time};
-use crate::AccessKeyPair;
+use super::{AccessKeyPair, KeyReport, KeyStore, SecurityError, check_time};
 
 const MAX_CONFLICT_RETRY_COUNT: usize = 16;
 const MIN_RATE: u64 = 64 << 10;

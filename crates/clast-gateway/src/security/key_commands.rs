@@ -8,9 +8,9 @@ use clast_metadata::{
 use clast_planner::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{SecurityError, check_time};
-use crate::AccessKeyPair;
+use super::{AccessKeyPair, SecurityError, check_time};
 use crate::activation::is_hold_record;
+use crate::cluster::ClusterHandle;
 use crate::keys::SecretCipher;
 
 const MAX_DESCRIPTION_LENGTH: usize = 256;
@@ -95,7 +95,15 @@ pub struct KeyStore<'a> {
     pub(crate) cipher: &'a SecretCipher,
 }
 
-impl KeyStore<'_> {
+impl<'a> KeyStore<'a> {
+    pub(crate) fn new(cluster: &'a ClusterHandle) -> Self {
+        Self {
+            metadata: &cluster.metadata,
+            cluster: &cluster.watcher,
+            cipher: &cluster.keys.secret_cipher,
+        }
+    }
+
     /// Creates a key. No other call returns its secret to a client.
     pub async fn create_key(&self, command: CreateKey) -> Result<AccessKeyPair, SecurityError> {
         let refuse = |reason| Err(SecurityError::Refused(reason));

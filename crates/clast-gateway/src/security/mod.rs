@@ -4,6 +4,7 @@ mod certificates;
 mod key_changes;
 mod key_commands;
 mod key_export;
+mod key_pair;
 mod staleness;
 mod tag_keys;
 
@@ -11,15 +12,18 @@ use std::sync::Arc;
 
 use clast_metadata::MetadataError;
 use clast_planner::Timestamp;
+use prometheus_client::registry::Registry;
 
 pub use self::certificates::{RevocationReport, RevokeCertificates};
 pub use self::key_changes::{GrantBuckets, LimitKey, RotateKey};
 pub use self::key_commands::{CreateKey, KeyReport, KeyStore, ResumeKeys, RevokeKey};
 pub use self::key_export::{ImportOutcome, ImportedKey, KeyExport};
+pub use self::key_pair::AccessKeyPair;
 pub(crate) use self::staleness::AccessClock;
 pub use self::tag_keys::RotationReport;
 pub(crate) use self::tag_keys::{check_secret_generation, report_secret_generation};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::worker::{TaskGroup, Worker};
 
 /// The start of the year 9000, which RFC 3339 can still express.
 const MAX_TIME: Timestamp = Timestamp(221_845_392_000_000);
@@ -35,6 +39,11 @@ pub enum SecurityError {
     Metadata(#[from] MetadataError),
 }
 
+/// An operator's commands on certificates and the tag key.
+pub struct CredentialCommands {
+    pub(crate) cluster: Arc<ClusterHandle>,
+}
+
 /// Refuses a `time` for the field `name` that reports could not print.
 pub fn check_time(name: &str, time: Option<Timestamp>) -> Result<(), SecurityError> {
     if time.is_some_and(|time| time >= MAX_TIME) {
@@ -45,9 +54,16 @@ pub fn check_time(name: &str, time: Option<Timestamp>) -> Result<(), SecurityErr
     Ok(())
 }
 
-pub(crate) fn spawn(context: &Arc<Context>) {
-    certificates::register_expiry_metric(context);
-    context.spawn(certificates::distribute_revocations(context.clone()));
-    context.spawn(tag_keys::stop_when_outdated(context.clone()));
-    context.spawn(staleness::confirm_access_rules(context.clone()));
+pub(crate) fn create_workers(
+    cluster: &Arc<ClusterHandle>,
+    access_clock: &Arc<AccessClock>,
+    tasks: &TaskGroup,
+    registry: &mut Registry,
+) -> Vec<Worker> {
+    certificates::register_expiry_metric(cluster, registry);
+    vec![
+        Worker::new(certificates::distribute_revocations(cluster.clone())),
+        Worker::new(tag_keys::stop_when_outdated(cluster.clone(), tasks.clone())),
+        Worker::new(staleness::confirm_access_rules(access_clock.clone())),
+    ]
 }

@@ -7,22 +7,31 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_metadata::MetadataError;
+use clast_metadata::{ClusterWatcher, MetadataError};
 use parking_lot::RwLock;
-
-use crate::context::Context;
 
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The start time of the last linearizable read of the access rules.
-#[derive(Default)]
-pub(crate) struct AccessClock(RwLock<Option<Instant>>);
+pub(crate) struct AccessClock {
+    watcher: ClusterWatcher,
+    access_cache_ttl: Duration,
+    confirmed_at: RwLock<Option<Instant>>,
+}
 
-impl Context {
+impl AccessClock {
+    pub(crate) fn new(watcher: ClusterWatcher, access_cache_ttl: Duration) -> Self {
+        Self {
+            watcher,
+            access_cache_ttl,
+            confirmed_at: RwLock::default(),
+        }
+    }
+
     /// Succeeds if the local view has every change that is older than `access_cache_ttl`.
     pub(crate) async fn require_recent_view(&self) -> Result<(), MetadataError> {
-        let confirmed_at = *self.access_clock.0.read();
-        if confirmed_at.is_some_and(|time| time.elapsed() < self.config.access_cache_ttl) {
+        let confirmed_at = *self.confirmed_at.read();
+        if confirmed_at.is_some_and(|time| time.elapsed() < self.access_cache_ttl) {
             return Ok(());
         }
         self.confirm_view().await
@@ -30,17 +39,17 @@ impl Context {
 
     pub(crate) async fn confirm_view(&self) -> Result<(), MetadataError> {
         let started_at = Some(Instant::now());
-        self.cluster.refresh().await?;
-        let mut confirmed_at = self.access_clock.0.write();
+        self.watcher.refresh().await?;
+        let mut confirmed_at = self.confirmed_at.write();
         *confirmed_at = started_at.max(*confirmed_at);
         Ok(())
     }
 }
 
-pub(super) async fn confirm_access_rules(context: Arc<Context>) {
+pub(super) async fn confirm_access_rules(clock: Arc<AccessClock>) {
     loop {
         tokio::time::sleep(CONFIRMATION_INTERVAL).await;
-        if let Err(error) = context.confirm_view().await {
+        if let Err(error) = clock.confirm_view().await {
             tracing::debug!(%error, "cannot confirm the access rules");
         }
     }

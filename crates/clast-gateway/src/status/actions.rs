@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use clast_planner::DiskState;
 
-use super::{NodeReport, RepairState, Safety, StatusReport, format_count, format_names};
+use super::{NodeReport, RepairState, Safety, StatusReport, format_count};
+use crate::names::format_names;
 
 const MIN_FREE_SPACE_PERCENT: u64 = 10;
 

@@ -4,14 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_planner::Timestamp;
+use clast_codec::Profile;
+use clast_metadata::ClusterView;
+use clast_planner::repair::list_active_transfers;
+use clast_planner::{Timestamp, Transfer, Volume};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::progress::{count_active_transfers, count_restored_bytes};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 use crate::read::Reader;
+use crate::worker::TaskGroup;
 
 /// An estimate rests on at most this many samples, which cover a dozen checkpoints of each transfer.
 const MAX_ESTIMATE_SAMPLE_COUNT: usize = 24;
@@ -41,9 +44,9 @@ pub(crate) struct ActivityLog(Arc<Mutex<VecDeque<ActivitySample>>>);
 
 impl ActivityLog {
     /// Creates a log and spawns the task that fills it.
-    pub fn spawn(context: &Arc<Context>, reader: Reader) -> Self {
+    pub fn spawn(cluster: &Arc<ClusterHandle>, reader: Reader, tasks: &TaskGroup) -> Self {
         let log = Self::default();
-        context.spawn(log.clone().record_samples(context.clone(), reader));
+        tasks.spawn(log.clone().record_samples(cluster.clone(), reader));
         log
     }
 
@@ -51,10 +54,10 @@ impl ActivityLog {
         self.0.lock().iter().copied().collect()
     }
 
-    async fn record_samples(self, context: Arc<Context>, reader: Reader) {
+    async fn record_samples(self, cluster: Arc<ClusterHandle>, reader: Reader) {
         let metrics = reader.metrics();
         let read_totals = || {
-            let view = context.cluster.get_view();
+            let view = cluster.get_view();
             let repair = view.repair_counters();
             [
                 metrics.served_bytes.get(),
@@ -81,7 +84,7 @@ impl ActivityLog {
             });
             let [latency_p50_seconds, latency_p99_seconds] = metrics.take_latencies([0.5, 0.99]);
             let active_transfer_count =
-                count_active_transfers(context.profile, &context.cluster.get_view());
+                count_active_transfers(cluster.profile, &cluster.get_view());
             let mut samples = self.0.lock();
             if samples.len() == MAX_SAMPLE_COUNT {
                 samples.pop_front();
@@ -112,6 +115,26 @@ pub(super) fn estimate_repair_seconds(samples: &[ActivitySample], due_bytes: u64
     );
     let mean_rate = rates.iter().sum::<f64>() / rates.len().max(1) as f64;
     (mean_rate > 0.0).then(|| (due_bytes as f64 / mean_rate).ceil() as u64)
+}
+
+/// Returns the bytes that all transfers, committed or not, have stored and audited.
+pub(super) fn count_restored_bytes(view: &ClusterView) -> u64 {
+    let lengths = view.volumes_with_transfers().flat_map(|volume| {
+        (volume.transfers.iter()).map(|transfer| count_audited_bytes(volume, transfer))
+    });
+    view.repair_counters().restored_bytes + lengths.sum::<u64>()
+}
+
+/// Counts the transfers that have their helpers and their new holder.
+pub(super) fn count_active_transfers(profile: Profile, view: &ClusterView) -> usize {
+    (view.volumes_with_transfers())
+        .map(|volume| list_active_transfers(profile, view.topology(), volume).len())
+        .sum()
+}
+
+pub(super) fn count_audited_bytes(volume: &Volume, transfer: &Transfer) -> u64 {
+    let ranges = volume.released.find_gaps(0..transfer.audited_length);
+    ranges.iter().map(|range| range.end - range.start).sum()
 }
 
 #[cfg(test)]

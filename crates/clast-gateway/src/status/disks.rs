@@ -1,5 +1,6 @@
 //! Reports on disks, and their replacement.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{MetadataError, Rejection};
@@ -10,8 +11,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{REFRESH_TIMEOUT, get_site_name};
-use crate::Gateway;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 use crate::health::{commit_disks, iter_valid_directories};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,17 +81,22 @@ pub enum DiskError {
     Metadata(#[from] MetadataError),
 }
 
-impl Gateway {
+/// An operator's commands on disks.
+pub struct DiskCommands {
+    pub(crate) cluster: Arc<ClusterHandle>,
+}
+
+impl DiskCommands {
     /// Reports the disks of the node `name`, or of all nodes. This works without a quorum.
     pub async fn list_disks(&self, name: Option<&str>) -> Result<Vec<DiskReport>, DiskError> {
-        let context = &self.context;
-        let _ = tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()).await;
-        let topology = context.cluster.get_view().topology().clone();
+        let cluster = &self.cluster;
+        let _ = tokio::time::timeout(REFRESH_TIMEOUT, cluster.refresh_view()).await;
+        let topology = cluster.get_view().topology().clone();
         let nodes = match name {
             Some(name) => vec![find_member(&topology, name)?],
             None => iter_members(&topology).collect(),
         };
-        Ok(probe_disks(context, &topology, nodes).await)
+        Ok(probe_disks(cluster, &topology, nodes).await)
     }
 
     /// Makes a node use whatever is at a data directory now, and reports the node's disks.
@@ -99,11 +104,11 @@ impl Gateway {
         &self,
         request: ReplaceDiskRequest,
     ) -> Result<Vec<DiskReport>, DiskError> {
-        let (context, directory) = (&self.context, request.directory);
-        let view = context.cluster.refresh().await?;
+        let (cluster, directory) = (&self.cluster, request.directory);
+        let view = cluster.refresh_view().await?;
         let node = find_member(view.topology(), &request.node)?;
         let (peer, command) = (get_peer(node), ReplaceDisk { directory });
-        let call = (context.rpc).call(&peer, &command, Payload::empty(), REPLACEMENT_TIMEOUT);
+        let call = (cluster.rpc).call(&peer, &command, Payload::empty(), REPLACEMENT_TIMEOUT);
         call.await.map_err(|error| DiskError::Refused {
             node: node.name.clone(),
             cause: match error {
@@ -111,8 +116,8 @@ impl Gateway {
                 error => error.to_string(),
             },
         })?;
-        if let Some(report) = probe_node(context, node).await {
-            match commit_disks(context, node, &report).await {
+        if let Some(report) = probe_node(cluster, node).await {
+            match commit_disks(cluster, node, &report).await {
                 // A prober has committed the change, or will.
                 Err(MetadataError::Rejected(Rejection::Conflict)) => {}
                 result => result?,
@@ -123,11 +128,11 @@ impl Gateway {
 }
 
 /// Reports the disks that need an operator. Asks only the nodes that are recorded to have one.
-pub(super) async fn list_faulty_disks(context: &Context) -> Vec<DiskReport> {
-    let topology = context.cluster.get_view().topology().clone();
+pub(super) async fn list_faulty_disks(cluster: &ClusterHandle) -> Vec<DiskReport> {
+    let topology = cluster.get_view().topology().clone();
     let nodes =
         iter_members(&topology).filter(|node| node.disks.entries.iter().any(Disk::is_faulty));
-    let mut disks = probe_disks(context, &topology, nodes.collect()).await;
+    let mut disks = probe_disks(cluster, &topology, nodes.collect()).await;
     disks.retain(|disk| disk.state != DiskState::Healthy || disk.has_failed);
     disks
 }
@@ -141,14 +146,18 @@ fn find_member<'a>(topology: &'a Topology, name: &str) -> Result<&'a Node, DiskE
     node.ok_or_else(|| DiskError::NoSuchNode(name.to_owned()))
 }
 
-async fn probe_node(context: &Context, node: &Node) -> Option<clast_protocol::NodeReport> {
+async fn probe_node(cluster: &ClusterHandle, node: &Node) -> Option<clast_protocol::NodeReport> {
     let peer = get_peer(node);
-    let call = (context.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
+    let call = (cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
     call.await.ok().map(|(report, _)| report)
 }
 
-async fn probe_disks(context: &Context, topology: &Topology, nodes: Vec<&Node>) -> Vec<DiskReport> {
-    let probes = Vec::from_iter(nodes.iter().map(|node| probe_node(context, node)));
+async fn probe_disks(
+    cluster: &ClusterHandle,
+    topology: &Topology,
+    nodes: Vec<&Node>,
+) -> Vec<DiskReport> {
+    let probes = Vec::from_iter(nodes.iter().map(|node| probe_node(cluster, node)));
     let (reports, mut disks) = (join_all(probes).await, Vec::new());
     for (node, report) in nodes.into_iter().zip(reports) {
         let describe_entry = |disk| describe_disk(topology, node, disk);

@@ -5,24 +5,9 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use clast_metadata::ClusterView;
 use clast_planner::{NodeId, VolumeId};
-use serde::{Deserialize, Serialize};
 
+use super::summary::DrainReport;
 use super::{StatusReport, format_count};
-
-/// The progress of one node that is being drained or removed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DrainReport {
-    /// The name of the node.
-    pub node: String,
-    /// The stored bytes of the slots that the node still holds.
-    pub remaining_bytes: u64,
-    /// The number of Raft groups in which the node still votes.
-    pub raft_group_count: usize,
-    /// Whether the current metadata lists no file and no vote on the node.
-    pub is_safe_to_stop: bool,
-    /// A phrase for the state, such as "safe to stop".
-    pub summary: String,
-}
 
 /// Visits every slot if any node is draining. `report` supplies the nodes, Raft groups and stuck volumes.
 pub(super) fn describe_drains(report: &StatusReport, view: &ClusterView) -> Vec<DrainReport> {

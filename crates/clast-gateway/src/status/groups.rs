@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::REFRESH_TIMEOUT;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 /// The state of one Raft group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,14 +58,14 @@ impl From<GroupCheck> for RaftGroupReport {
 }
 
 /// Checks the `cluster` group and every shard concurrently.
-pub(super) async fn check_groups(context: &Context) -> Vec<GroupCheck> {
-    let (raft, view) = (context.metadata.raft(), context.cluster.get_view());
+pub(super) async fn check_groups(cluster: &ClusterHandle) -> Vec<GroupCheck> {
+    let (raft, view) = (cluster.metadata.raft(), cluster.get_view());
     let down_nodes = Vec::from_iter(view.topology().nodes().filter(|node| !node.is_up()));
     let is_down = |name: &str| down_nodes.iter().any(|node| node.name == name);
     join_all(raft.list_groups().map(|group| async move {
         let (survey, queries) = tokio::join!(
             raft.survey_voters(group, is_down),
-            check_queries(context, group)
+            check_queries(cluster, group)
         );
         GroupCheck {
             survey,
@@ -75,11 +75,11 @@ pub(super) async fn check_groups(context: &Context) -> Vec<GroupCheck> {
     .await
 }
 
-async fn check_queries(context: &Context, group: GroupId) -> Result<(), String> {
+async fn check_queries(cluster: &ClusterHandle, group: GroupId) -> Result<(), String> {
     let queries = async {
-        let result = context.metadata.send_test_query(group).await;
+        let result = cluster.metadata.send_test_query(group).await;
         result.map_err(|error| error.to_string())?;
-        context.metadata.raft().repeat_failed_queries(group).await
+        cluster.metadata.raft().repeat_failed_queries(group).await
     };
     let result = tokio::time::timeout(REFRESH_TIMEOUT, queries).await;
     result.map_err(|_| format!("a query did not succeed within {REFRESH_TIMEOUT:?}"))?

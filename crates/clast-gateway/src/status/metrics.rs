@@ -1,6 +1,7 @@
 //! The metrics that are computed for each scrape: those of the cluster and of its nodes.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clast_planner::{Membership, Timestamp};
@@ -14,9 +15,8 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::{DiskReport, RaftGroupReport, Safety, StatusReport, get_site_name};
-use crate::Gateway;
-use crate::context::get_peer;
+use super::{DiskReport, RaftGroupReport, Safety, StatusReport, StatusReporter, get_site_name};
+use crate::cluster::get_peer;
 use crate::health::iter_valid_directories;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -124,12 +124,12 @@ const QUEUE_METRICS: &[Definition<ClassCounters>] = &[
     Definition("queue_wait_seconds", Counter, "Time for which served requests waited", |counters| counters.queue_seconds),
 ];
 
-impl Gateway {
+impl StatusReporter {
     /// Returns the metrics of this gateway and of the cluster in the OpenMetrics text format.
-    pub async fn encode_metrics(&self) -> String {
+    pub async fn encode_metrics(self: &Arc<Self>) -> String {
         let status = self.get_status().await;
         let mut output = String::new();
-        text::encode_registry(&mut output, &self.context.metrics.lock())
+        text::encode_registry(&mut output, &self.registry.lock())
             .expect("writing to a String cannot fail");
         output + &encode_collector("clast_cluster", status)
     }
@@ -137,14 +137,13 @@ impl Gateway {
     /// Returns only this gateway's own metrics, for which it asks no other process.
     pub fn encode_gateway_metrics(&self) -> String {
         let mut output = String::new();
-        text::encode(&mut output, &self.context.metrics.lock())
-            .expect("writing to a String cannot fail");
+        text::encode(&mut output, &self.registry.lock()).expect("writing to a String cannot fail");
         output
     }
 
     /// Asks every member node for its metrics, and returns them in the OpenMetrics text format.
     pub async fn encode_node_metrics(&self) -> String {
-        let topology = self.context.cluster.get_view().topology().clone();
+        let topology = self.cluster.get_view().topology().clone();
         let members = topology
             .nodes()
             .filter(|node| node.membership != Membership::Removed);
@@ -156,7 +155,7 @@ impl Gateway {
             );
             async move {
                 let call =
-                    self.context
+                    self.cluster
                         .rpc
                         .call(&peer, &GetMetrics, Payload::empty(), NODE_TIMEOUT);
                 (labels, call.await.ok().map(|(metrics, _)| metrics))

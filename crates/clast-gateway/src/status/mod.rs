@@ -16,70 +16,92 @@ mod sites;
 mod slow_nodes;
 mod startup;
 mod stop_check;
+mod summary;
 mod traffic;
 mod verdict;
 mod volume;
 mod warnings;
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
+use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 
 pub(crate) use self::activity::ActivityLog;
 pub use self::activity::ActivitySample;
-pub use self::disks::{DiskError, DiskReport, ReplaceDiskRequest};
-pub use self::drains::DrainReport;
+pub use self::disks::{DiskCommands, DiskError, DiskReport, ReplaceDiskRequest};
 pub use self::durability::{DurabilityReport, VolumeMargin};
 pub use self::groups::RaftGroupReport;
 use self::groups::{GroupCheck, check_groups};
 pub use self::nodes::NodeListEntry;
 pub use self::notices::{LOST_HISTORY_KIND, Notice};
-pub use self::progress::{RepairProgress, RepairState};
 pub use self::readiness::ReadinessError;
 pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
     StatusReport, VolumeReport,
 };
-pub use self::sites::SiteReport;
 pub(crate) use self::slow_nodes::{NodeLatencies, measure_node_latencies};
 pub use self::startup::{STARTING_MESSAGE, StartupMonitor};
 pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
 };
+pub use self::summary::{
+    DrainReport, Loss, RepairProgress, RepairState, Safety, SiteReport, Verdict,
+};
 pub use self::traffic::TrafficReport;
 pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
-pub use self::verdict::{Loss, Safety, Verdict};
 use self::volume::describe_volume;
+use crate::cluster::ClusterHandle;
 use crate::compute::run_blocking;
-use crate::context::Context;
-use crate::gateway::Gateway;
+use crate::history::HistoryGuard;
 use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
 use crate::membership::{describe_stuck_volumes, format_maintenance_end};
-use crate::repair::build_schedule;
+use crate::object::Objects;
+use crate::recovery::WaitReasons;
+use crate::security::AccessClock;
+use crate::usage::Accounting;
 
 /// How long a status report waits for the `cluster` group before it uses the last known state.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FINDING_COUNT: usize = 5;
-const MAX_LISTED_NAME_COUNT: usize = 5;
 
-impl Gateway {
+/// Collects the state of the cluster and of every subsystem into reports and metrics.
+pub struct StatusReporter {
+    pub(crate) cluster: Arc<ClusterHandle>,
+    pub(crate) objects: Objects,
+    pub(crate) accounting: Arc<Accounting>,
+    pub(crate) access_clock: Arc<AccessClock>,
+    pub(crate) history: HistoryGuard,
+    pub(crate) wait_reasons: WaitReasons,
+    pub(crate) activity: ActivityLog,
+    pub(crate) traffic: TrafficLog,
+    pub(crate) node_latencies: Arc<NodeLatencies>,
+    pub(crate) registry: Mutex<Registry>,
+    pub(crate) repair_delays: RepairDelays,
+    pub(crate) default_scrub_interval: Duration,
+}
+
+impl StatusReporter {
     /// Reports the state of the cluster. This works without a quorum, when operators need it most.
-    pub async fn get_status(&self) -> StatusReport {
-        let context = &self.context;
+    pub async fn get_status(self: &Arc<Self>) -> StatusReport {
+        let cluster = &self.cluster;
         let refresh = async {
-            let refreshed = tokio::time::timeout(REFRESH_TIMEOUT, context.cluster.refresh()).await;
-            (refreshed, disks::list_faulty_disks(context).await)
+            let refreshed = tokio::time::timeout(REFRESH_TIMEOUT, cluster.refresh_view()).await;
+            (refreshed, disks::list_faulty_disks(cluster).await)
         };
         let backfill = tokio::time::timeout(REFRESH_TIMEOUT, self.objects.describe_backfill());
         let ((refreshed, faulty_disks), groups, backfill) =
-            tokio::join!(refresh, check_groups(context), backfill);
+            tokio::join!(refresh, check_groups(cluster), backfill);
         let is_current = matches!(refreshed, Ok(Ok(_)));
-        let (context, activity) = (context.clone(), self.list_activity());
-        let accounting = self.accounting.clone();
+        let (reporter, activity) = (self.clone(), self.list_activity());
+
         let traffic = self.list_traffic().pop();
         let write_error = self
             .objects
@@ -88,16 +110,9 @@ impl Gateway {
             .map(|error| error.to_string());
         run_blocking(move || StatusReport {
             traffic,
-            space: Some(accounting.space.describe_space()),
+            space: Some(reporter.accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
-            ..describe_cluster(
-                &context,
-                is_current,
-                groups,
-                faulty_disks,
-                write_error,
-                &activity,
-            )
+            ..reporter.describe_cluster(is_current, groups, faulty_disks, write_error, &activity)
         })
         .await
     }
@@ -114,8 +129,8 @@ impl Gateway {
 
     /// Reports every volume. The result is linearizable.
     pub async fn list_volumes(&self) -> Result<Vec<VolumeReport>, MetadataError> {
-        let view = self.context.cluster.refresh().await?;
-        let profile = self.context.profile;
+        let view = self.cluster.refresh_view().await?;
+        let profile = self.cluster.profile;
         Ok(view
             .volumes()
             .map(|volume| describe_volume(profile, &view, volume))
@@ -124,10 +139,10 @@ impl Gateway {
 
     /// Reports the volume `id`. The result is linearizable.
     pub async fn find_volume(&self, id: VolumeId) -> Result<Option<VolumeReport>, MetadataError> {
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         Ok(view
             .get_volume(id)
-            .map(|volume| describe_volume(self.context.profile, &view, volume)))
+            .map(|volume| describe_volume(self.cluster.profile, &view, volume)))
     }
 
     /// Reports the file that `manifest` describes.
@@ -154,108 +169,112 @@ impl Gateway {
             user_metadata: manifest.attributes.user_metadata.clone(),
             tags: manifest.attributes.tags.clone(),
             created_at: humantime::format_rfc3339_millis(manifest.created_at.into()).to_string(),
-            profile: self.context.profile,
+            profile: self.cluster.profile,
         }
     }
-}
 
-/// Visits every slot of every volume.
-fn describe_cluster(
-    context: &Context,
-    is_current: bool,
-    groups: Vec<GroupCheck>,
-    faulty_disks: Vec<DiskReport>,
-    write_error: Option<String>,
-    activity: &[ActivitySample],
-) -> StatusReport {
-    let view = context.cluster.get_view();
-    let topology = view.topology();
-    let members = topology
-        .nodes()
-        .filter(|node| node.membership != Membership::Removed);
-    let nodes = describe_nodes(context, &view, members);
-    let unhealthy_volumes =
-        Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
-    let unavailable_counts: Vec<_> = unhealthy_volumes
-        .iter()
-        .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
-        .filter(|&count| count > 0)
-        .collect();
-    let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
-    let find_loss = |volume: &Volume| VolumeLoss::new(context.profile, &view, volume.id);
-    // The list is truncated, so the volumes that it omits are assumed to lack redundancy.
-    let intact_stuck_volumes = stuck_volumes.iter().filter(|stuck| {
-        view.get_volume(VolumeId(stuck.id)).is_none_or(|volume| {
-            let lost_ranges = find_loss(volume).undecodable;
-            durability::compute_remaining_margin(context.profile, topology, volume, &lost_ranges)
-                == context.profile.tolerance() as i64
-        })
-    });
-    let unrepairable_volume_count = stuck_volume_count
-        .saturating_sub(intact_stuck_volumes.count())
-        .min(unhealthy_volumes.len());
-    let findings = describe_findings(&view).findings.into_iter();
-    let damaged_volumes = unhealthy_volumes.iter().filter(|volume| {
-        volume
-            .slots
+    /// Visits every slot of every volume.
+    fn describe_cluster(
+        &self,
+        is_current: bool,
+        groups: Vec<GroupCheck>,
+        faulty_disks: Vec<DiskReport>,
+        write_error: Option<String>,
+        activity: &[ActivitySample],
+    ) -> StatusReport {
+        let view = self.cluster.get_view();
+        let topology = view.topology();
+        let members = topology
+            .nodes()
+            .filter(|node| node.membership != Membership::Removed);
+        let nodes = describe_nodes(&self.node_latencies, &view, members);
+        let unhealthy_volumes =
+            Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
+        let unavailable_counts: Vec<_> = unhealthy_volumes
             .iter()
-            .any(|slot| !volume.get_referenced_damage(slot).is_empty())
-    });
-    let durability = durability::assess_durability(
-        context.profile,
-        topology,
-        view.volumes().map(AsRef::as_ref),
-        find_loss,
-    );
-    let mut report = StatusReport {
-        verdict: Verdict::default(),
-        notices: notices::list_notices(context, &view),
-        durability,
-        writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
-        write_error,
-        traffic: None,
-        sites: Vec::new(),
-        drains: Vec::new(),
-        cluster_id: context.config.bundle.parameters().cluster_id.to_string(),
-        profile: context.profile,
-        is_current,
-        is_starting: false,
-        nodes_up: nodes.iter().filter(|node| node.is_up).count(),
-        nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
-        nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
-        faulty_disks,
-        volume_count: view.volume_count(),
-        degraded_volume_count: unavailable_counts.len(),
-        stuck_volume_count,
-        stuck_volumes,
-        unrepairable_volume_count,
-        scrub: describe_scrub(context, &view),
-        backfill: None,
-        space: None,
-        recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
-        damaged_volume_count: damaged_volumes.count(),
-        max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
-        repair: describe_repair(context.profile, &view),
-        raft_groups: groups.into_iter().map(Into::into).collect(),
-        nodes,
-        gateways: view
-            .gateways()
-            .filter(|record| !record.is_removed())
-            .map(|record| describe_gateway(topology, record))
-            .collect(),
-    };
-    let schedule = build_schedule(context, &view);
-    let volumes = unhealthy_volumes.into_iter().map(AsRef::as_ref);
-    report.repair.progress =
-        progress::describe_progress(&report, topology, &schedule, volumes, activity);
-    report.sites = sites::describe_sites(&report, &view);
-    report.drains = drains::describe_drains(&report, &view);
-    report.verdict = Verdict::new(&report, context.config.repair_delay);
-    #[cfg(feature = "fault-injection")]
-    if clast_faults::is_fault_set("bug_always_safe") {
-        report.verdict.safety = Safety::Safe;
+            .map(|volume| volume.slots.len() - volume.count_available_slots(topology))
+            .filter(|&count| count > 0)
+            .collect();
+        let (stuck_volume_count, stuck_volumes) = describe_stuck_volumes(&view);
+        let find_loss = |volume: &Volume| VolumeLoss::new(self.cluster.profile, &view, volume.id);
+        // The list is truncated, so the volumes that it omits are assumed to lack redundancy.
+        let intact_stuck_volumes = stuck_volumes.iter().filter(|stuck| {
+            view.get_volume(VolumeId(stuck.id)).is_none_or(|volume| {
+                let lost_ranges = find_loss(volume).undecodable;
+                durability::compute_remaining_margin(
+                    self.cluster.profile,
+                    topology,
+                    volume,
+                    &lost_ranges,
+                ) == self.cluster.profile.tolerance() as i64
+            })
+        });
+        let unrepairable_volume_count = stuck_volume_count
+            .saturating_sub(intact_stuck_volumes.count())
+            .min(unhealthy_volumes.len());
+        let findings = describe_findings(&view).findings.into_iter();
+        let damaged_volumes = unhealthy_volumes.iter().filter(|volume| {
+            volume
+                .slots
+                .iter()
+                .any(|slot| !volume.get_referenced_damage(slot).is_empty())
+        });
+        let durability = durability::assess_durability(
+            self.cluster.profile,
+            topology,
+            view.volumes().map(AsRef::as_ref),
+            find_loss,
+        );
+        let mut report = StatusReport {
+            verdict: Verdict::default(),
+            notices: notices::list_notices(self, &view),
+            durability,
+            writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
+            write_error,
+            traffic: None,
+            sites: Vec::new(),
+            drains: Vec::new(),
+            cluster_id: self.cluster.bundle.parameters().cluster_id.to_string(),
+            profile: self.cluster.profile,
+            is_current,
+            is_starting: false,
+            nodes_up: nodes.iter().filter(|node| node.is_up).count(),
+            nodes_down: nodes.iter().filter(|node| !node.is_up).count(),
+            nodes_quarantined: nodes.iter().filter(|node| node.is_quarantined).count(),
+            faulty_disks,
+            volume_count: view.volume_count(),
+            degraded_volume_count: unavailable_counts.len(),
+            stuck_volume_count,
+            stuck_volumes,
+            unrepairable_volume_count,
+            scrub: describe_scrub(&self.cluster, self.default_scrub_interval, &view),
+            backfill: None,
+            space: None,
+            recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
+            damaged_volume_count: damaged_volumes.count(),
+            max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),
+            repair: describe_repair(self.cluster.profile, &view),
+            raft_groups: groups.into_iter().map(Into::into).collect(),
+            nodes,
+            gateways: view
+                .gateways()
+                .filter(|record| !record.is_removed())
+                .map(|record| describe_gateway(topology, record))
+                .collect(),
+        };
+        let schedule = RepairSchedule::new(self.cluster.profile, self.repair_delays, topology);
+        let volumes = unhealthy_volumes.into_iter().map(AsRef::as_ref);
+        report.repair.progress =
+            progress::describe_progress(&report, topology, &schedule, volumes, activity);
+        report.sites = sites::describe_sites(&report, &view);
+        report.drains = drains::describe_drains(&report, &view);
+        report.verdict = Verdict::new(&report, self.repair_delays.repair_delay);
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("bug_always_safe") {
+            report.verdict.safety = Safety::Safe;
+        }
+        report
     }
-    report
 }
 
 fn get_site_name(topology: &Topology, site: SiteId) -> String {
@@ -264,7 +283,7 @@ fn get_site_name(topology: &Topology, site: SiteId) -> String {
 
 /// Visits every volume.
 fn describe_nodes<'a>(
-    context: &Context,
+    latencies: &NodeLatencies,
     view: &ClusterView,
     nodes: impl Iterator<Item = &'a Node>,
 ) -> Vec<NodeReport> {
@@ -272,11 +291,11 @@ fn describe_nodes<'a>(
     for file in view.volumes().flat_map(|volume| &volume.retained_files) {
         *retained_file_counts.entry(file.node).or_default() += 1;
     }
-    Vec::from_iter(nodes.map(|node| describe_node(context, view, node, &retained_file_counts)))
+    Vec::from_iter(nodes.map(|node| describe_node(latencies, view, node, &retained_file_counts)))
 }
 
 fn describe_node(
-    context: &Context,
+    latencies: &NodeLatencies,
     view: &ClusterView,
     node: &Node,
     retained_file_counts: &HashMap<NodeId, usize>,
@@ -286,7 +305,7 @@ fn describe_node(
         site: get_site_name(view.topology(), node.site),
         address: node.address.to_string(),
         is_up: node.is_up(),
-        is_slow: context.node_latencies.is_slow(node),
+        is_slow: latencies.is_slow(node),
         is_quarantined: node.quarantined,
         membership: node.membership.to_string(),
         maintenance_end: format_maintenance_end(node),
@@ -309,16 +328,6 @@ fn format_count(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-/// Lists the first few of `names`, or returns `None` if there are none.
-pub(crate) fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<String> {
-    let names = Vec::from_iter(names.into_iter().map(String::as_str));
-    let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
-    match omitted.len() {
-        0 => (!listed.is_empty()).then(|| listed.join(", ")),
-        count => Some(format!("{} and {count} more", listed.join(", "))),
-    }
-}
-
 fn describe_repair(profile: Profile, view: &ClusterView) -> RepairReport {
     let counters = view.repair_counters();
     RepairReport {
@@ -331,6 +340,6 @@ fn describe_repair(profile: Profile, view: &ClusterView) -> RepairReport {
         exact_slot_count: counters.exact_slot_count,
         helper_count: counters.helper_count,
         chain_count: counters.chain_count,
-        active_transfer_count: progress::count_active_transfers(profile, view),
+        active_transfer_count: activity::count_active_transfers(profile, view),
     }
 }

@@ -3,8 +3,7 @@
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeReport, describe_nodes};
-use crate::Gateway;
+use super::{NodeReport, StatusReporter, describe_nodes};
 use crate::activation::probe_formats;
 use crate::compute::run_blocking;
 use crate::membership::{NodeRequestError, list_members};
@@ -21,18 +20,22 @@ pub struct NodeListEntry {
     pub supported_format: Option<FormatVersion>,
 }
 
-impl Gateway {
+impl StatusReporter {
     /// Lists the member nodes of `site`, or of all sites.
     pub async fn list_nodes(
         &self,
         site: Option<&str>,
     ) -> Result<Vec<NodeListEntry>, NodeRequestError> {
-        let (context, view) = (self.context.clone(), self.context.cluster.refresh().await?);
+        let view = self.cluster.refresh_view().await?;
         let nodes = Vec::from_iter(list_members(view.topology(), site)?.into_iter().cloned());
-        let mut results =
-            probe_formats(&context, nodes.iter().filter(|node| node.is_up()).collect()).await;
+        let mut results = probe_formats(
+            &self.cluster,
+            nodes.iter().filter(|node| node.is_up()).collect(),
+        )
+        .await;
+        let latencies = self.node_latencies.clone();
         let describe = move || {
-            let reports = describe_nodes(&context, &view, nodes.iter());
+            let reports = describe_nodes(&latencies, &view, nodes.iter());
             Vec::from_iter(nodes.iter().zip(reports).map(|(node, report)| {
                 let formats = results.remove(&node.id).and_then(Result::ok);
                 NodeListEntry {

@@ -3,30 +3,42 @@
 use clast_metadata::ClusterView;
 use serde::{Deserialize, Serialize};
 
+use super::StatusReporter;
 use super::slow_nodes::describe_slow_nodes;
 use crate::activation::describe_pending_activation;
-use crate::context::Context;
 use crate::membership::describe_maintenance;
-use crate::recovery::{describe_lost_history, describe_unreconciled_volumes};
+use crate::recovery::describe_unreconciled_volumes;
 use crate::release::describe_marked_volumes;
 use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
-type DescribeNotice = fn(&Context, &ClusterView) -> Option<String>;
+type DescribeNotice = fn(&StatusReporter, &ClusterView) -> Option<String>;
 
 /// The `kind` of the only notice that changes the verdict.
 pub const LOST_HISTORY_KIND: &str = "lost_history";
 
 /// The `kind` of each notice, and its source.
 const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
-    (LOST_HISTORY_KIND, describe_lost_history),
+    (LOST_HISTORY_KIND, |status, _| {
+        status.history.format_lost_history()
+    }),
     ("maintenance", |_, view| describe_maintenance(view)),
-    ("pending_activation", describe_pending_activation),
-    ("slow_nodes", describe_slow_nodes),
-    ("waveform_review", describe_unreviewed_marks),
-    ("waveform_recovery", describe_undecided_marks),
-    ("unreconciled_volumes", describe_unreconciled_volumes),
-    ("unreferenced_ranges", describe_marked_volumes),
+    ("pending_activation", |status, view| {
+        describe_pending_activation(&status.cluster, view)
+    }),
+    ("slow_nodes", |status, view| {
+        describe_slow_nodes(&status.cluster, &status.node_latencies, view)
+    }),
+    ("waveform_review", |_, view| describe_unreviewed_marks(view)),
+    ("waveform_recovery", |_, view| {
+        describe_undecided_marks(view)
+    }),
+    ("unreconciled_volumes", |status, view| {
+        describe_unreconciled_volumes(&status.wait_reasons, view)
+    }),
+    ("unreferenced_ranges", |_, view| {
+        describe_marked_volumes(view)
+    }),
 ];
 
 /// Advice for the operator that does not change the verdict.
@@ -38,10 +50,10 @@ pub struct Notice {
     pub message: String,
 }
 
-pub(super) fn list_notices(context: &Context, view: &ClusterView) -> Vec<Notice> {
+pub(super) fn list_notices(status: &StatusReporter, view: &ClusterView) -> Vec<Notice> {
     let notices = NOTICE_SOURCES.iter().filter_map(|&(kind, describe)| {
         let kind = kind.to_owned();
-        describe(context, view).map(|message| Notice { kind, message })
+        describe(status, view).map(|message| Notice { kind, message })
     });
     notices.collect()
 }

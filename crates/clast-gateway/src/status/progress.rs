@@ -2,50 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use clast_codec::Profile;
-use clast_metadata::ClusterView;
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::{RepairSchedule, list_active_transfers};
-use clast_planner::{Timestamp, Topology, Transfer, Volume};
-use serde::{Deserialize, Serialize};
+use clast_planner::{Timestamp, Topology, Volume};
 
 use super::StatusReport;
-use super::activity::{ActivitySample, estimate_repair_seconds};
-
-/// Whether redundancy is being restored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RepairState {
-    /// No byte is missing.
-    #[default]
-    Idle,
-    /// Every missing slot is within its repair delay or its maintenance window.
-    Waiting,
-    /// Slots are due or in transfer.
-    Running,
-    /// Some repair cannot finish without an operator. Others may be running.
-    Blocked,
-}
-
-/// The progress of repair towards full redundancy.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct RepairProgress {
-    /// Whether redundancy is being restored.
-    pub state: RepairState,
-    /// Why `state` is `Blocked`.
-    pub blocked_reason: Option<String>,
-    /// The missing bytes without `in_flight_bytes`.
-    pub remaining_bytes: u64,
-    /// The missing bytes that uncommitted transfers had stored and audited at their last checkpoints.
-    pub in_flight_bytes: u64,
-    /// The part of `remaining_bytes` that is not due yet.
-    pub waiting_bytes: u64,
-    /// The time until the first of `waiting_bytes` are due.
-    pub next_start_seconds: Option<u64>,
-    /// The time that the due bytes will take at the recent rate, if `state` is `Running`.
-    pub remaining_seconds: Option<u64>,
-}
+use super::activity::{ActivitySample, count_audited_bytes, estimate_repair_seconds};
+use super::summary::{RepairProgress, RepairState};
 
 /// Visits every slot of `unhealthy_volumes`. `report` is complete except for its progress and verdict.
 pub(super) fn describe_progress<'a>(
@@ -112,26 +75,6 @@ pub(super) fn describe_progress<'a>(
         progress.remaining_seconds = estimate_repair_seconds(activity, due_bytes);
     }
     progress
-}
-
-/// Returns the bytes that all transfers, committed or not, have stored and audited.
-pub(super) fn count_restored_bytes(view: &ClusterView) -> u64 {
-    let lengths = view.volumes_with_transfers().flat_map(|volume| {
-        (volume.transfers.iter()).map(|transfer| count_audited_bytes(volume, transfer))
-    });
-    view.repair_counters().restored_bytes + lengths.sum::<u64>()
-}
-
-/// Counts the transfers that have their helpers and their new holder.
-pub(super) fn count_active_transfers(profile: Profile, view: &ClusterView) -> usize {
-    (view.volumes_with_transfers())
-        .map(|volume| list_active_transfers(profile, view.topology(), volume).len())
-        .sum()
-}
-
-fn count_audited_bytes(volume: &Volume, transfer: &Transfer) -> u64 {
-    let ranges = volume.released.find_gaps(0..transfer.audited_length);
-    ranges.iter().map(|range| range.end - range.start).sum()
 }
 
 /// Returns whether more slots of `volume` need a new holder than there are nodes without one of its slots.

@@ -12,8 +12,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Gateway;
-use crate::context::{Context, get_peer};
+use super::StatusReporter;
+use crate::cluster::{ClusterHandle, get_peer};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Holders are probed only if no catalog shard has answered for this long.
@@ -40,16 +40,16 @@ pub enum ReadinessError {
     Unreachable,
 }
 
-impl Gateway {
+impl StatusReporter {
     /// Succeeds while this gateway can serve reads, if only of the files that it has looked up before.
     pub async fn check_read_readiness(&self) -> Result<(), ReadinessError> {
-        let (context, deadline) = (&*self.context, Instant::now() + CHECK_TIMEOUT);
-        let Ok(Ok(())) = timeout_at(deadline, context.require_recent_view()).await else {
+        let (cluster, deadline) = (&*self.cluster, Instant::now() + CHECK_TIMEOUT);
+        let Ok(Ok(())) = timeout_at(deadline, self.access_clock.require_recent_view()).await else {
             return Err(ReadinessError::StaleAccessRules);
         };
-        let view = context.cluster.get_view();
+        let view = cluster.get_view();
         let up_count = view.topology().nodes().filter(|node| node.is_up()).count();
-        let required_count = context.profile.symbol_count();
+        let required_count = cluster.profile.symbol_count();
         if up_count < required_count {
             return Err(ReadinessError::TooFewNodes {
                 up_count,
@@ -58,8 +58,8 @@ impl Gateway {
         }
         let check = async {
             tokio::select! {
-                true = can_reach_shard(context) => true,
-                true = can_reach_holders(context) => true,
+                true = can_reach_shard(cluster) => true,
+                true = can_reach_holders(cluster) => true,
                 else => false,
             }
         };
@@ -70,20 +70,20 @@ impl Gateway {
     }
 }
 
-async fn can_reach_shard(context: &Context) -> bool {
+async fn can_reach_shard(cluster: &ClusterHandle) -> bool {
     let queries = FuturesUnordered::new();
-    for group in context.metadata.raft().list_groups() {
+    for group in cluster.metadata.raft().list_groups() {
         if group != GroupId::Cluster {
-            queries.push(context.metadata.send_test_query(group));
+            queries.push(cluster.metadata.send_test_query(group));
         }
     }
     queries.any(|result| async move { result.is_ok() }).await
 }
 
 /// Returns whether as many holders of the newest volume answer as a chunk has symbols.
-async fn can_reach_holders(context: &Context) -> bool {
+async fn can_reach_holders(cluster: &ClusterHandle) -> bool {
     sleep(PROBE_DELAY).await;
-    let view = context.cluster.get_view();
+    let view = cluster.get_view();
     let Some(volume) = view.volumes().max_by_key(|volume| volume.id) else {
         return false;
     };
@@ -91,7 +91,7 @@ async fn can_reach_holders(context: &Context) -> bool {
     for slot in volume.slots.iter() {
         if let Some(peer) = view.topology().get_node(slot.node).map(get_peer) {
             probes.push(async move {
-                let call = (context.rpc).call(&peer, &Probe, Payload::empty(), CHECK_TIMEOUT);
+                let call = (cluster.rpc).call(&peer, &Probe, Payload::empty(), CHECK_TIMEOUT);
                 call.await.is_ok_and(|(report, _)| report.ready)
             });
         }
@@ -99,7 +99,7 @@ async fn can_reach_holders(context: &Context) -> bool {
     let mut ready_count = 0;
     while let Some(is_ready) = probes.next().await {
         ready_count += usize::from(is_ready);
-        if ready_count == context.profile.symbol_count() {
+        if ready_count == cluster.profile.symbol_count() {
             return true;
         }
     }

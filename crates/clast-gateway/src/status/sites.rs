@@ -6,22 +6,9 @@ use clast_codec::Profile;
 use clast_metadata::ClusterView;
 use clast_planner::repair::{find_all_undecodable_ranges, find_rank_deficient_ranges, is_usable};
 use clast_planner::{SiteId, Topology, Volume};
-use serde::{Deserialize, Serialize};
 
+use super::summary::SiteReport;
 use super::{NodeReport, RaftGroupReport, StatusReport, get_site_name};
-
-/// The state of one site.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SiteReport {
-    /// The name in the certificates of its nodes.
-    pub name: String,
-    /// Whether all its nodes are down, and at least one of them was not drained.
-    pub is_down: bool,
-    /// Whether some readable chunk cannot be decoded without this site.
-    pub is_needed_for_data: bool,
-    /// Whether some Raft group with a leader has no quorum without this site.
-    pub is_needed_for_quorum: bool,
-}
 
 /// Visits every slot. `report` supplies the nodes and the Raft groups.
 pub(super) fn describe_sites(report: &StatusReport, view: &ClusterView) -> Vec<SiteReport> {

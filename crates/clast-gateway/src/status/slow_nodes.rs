@@ -14,8 +14,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::format_names;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
+use crate::names::format_names;
+use crate::peers::PeerHealth;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// A node without a recent slow sample is probed in one of this many rounds.
@@ -93,16 +94,19 @@ fn is_monitored(node: &Node) -> bool {
 }
 
 /// Samples the nodes that are up. Runs until it is cancelled.
-pub(crate) async fn measure_node_latencies(context: Arc<Context>) {
-    let latencies = &context.node_latencies;
+pub(crate) async fn measure_node_latencies(
+    cluster: Arc<ClusterHandle>,
+    peer_health: PeerHealth,
+    latencies: Arc<NodeLatencies>,
+) {
     for round in 0.. {
         sleep(ROUND_INTERVAL).await;
-        let topology = context.cluster.get_view().topology().clone();
+        let topology = cluster.get_view().topology().clone();
         (latencies.0.lock()).retain(|&id, _| topology.get_node(id).is_some_and(is_monitored));
         let mut probes = Vec::new();
         for node in topology.nodes() {
             if is_monitored(node) && latencies.needs_sample(node.id, round) {
-                probes.push(sample_node(&context, node));
+                probes.push(sample_node(&cluster, &peer_health, node));
             }
         }
         let samples = join_all(probes).await.into_iter().flatten();
@@ -111,22 +115,30 @@ pub(crate) async fn measure_node_latencies(context: Arc<Context>) {
 }
 
 /// Returns `None` if the node refuses the probe, which is the failure detector's concern.
-async fn sample_node(context: &Context, node: &Node) -> Option<Sample> {
+async fn sample_node(
+    cluster: &ClusterHandle,
+    peer_health: &PeerHealth,
+    node: &Node,
+) -> Option<Sample> {
     let (peer, start_time) = (get_peer(node), Instant::now());
-    let call = (context.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
+    let call = (cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
     let is_measured = call.await.err().is_none_or(|error| error.is_timeout());
     is_measured.then(|| Sample {
         node: node.id,
         site: node.site,
         latency: start_time.elapsed(),
-        is_suspect: context.peer_health.is_suspect(node.id),
+        is_suspect: peer_health.is_suspect(node.id),
     })
 }
 
 /// Returns the status notice that names the slow nodes.
-pub(super) fn describe_slow_nodes(context: &Context, view: &ClusterView) -> Option<String> {
+pub(super) fn describe_slow_nodes(
+    cluster: &ClusterHandle,
+    latencies: &NodeLatencies,
+    view: &ClusterView,
+) -> Option<String> {
     let descriptions = Vec::from_iter(view.topology().nodes().filter_map(|node| {
-        let sample = context.node_latencies.find_slow_sample(node)?;
+        let sample = latencies.find_slow_sample(node)?;
         Some(match sample.is_suspect {
             true => format!("{} (reads avoid it)", node.name),
             false => format!(
@@ -139,7 +151,7 @@ pub(super) fn describe_slow_nodes(context: &Context, view: &ClusterView) -> Opti
     Some(format!(
         "These nodes answer {} much more slowly than the others of their site: {}. \
          Check their network, processors and disks.",
-        context.config.bundle.identity().name,
+        cluster.bundle.identity().name,
         format_names(&descriptions)?
     ))
 }

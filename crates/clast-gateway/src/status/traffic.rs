@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::activity::{MAX_SAMPLE_COUNT, SAMPLE_INTERVAL};
-use crate::context::get_peer;
+use crate::cluster::get_peer;
 
 const RELAY_NODE_COUNT: usize = 3;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,69 +1,16 @@
 //! Whether the data is safe, and what the operator should do. `clast status` and the status page
 //! both show these sentences.
 
-use std::fmt;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+use super::StatusReport;
 use super::actions::list_actions;
+use super::summary::{Loss, Safety, Verdict};
 use super::warnings::list_warnings;
-use super::{StatusReport, format_names};
+use crate::names::format_names;
 
 /// A volume or a quorum that has lost redundancy is at risk below this margin.
 pub(super) const MIN_SAFE_MARGIN: i64 = 2;
-
-/// The conclusion of a [`StatusReport`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verdict {
-    /// The worse of `risk` and, while a loss is not acknowledged, [`Safety::Unreadable`].
-    pub safety: Safety,
-    /// The state of the weakest readable chunk or Raft group. It is never [`Safety::Unreadable`].
-    #[serde(default)]
-    pub risk: Safety,
-    /// Whether any chunk is unreadable.
-    #[serde(default)]
-    pub loss: Loss,
-    /// A few words for `risk` and `loss`.
-    pub headline: String,
-    /// Site outages, refused uploads, and the sites that the cluster cannot lose.
-    #[serde(default)]
-    pub warnings: Vec<String>,
-    /// The reasons for `risk` and `loss`.
-    pub explanation: String,
-    /// What to do, most urgent first.
-    pub actions: Vec<String>,
-}
-
-/// Whether the usable slots fail to decode any chunk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Loss {
-    /// Every chunk can be decoded.
-    #[default]
-    None,
-    /// An operator has acknowledged every chunk that cannot.
-    Acknowledged,
-    /// Some undecodable chunk is not acknowledged.
-    Unacknowledged,
-}
-
-/// The state of the weakest volume or Raft group, in ascending order of severity.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Safety {
-    /// Every volume and every quorum survives as many losses as the profile tolerates.
-    Safe,
-    /// Some redundancy is missing.
-    Degraded,
-    /// Redundancy is missing, and at most one more loss is proven harmless or its repair fails.
-    AtRisk,
-    /// The usable slots cannot decode some chunk.
-    Unreadable,
-    /// A Raft group has no leader, or fails a query.
-    #[default]
-    Unknown,
-}
 
 impl Safety {
     pub(super) const ALL: [Self; 5] = [
@@ -81,12 +28,6 @@ impl Safety {
         } else {
             Self::Degraded
         }
-    }
-}
-
-impl fmt::Display for Safety {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
     }
 }
 

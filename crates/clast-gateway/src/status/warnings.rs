@@ -1,6 +1,7 @@
 //! The facts that an operator must know before any advice: outages, refused uploads and single points of failure.
 
-use super::{SiteReport, StatusReport, format_names};
+use super::{SiteReport, StatusReport};
+use crate::names::format_names;
 
 /// Returns whole sentences, causes before their effects.
 pub(super) fn list_warnings(report: &StatusReport) -> Vec<String> {

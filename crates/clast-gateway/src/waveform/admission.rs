@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::WaveformError;
-use crate::Gateway;
+use super::{WaveformError, Waveforms};
 use crate::admission::{Admission, AdmissionLimits, Permit};
 
 /// Shorter than ObsPy's timeout of 120 s.
@@ -59,10 +58,10 @@ impl QueryAdmission {
     }
 }
 
-impl Gateway {
+impl Waveforms {
     /// Admits a waveform query of `access_key`.
     pub fn admit_query(&self, access_key: &str) -> Result<Arc<QueryPermit>, WaveformError> {
-        self.queries.admission.admit_query(access_key).map(Arc::new)
+        self.admission.admit_query(access_key).map(Arc::new)
     }
 }
 

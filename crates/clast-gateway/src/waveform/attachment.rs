@@ -31,10 +31,8 @@ pub(super) struct RowFields {
     pub sample_rate: Option<f64>,
 }
 
-impl From<FormatError> for ObjectError {
-    fn from(error: FormatError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
+pub(super) fn convert_format_error(error: FormatError) -> ObjectError {
+    ObjectError::Unavailable(error.to_string())
 }
 
 pub(super) fn find_index(attachments: &[Attachment]) -> Option<&Attachment> {
@@ -79,7 +77,8 @@ pub(crate) async fn read_directory(
         return Ok(None);
     };
     let read_prefix = |length| read_attachment(reader, attachment, 0..length, INTERNAL_ACCESS_KEY);
-    let length = Directory::decode_length(&read_prefix(PREAMBLE_LENGTH as u64).await?)?;
+    let length = Directory::decode_length(&read_prefix(PREAMBLE_LENGTH as u64).await?)
+        .map_err(convert_format_error)?;
     Ok(Some(read_prefix(length).await?))
 }
 
@@ -90,7 +89,12 @@ pub(crate) async fn derive_rows(
     let Some(bytes) = directory else {
         return Ok(Vec::new());
     };
-    run_job(move || Ok(list_rows(&Directory::decode(&bytes)?))).await
+    run_job(move || {
+        Ok(list_rows(
+            &Directory::decode(&bytes).map_err(convert_format_error)?,
+        ))
+    })
+    .await
 }
 
 fn list_rows(directory: &Directory) -> Vec<SecondaryRow> {

@@ -8,8 +8,7 @@ use futures::TryStreamExt;
 
 use super::search::MAX_SPAN_COUNT;
 use super::sections::ChannelSource;
-use super::{Search, WaveformError};
-use crate::Gateway;
+use super::{Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
 const SPAN_BYTES: usize = 384;
@@ -27,7 +26,7 @@ pub struct AvailableSpan {
     pub is_open: bool,
 }
 
-impl Gateway {
+impl Waveforms {
     /// Returns the spans that `search` selects.
     pub async fn find_spans(
         &self,
@@ -52,7 +51,7 @@ impl Gateway {
                 source,
                 ..
             } = entry;
-            let is_open = self.has_anonymous_grant(&source.bucket);
+            let is_open = self.cluster.has_anonymous_grant(&source.bucket);
             let spans = spans
                 .iter()
                 .filter(|span| source.extent.intersect(span.interval).is_some())

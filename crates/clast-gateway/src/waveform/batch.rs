@@ -9,12 +9,11 @@ use std::sync::Arc;
 use clast_mseed::Time;
 
 use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
+use super::read_queue::MAX_READ_GAP;
 
 /// A batch ends once its blocks have this many bytes of their own records. From half of that, it
 /// ends with a station, whose channels may alternate in one file.
 pub(super) const MAX_BATCH_BYTES: usize = 4 << 20;
-/// Reading this many unselected bytes costs about as much as a further read.
-pub(super) const MAX_READ_GAP: u64 = 32 << 10;
 const MAX_READ_LENGTH: u64 = 2 << 20;
 
 pub(super) struct BlockRead {

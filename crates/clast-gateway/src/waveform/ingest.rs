@@ -7,32 +7,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
-use clast_mseed::{Assembler, FileIndex, IndexVersion, Indexer};
-use clast_protocol::IoClass;
-use clast_protocol::record::ChunkKind;
+use clast_mseed::{Assembler, FileIndex, IndexLimitError, IndexVersion, Indexer};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::attachment::{ATTACHMENT_NAME, find_index, read_attachment};
+use super::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
 use crate::admission::INTERNAL_ACCESS_KEY;
 use crate::compute::run_job;
 use crate::object::ObjectError;
 use crate::read::Reader;
-use crate::release::PendingChunk;
-use crate::write::{WriteError, Writer};
+use crate::write::{EncodedIndex, IndexTooLarge};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// An index that is not inline is padded to at most this fraction of its content.
 const CONTENT_BYTES_PER_INDEX_BYTE: u64 = 1024;
-
-/// A committed time index. It is empty for content in which nothing resembles miniSEED.
-#[derive(Debug, Default)]
-pub(crate) struct StoredIndex {
-    pub attachments: Vec<Attachment>,
-    /// The encoded index, at least up to the end of its directory.
-    pub directory: Option<Bytes>,
-    /// The chunks of `attachments` that the current request wrote.
-    pub pending_chunks: Vec<PendingChunk>,
-}
 
 /// Returns the version of new indices.
 pub(crate) fn get_index_version() -> IndexVersion {
@@ -43,36 +30,16 @@ pub(crate) fn get_index_version() -> IndexVersion {
     IndexVersion::V2
 }
 
-/// Stores the `index` of `size` bytes of content.
-pub(crate) async fn store_index(
-    writer: &Writer,
-    index: FileIndex,
-    size: u64,
-) -> Result<StoredIndex, WriteError> {
-    if index.summary == FileIndex::from_unrecognized(size).summary {
-        return Ok(StoredIndex::default());
-    }
-    let bytes = run_job(move || Bytes::from(encode_index(&index, size))).await;
-    let directory = Some(bytes.clone());
-    let (inline, chunks) = match bytes.len() {
-        ..=MAX_INLINE_LENGTH => (bytes, Vec::new()),
-        _ => (
-            Bytes::new(),
-            writer
-                .store_chunks(ChunkKind::Attachment, &bytes, IoClass::Append)
-                .await?,
-        ),
-    };
-    let attachment = Attachment {
-        name: ATTACHMENT_NAME.to_owned(),
-        inline,
-        chunks: chunks.iter().map(PendingChunk::get_reference).collect(),
-    };
-    Ok(StoredIndex {
-        attachments: vec![attachment],
-        directory,
-        pending_chunks: chunks,
+/// Returns `None` for content of `size` bytes without a trace of miniSEED, which needs no index.
+pub(super) fn encode_attachment(index: &FileIndex, size: u64) -> Option<EncodedIndex> {
+    (index.summary != FileIndex::from_unrecognized(size).summary).then(|| EncodedIndex {
+        attachment_name: ATTACHMENT_NAME,
+        bytes: encode_index(index, size).into(),
     })
+}
+
+pub(super) fn convert_limit_error(error: IndexLimitError) -> IndexTooLarge {
+    IndexTooLarge(error.to_string())
 }
 
 /// A chunk of any length is split into the same number of symbols, on as many disks. Padding makes
@@ -103,7 +70,9 @@ pub(crate) async fn assemble_index(
     let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_READS);
     let mut assembler = Assembler::new(version);
     while let Some((size, index)) = loads.try_next().await? {
-        assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler)).await?;
+        assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler))
+            .await
+            .map_err(convert_limit_error)?;
     }
     let seams = stream::iter(assembler.find_seams())
         .map(|range| {
@@ -119,7 +88,9 @@ pub(crate) async fn assemble_index(
         .buffered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
-    Ok(run_job(move || assembler.finish(seams)).await?)
+    Ok(run_job(move || assembler.finish(seams))
+        .await
+        .map_err(convert_limit_error)?)
 }
 
 async fn load_part_index(
@@ -153,7 +124,9 @@ pub(crate) async fn load_index(
     };
     let range = 0..attachment.get_size();
     let bytes = read_attachment(reader, attachment, range, INTERNAL_ACCESS_KEY).await?;
-    Ok(run_job(move || FileIndex::decode(&bytes)).await?)
+    run_job(move || FileIndex::decode(&bytes))
+        .await
+        .map_err(convert_format_error)
 }
 
 /// Reads `range` of `stripes`, and indexes it as if it were a file.
@@ -172,5 +145,7 @@ pub(crate) async fn index_range(
         })
     };
     let indexer = body.try_fold(Indexer::new(version), index_buffer).await?;
-    Ok(run_job(|| indexer.finish()).await?)
+    Ok(run_job(|| indexer.finish())
+        .await
+        .map_err(convert_limit_error)?)
 }

@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 use clast_metadata::{ClusterView, MetadataError, WaveformMark};
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
-use crate::context::Context;
-use crate::status::format_names;
+use super::Waveforms;
+use crate::names::format_names;
 
 /// The start of every bucket's base path. No bucket can be called `fdsnws`, so this hides no key.
 pub const BUCKET_PATH_PREFIX: &str = "/fdsnws/buckets/";
@@ -45,13 +44,13 @@ impl MarkReport {
     }
 }
 
-impl Gateway {
+impl Waveforms {
     /// Commits `command`. Every query that starts afterwards obeys it, on every gateway.
     pub async fn set_waveform_mark(
         &self,
         MarkCommand { bucket, waveforms }: MarkCommand,
     ) -> Result<MarkReport, MetadataError> {
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         let mark = metadata.set_waveform_mark(&bucket, waveforms).await?;
         tracing::info!(bucket, waveforms, "set a bucket's waveform mark");
         Ok(MarkReport::new(bucket, mark))
@@ -78,7 +77,7 @@ pub(crate) fn list_undecided_marks(view: &ClusterView) -> BTreeMap<String, Wavef
 }
 
 /// Asks for a review while several buckets are served, and one of them without a decision.
-pub(crate) fn describe_unreviewed_marks(_: &Context, view: &ClusterView) -> Option<String> {
+pub(crate) fn describe_unreviewed_marks(view: &ClusterView) -> Option<String> {
     let served = Vec::from_iter(
         view.buckets()
             .filter(|bucket| bucket.waveform_mark.is_served()),
@@ -97,7 +96,7 @@ pub(crate) fn describe_unreviewed_marks(_: &Context, view: &ClusterView) -> Opti
 }
 
 /// Asks for a decision on each mark that a recovery left undecided.
-pub(crate) fn describe_undecided_marks(_: &Context, view: &ClusterView) -> Option<String> {
+pub(crate) fn describe_undecided_marks(view: &ClusterView) -> Option<String> {
     let names = format_names(list_undecided_marks(view).keys())?;
     Some(format!(
         "Since a recovery, /fdsnws/ does not serve {names}. Run \

@@ -2,7 +2,8 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `ingest` | Builds and stores the index of an upload |
+//! | `indexer`, `ingest` | Build the index of an upload |
+//! | `reindex`, `index_check` | Replace an outdated index |
 //! | `attachment` | Reads a stored index, and derives its catalog rows |
 //! | `admission` | Limits the number and the memory of queries |
 //! | `marks` | Sets and reports where each bucket is served |
@@ -19,6 +20,8 @@ mod admission;
 mod attachment;
 mod availability;
 mod batch;
+mod index_check;
+mod indexer;
 pub(crate) mod ingest;
 pub(crate) mod marks;
 mod merge;
@@ -26,31 +29,40 @@ mod plan;
 mod planned_file;
 mod read_queue;
 mod records;
+mod reindex;
 mod report;
 mod search;
 mod sections;
 
 use std::sync::Arc;
 
-use clast_metadata::{MetadataClient, MetadataError, Rejection, SearchBatcher};
+use clast_metadata::{MetadataError, Rejection, SearchBatcher};
 use clast_mseed::{Channel, ConversionError, Time};
 use tokio::sync::Semaphore;
 
 pub use self::admission::QueryPermit;
 pub(crate) use self::attachment::{derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
+pub use self::indexer::WaveformIndexer;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
 pub use self::merge::{RecordRun, RecordSource};
 pub use self::plan::RecordOptions;
 pub use self::records::RecordStream;
+pub use self::reindex::ReindexOutcome;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
-use crate::Gateway;
 use crate::admission::Admission;
-use crate::object::ObjectError;
+use crate::cluster::ClusterHandle;
+use crate::object::{ObjectError, Objects};
+use crate::peers::PeerHealth;
+use crate::read::Reader;
 
-/// What the queries of a gateway share.
-pub(crate) struct QueryResources {
+/// Answers time queries, and holds the limits and caches that they share.
+pub struct Waveforms {
+    cluster: Arc<ClusterHandle>,
+    reader: Reader,
+    objects: Objects,
+    peer_health: PeerHealth,
     admission: admission::QueryAdmission,
     batcher: SearchBatcher,
     sections: sections::SectionLoader,
@@ -58,22 +70,30 @@ pub(crate) struct QueryResources {
     read_ahead_permits: Arc<Semaphore>,
 }
 
-impl QueryResources {
-    pub(crate) fn new(metadata: MetadataClient) -> Self {
+impl Waveforms {
+    /// Starts the task that batches catalog searches.
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        reader: Reader,
+        objects: Objects,
+        peer_health: PeerHealth,
+    ) -> Self {
         Self {
             admission: admission::QueryAdmission::new(),
-            batcher: SearchBatcher::start(metadata),
+            batcher: SearchBatcher::start(cluster.metadata.clone()),
             sections: sections::SectionLoader::new(),
             read_queue: read_queue::create_read_queue(),
             read_ahead_permits: Arc::new(Semaphore::new(records::SHARED_BATCH_COUNT)),
+            cluster,
+            reader,
+            objects,
+            peer_health,
         }
     }
-}
 
-impl Gateway {
     /// Returns the key of digest authentication nonces, which is the same on all gateways.
     pub fn derive_nonce_key(&self) -> [u8; 32] {
-        blake3::derive_key("clast v1 digest nonce", &self.context.keys.manifest_mac)
+        blake3::derive_key("clast v1 digest nonce", &self.cluster.keys.manifest_mac)
     }
 }
 

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, Span, merge_spans};
 use futures::TryStreamExt;
 
-use super::batch::MAX_READ_GAP;
 use super::planned_file::PlannedFile;
+use super::read_queue::MAX_READ_GAP;
 use super::search::{ChannelMatch, MAX_SPAN_COUNT};
 use super::sections::{ChannelSource, LoadedSections};
-use super::{QueryPermit, Search, WaveformError};
-use crate::Gateway;
+use super::{QueryPermit, Search, WaveformError, Waveforms};
 
 const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
@@ -138,7 +137,7 @@ impl Candidates {
     }
 }
 
-impl Gateway {
+impl Waveforms {
     pub(super) async fn plan_reads(
         &self,
         search: &Search,

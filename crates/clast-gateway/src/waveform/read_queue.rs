@@ -11,9 +11,12 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::StripeList;
 
-use crate::Gateway;
+use super::Waveforms;
 use crate::admission::{Admission, AdmissionLimits};
 use crate::read::ReadError;
+
+/// Reading this many unselected bytes costs about as much as a further read.
+pub(super) const MAX_READ_GAP: u64 = 32 << 10;
 
 /// A disk request counts as this many bytes, in addition to its own.
 const REQUEST_COST: usize = 256 << 10;
@@ -40,7 +43,7 @@ pub(super) enum ReadMode {
     Queued,
 }
 
-impl Gateway {
+impl Waveforms {
     pub(super) async fn read_for_query(
         &self,
         stripes: StripeList,
@@ -50,7 +53,7 @@ impl Gateway {
     ) -> Result<Bytes, ReadError> {
         if mode == ReadMode::Immediate {
             match self
-                .reader()
+                .reader
                 .read_bytes(stripes.clone(), range.clone(), access_key)
                 .await
             {
@@ -58,15 +61,14 @@ impl Gateway {
                 result => return result,
             }
         }
-        let delay = self.context.peer_health.get_congestion_delay();
-        let cost = estimate_cost(self.context.profile, &stripes, &range) as f64
+        let delay = self.peer_health.get_congestion_delay();
+        let cost = estimate_cost(self.cluster.profile, &stripes, &range) as f64
             * (1.0 + delay.div_duration_f64(CONGESTION_STEP));
         let _permit = self
-            .queries
             .read_queue
             .admit_continuation(access_key, cost as usize)
             .await;
-        self.reader()
+        self.reader
             .read_continuation(stripes, range, access_key)
             .await
     }

@@ -14,8 +14,7 @@ use super::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
 use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
 use super::planned_file::PlannedFile;
 use super::read_queue::ReadMode;
-use super::{QueryPermit, RecordOptions, Search, WaveformError};
-use crate::Gateway;
+use super::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
 use crate::compute::start_task;
 use crate::object::ObjectError;
 
@@ -34,7 +33,7 @@ pub type RecordStream = BoxStream<'static, Result<RecordRun, WaveformError>>;
 
 type BatchResult = Result<Vec<BlockRecords>, WaveformError>;
 
-impl Gateway {
+impl Waveforms {
     /// Returns the records that overlap the windows of `search`.
     pub async fn read_records(
         self: &Arc<Self>,
@@ -57,7 +56,7 @@ impl Gateway {
             _ => ReadMode::Queued,
         };
         let reader = Arc::new(BlockReader {
-            gateway: self.clone(),
+            waveforms: self.clone(),
             permit: permit.clone(),
             files,
             options,
@@ -123,7 +122,7 @@ impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
     fn start_batches(&mut self, max_count: usize) {
         while self.pending.len() < max_count && self.batches.peek().is_some() {
             if self.pending.len() >= RESERVED_BATCH_COUNT {
-                let permits = self.reader.gateway.queries.read_ahead_permits.clone();
+                let permits = self.reader.waveforms.read_ahead_permits.clone();
                 let Ok(permit) = permits.try_acquire_owned() else {
                     return;
                 };
@@ -137,7 +136,7 @@ impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
 
 /// What all reads of one query share.
 struct BlockReader {
-    gateway: Arc<Gateway>,
+    waveforms: Arc<Waveforms>,
     permit: Arc<QueryPermit>,
     files: PlannedFiles,
     options: RecordOptions,
@@ -160,7 +159,7 @@ impl BlockReader {
         let (file, start) = (&self.files[&read.file_index], read.range.start);
         let (stripes, range) = file.locate_range(read.range);
         let bytes = self
-            .gateway
+            .waveforms
             .read_for_query(stripes, range, &self.permit.access_key, self.mode)
             .await;
         let channel = &read.blocks[0].1.filter.channel;

@@ -4,8 +4,8 @@ use clast_metadata::{Correction, Manifest};
 use clast_mseed::{Directory, DirectoryEntry, FileIndex, IndexVersion, SkippedRange};
 use serde::{Deserialize, Serialize};
 
-use super::attachment::read_directory;
-use crate::Gateway;
+use super::Waveforms;
+use super::attachment::{convert_format_error, read_directory};
 use crate::object::ObjectError;
 
 /// The summary of a file's time index.
@@ -73,11 +73,15 @@ pub struct ExclusionCommand {
     pub excluded: bool,
 }
 
-impl Gateway {
+impl Waveforms {
     /// Summarizes the time index of `manifest`.
     pub async fn describe_index(&self, manifest: &Manifest) -> Result<IndexReport, ObjectError> {
-        let directory = read_directory(self.reader(), manifest).await?;
-        let directory = directory.as_deref().map(Directory::decode).transpose()?;
+        let directory = read_directory(&self.reader, manifest).await?;
+        let directory = directory
+            .as_deref()
+            .map(Directory::decode)
+            .transpose()
+            .map_err(convert_format_error)?;
         let index_version = directory.as_ref().map(|directory| directory.version as u8);
         let Directory {
             summary, entries, ..
@@ -87,7 +91,7 @@ impl Gateway {
             entries: Vec::new(),
         });
         let exclusion = self
-            .context
+            .cluster
             .metadata
             .get_exclusion(&manifest.bucket, &manifest.key)
             .await?;
@@ -95,7 +99,7 @@ impl Gateway {
             index_version,
             excluded: !entries.is_empty() && exclusion.is_excluded,
             superseded_by: exclusion.get_successor().map(str::to_owned),
-            withdrawn: self.objects().is_withdrawn(&manifest.bucket, &manifest.key),
+            withdrawn: self.objects.is_withdrawn(&manifest.bucket, &manifest.key),
             corrections: exclusion.history,
             record_count: summary.record_count,
             indexed_bytes: summary.record_bytes,

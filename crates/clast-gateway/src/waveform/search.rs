@@ -11,8 +11,7 @@ use clast_rpc::FormatVersion;
 use clast_rpc::encoding::decode;
 
 use super::attachment::{RowFields, RowValue};
-use super::{QueryPermit, WaveformError};
-use crate::Gateway;
+use super::{QueryPermit, WaveformError, Waveforms};
 use crate::object::ObjectError;
 
 const MAX_ROW_COUNT: usize = 200_000;
@@ -171,7 +170,7 @@ impl ChannelMatch {
     }
 }
 
-impl Gateway {
+impl Waveforms {
     pub(super) async fn find_channels(
         &self,
         search: &Search,
@@ -186,7 +185,7 @@ impl Gateway {
             as_of: search.as_of,
         }));
         if search.as_of.is_some() {
-            self.context
+            self.cluster
                 .metadata
                 .require_format(FormatVersion::CORRECTIONS)?;
         }
@@ -195,7 +194,7 @@ impl Gateway {
             let (channel, source) = Source::from_row(row)?;
             // The shards omit withdrawn files too, unless a recovery has lost the withdrawal.
             if search.quality_codes.contains(source.quality.to_code())
-                && !self.objects().is_withdrawn(&source.bucket, &source.key)
+                && !self.objects.is_withdrawn(&source.bucket, &source.key)
             {
                 let found = channels.entry(channel).or_default();
                 found.windows.push(search.selectors[selector_index].window);
@@ -220,15 +219,11 @@ impl Gateway {
     ) -> Result<Vec<(usize, ObjectRow)>, WaveformError> {
         let admit_rows = |row_count| search.permit.reserve_memory(row_count * ROW_BYTES);
         if search.is_narrow()
-            && let Some(rows) = self
-                .queries
-                .batcher
-                .find_rows(&search.buckets, selectors)
-                .await?
+            && let Some(rows) = self.batcher.find_rows(&search.buckets, selectors).await?
         {
             return admit_rows(rows.len()).map(|()| rows);
         }
-        let metadata = &self.context.metadata;
+        let metadata = &self.cluster.metadata;
         metadata
             .find_secondary_rows(&search.buckets, selectors, MAX_ROW_COUNT, admit_rows)
             .await

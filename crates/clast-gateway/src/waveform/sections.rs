@@ -11,12 +11,10 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
-use super::WaveformError;
-use super::attachment::{find_index, read_attachment_with};
-use super::batch::MAX_READ_GAP;
-use super::read_queue::ReadMode;
+use super::attachment::{convert_format_error, find_index, read_attachment_with};
+use super::read_queue::{MAX_READ_GAP, ReadMode};
 use super::search::{ChannelMatch, Source};
-use crate::Gateway;
+use super::{WaveformError, Waveforms};
 use crate::object::{ObjectError, create_cache};
 
 /// The sections of 9,000 files of 50 MB.
@@ -115,7 +113,7 @@ fn group_sources(mut sources: Vec<ChannelSource<'_>>) -> Vec<(usize, Vec<Channel
     groups
 }
 
-impl Gateway {
+impl Waveforms {
     /// Yields the sections of `sources`, in any order.
     pub(super) fn load_sections<'a>(
         &'a self,
@@ -156,15 +154,15 @@ impl Gateway {
     ) -> Result<Arc<Manifest>, ObjectError> {
         let _permit = match mode {
             ReadMode::Immediate => None,
-            ReadMode::Queued => Some(self.queries.sections.lookup_permits.acquire().await),
+            ReadMode::Queued => Some(self.sections.lookup_permits.acquire().await),
         };
         let manifest = self
-            .objects()
+            .objects
             .get_manifest(&source.bucket, &source.key)
             .await?;
         let mut manifest = manifest.ok_or(ObjectError::Unauthentic)?;
         if manifest.attachment_revision != source.attachment_revision {
-            manifest = self.objects().reload_manifest(&manifest.get_name()).await?;
+            manifest = self.objects.reload_manifest(&manifest.get_name()).await?;
         }
         if manifest.attachment_revision != source.attachment_revision {
             let message = "its time index was rebuilt during the query";
@@ -180,7 +178,7 @@ impl Gateway {
         access_key: &Arc<str>,
         mode: ReadMode,
     ) -> Result<Vec<(ChannelSource<'a>, Arc<SeriesIndex>)>, ObjectError> {
-        let cache = &self.queries.sections.cache;
+        let cache = &self.sections.cache;
         let (mut sections, mut missing) = (Vec::new(), Vec::new());
         let (mut start, mut end) = (u64::MAX, 0);
         for entry in group {
@@ -204,7 +202,10 @@ impl Gateway {
             let section = &entry.source.section;
             let range =
                 (section.start - start) as usize..section.end.saturating_sub(start) as usize;
-            let series = Arc::new(SeriesIndex::decode(bytes.get(range).unwrap_or_default())?);
+            let series = Arc::new(
+                SeriesIndex::decode(bytes.get(range).unwrap_or_default())
+                    .map_err(convert_format_error)?,
+            );
             cache.insert((manifest.mac, section.start), series.clone());
             sections.push((entry, series));
         }

@@ -20,8 +20,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stripe::StripeData;
+use crate::cluster::{ClusterHandle, get_peer};
 use crate::compute::run_job;
-use crate::context::{Context, get_peer};
+use crate::peers::PeerHealth;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -74,7 +75,8 @@ pub(super) struct HolderError {
 
 /// The connection to the holders of a volume in one write epoch.
 pub(super) struct Appender {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    peer_health: PeerHealth,
     /// The table entry at the time of opening.
     pub(super) volume: Volume,
     peers: Vec<Peer>,
@@ -86,7 +88,8 @@ pub(super) struct Appender {
 impl Appender {
     /// Makes the current write epoch of `volume` durable on all its holders (I9).
     pub(super) async fn open(
-        context: Arc<Context>,
+        cluster: Arc<ClusterHandle>,
+        peer_health: PeerHealth,
         topology: &Topology,
         volume: Volume,
         (key_id, tag_key): (u32, Arc<TagKey>),
@@ -102,8 +105,9 @@ impl Appender {
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
         let appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
-            encoder: Encoder::new(context.profile, &volume.matrix),
-            context,
+            encoder: Encoder::new(cluster.profile, &volume.matrix),
+            cluster,
+            peer_health,
             volume,
             key_id,
             tag_key,
@@ -115,7 +119,7 @@ impl Appender {
             length,
             optional_tail_length: volume
                 .get_optional_tail_length(&volume.slots[slot_file.slot.as_usize()]),
-            history: appender.context.get_history(),
+            history: appender.cluster.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];
         appender.call_holders(build_request, payloads).await?;
@@ -152,9 +156,9 @@ impl Appender {
                 slot_file: self.volume.get_slot_file(slot),
                 write_epoch: self.volume.current_write_epoch(),
                 ranges: ranges.clone(),
-                history: self.context.get_history(),
+                history: self.cluster.get_history(),
             };
-            let (rpc, peer) = (&self.context.rpc, &self.peers[slot.as_usize()]);
+            let (rpc, peer) = (&self.cluster.rpc, &self.peers[slot.as_usize()]);
             async move {
                 rpc.call(peer, &request, Payload::empty(), CALL_TIMEOUT)
                     .await
@@ -177,7 +181,7 @@ impl Appender {
 
     /// Computes each slot's record of the chunk at `index` of `stripe`. CPU-bound.
     fn encode_chunk(&self, stripe: PositionedStripe, index: usize) -> Batch {
-        let (profile, matrix) = (self.context.profile, &self.volume.matrix);
+        let (profile, matrix) = (self.cluster.profile, &self.volume.matrix);
         let length = stripe.data.layout.chunk_length();
         let (symbols, symbol_hashes) = stripe.data.build_symbols(index);
         let identity = ChunkIdentity {
@@ -221,7 +225,7 @@ impl Appender {
         let mut calls = FuturesUnordered::new();
         for ((slot, _), payload) in self.volume.iter_slots().zip(payloads) {
             let request = build_request(self.volume.get_slot_file(slot));
-            let (rpc, peer) = (&self.context.rpc, &self.peers[slot.as_usize()]);
+            let (rpc, peer) = (&self.cluster.rpc, &self.peers[slot.as_usize()]);
             calls.push(async move {
                 let result = rpc.call(peer, &request, payload, CALL_TIMEOUT).await;
                 (slot.as_usize(), result)
@@ -249,7 +253,7 @@ impl Appender {
                     });
                 }
             };
-            if pending_slots.lock().len() == self.context.profile.tolerance() {
+            if pending_slots.lock().len() == self.cluster.profile.tolerance() {
                 stall.set(
                     self.wait_for_stall(&pending_slots, started_at.elapsed())
                         .fuse(),
@@ -265,7 +269,7 @@ impl Appender {
         duration: Duration,
     ) -> BTreeSet<usize> {
         sleep(duration + SILENCE_MARGIN).await;
-        let (view, health) = (self.context.cluster.get_view(), &self.context.peer_health);
+        let (view, health) = (self.cluster.get_view(), &self.peer_health);
         let mut outages = FuturesUnordered::new();
         for &slot in &*pending_slots.lock() {
             if let Some(node) = view.topology().get_node(self.volume.slots[slot].node) {

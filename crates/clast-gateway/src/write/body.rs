@@ -15,7 +15,10 @@ use tokio::time::{Instant, timeout};
 use super::memory::MemoryAccount;
 use super::spool::{Spool, SpoolFile};
 use super::stripe::{StripeBuffer, StripeData};
-use super::{ReceiveError, WriteError};
+use super::{IndexTooLarge, WriteError};
+
+/// The largest body of one request, as in S3.
+pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
 
 /// A stripe is slow if its rate so far would not complete it within this time.
 const MAX_FILL_DURATION: Duration = Duration::from_secs(1);
@@ -153,6 +156,34 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
 fn convert_spool_error(error: io::Error) -> WriteError {
     tracing::warn!(%error, "cannot spool a slow upload to the temporary directory");
     WriteError::Overloaded
+}
+
+/// Why a body was not stored.
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiveError<E> {
+    /// The body stream failed.
+    #[error("cannot read the request body: {0}")]
+    Body(E),
+    /// The body is shorter or longer than declared.
+    #[error("received {received} bytes of a body whose declared length is {expected}")]
+    LengthMismatch {
+        /// The declared length.
+        expected: u64,
+        /// The length received so far.
+        received: u64,
+    },
+    /// The declared length exceeds [`MAX_CONTENT_SIZE`].
+    #[error("the body has {size} bytes, but the limit for one request is {MAX_CONTENT_SIZE}")]
+    TooLarge {
+        /// The declared length.
+        size: u64,
+    },
+    /// The time index of the body would exceed a limit.
+    #[error(transparent)]
+    IndexTooLarge(#[from] IndexTooLarge),
+    /// The cluster did not accept a stripe.
+    #[error(transparent)]
+    Write(#[from] WriteError),
 }
 
 #[cfg(test)]

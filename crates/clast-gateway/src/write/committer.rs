@@ -6,7 +6,8 @@ use clast_metadata::{LengthAdvance, MetadataError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::WriteError;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::worker::TaskGroup;
 
 type Request = (LengthAdvance, oneshot::Sender<Result<bool, WriteError>>);
 
@@ -18,9 +19,9 @@ pub(super) struct Committer {
 }
 
 impl Committer {
-    pub(super) fn start(context: &Arc<Context>) -> Self {
+    pub(super) fn start(cluster: &Arc<ClusterHandle>, tasks: &TaskGroup) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
-        context.spawn(commit_batches(Arc::clone(context), receiver));
+        tasks.spawn(commit_batches(Arc::clone(cluster), receiver));
         Self { requests }
     }
 
@@ -34,12 +35,15 @@ impl Committer {
     }
 }
 
-async fn commit_batches(context: Arc<Context>, mut requests: mpsc::UnboundedReceiver<Request>) {
+async fn commit_batches(
+    cluster: Arc<ClusterHandle>,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+) {
     let mut batch = Vec::new();
     while requests.recv_many(&mut batch, usize::MAX).await > 0 {
         let (advances, replies): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        let result = (context.metadata)
-            .advance_committed_lengths(context.session, advances)
+        let result = (cluster.metadata)
+            .advance_committed_lengths(cluster.session, advances)
             .await;
         for (index, reply) in replies.into_iter().enumerate() {
             let _ = reply.send(match &result {

@@ -7,7 +7,6 @@ use std::time::Instant;
 use bytes::Bytes;
 use clast_codec::Hash;
 use clast_metadata::StripeList;
-use clast_mseed::{IndexLimitError, Indexer};
 use clast_planner::VolumeClass;
 use clast_planner::stripe::split_stripes;
 use clast_protocol::record::ChunkKind;
@@ -15,16 +14,13 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;
 
-use super::body::Body;
+use super::body::{Body, MAX_CONTENT_SIZE, ReceiveError};
+use super::index::{IndexBuilder, StoredIndex};
 use super::retention::RetentionGuard;
 use super::stripe::{PendingStripe, StripeData};
 use super::{FileId, WriteError, Writer};
 use crate::compute::{run_job, start_task};
-use crate::release::PendingChunk;
-use crate::waveform::ingest::{StoredIndex, get_index_version, store_index};
-
-/// The largest body of one request, as in S3.
-pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
+use crate::pending::PendingChunk;
 
 /// The bytes of one body that may await their commit, so that it leaves memory for the others.
 const MAX_UNCOMMITTED_BYTES: usize = 128 << 20;
@@ -35,13 +31,13 @@ pub trait ContentObserver: Send + 'static {
     fn observe(&mut self, bytes: &[u8]);
 }
 
-impl<O: ContentObserver> ContentObserver for (Digest, Indexer, O) {
+impl<O: ContentObserver> ContentObserver for (Digest, Box<dyn IndexBuilder>, O) {
     fn observe(&mut self, bytes: &[u8]) {
         /// The CRC brings a slice into the CPU cache, where the other two then find it.
         const SLICE_LENGTH: usize = 256 << 10;
         for slice in bytes.chunks(SLICE_LENGTH) {
             self.0.update(slice);
-            self.1.push(slice);
+            self.1.push_bytes(slice);
             self.2.observe(slice);
         }
     }
@@ -62,6 +58,7 @@ pub(crate) struct ContentRequest<'key> {
     pub size: u64,
     /// The key on whose share of the memory the body is admitted.
     pub access_key: &'key str,
+    pub index_builder: Box<dyn IndexBuilder>,
     /// Stripes of a manifest that contain the body, which is then not stored again, and its offset in them.
     pub shared_stripes: Option<(StripeList, u64)>,
 }
@@ -91,34 +88,6 @@ pub struct Content {
     _retention_guards: Vec<RetentionGuard>,
 }
 
-/// Why a body was not stored.
-#[derive(Debug, thiserror::Error)]
-pub enum ReceiveError<E> {
-    /// The body stream failed.
-    #[error("cannot read the request body: {0}")]
-    Body(E),
-    /// The body is shorter or longer than declared.
-    #[error("received {received} bytes of a body whose declared length is {expected}")]
-    LengthMismatch {
-        /// The declared length.
-        expected: u64,
-        /// The length received so far.
-        received: u64,
-    },
-    /// The declared length exceeds [`MAX_CONTENT_SIZE`].
-    #[error("the body has {size} bytes, but the limit for one request is {MAX_CONTENT_SIZE}")]
-    TooLarge {
-        /// The declared length.
-        size: u64,
-    },
-    /// The time index of the body would exceed a limit.
-    #[error(transparent)]
-    IndexTooLarge(#[from] IndexLimitError),
-    /// The cluster did not accept a stripe.
-    #[error(transparent)]
-    Write(#[from] WriteError),
-}
-
 impl Writer {
     /// Stores `stream`, which must yield exactly `request.size` bytes, and shows them to `observer`.
     pub(crate) async fn write_content<E, O: ContentObserver>(
@@ -130,6 +99,7 @@ impl Writer {
         let ContentRequest {
             target,
             size,
+            index_builder,
             access_key,
             shared_stripes,
         } = request;
@@ -138,7 +108,7 @@ impl Writer {
             return Err(ReceiveError::TooLarge { size });
         }
         let started_at = Instant::now();
-        let profile = self.context.profile;
+        let profile = self.cluster.profile;
         let max_depth = if must_store { self.get_max_depth() } else { 1 };
         let class = must_store.then(|| self.select_volume_class(target, size, max_depth));
         let file_id = match target {
@@ -178,22 +148,17 @@ impl Writer {
         };
         // The index is stored while the last stripe is in flight.
         let build_index = async {
-            let (digest, indexer, observer) = observe_sections(
+            let (digest, index_builder, observer) = observe_sections(
                 index_receiver,
                 (
                     Digest::new(CrcAlgorithm::Crc64Nvme),
-                    Indexer::new(get_index_version())
-                        .with_symbol_length(profile.symbol_length(size as usize)),
+                    index_builder,
                     observer,
                 ),
             )
             .await;
-            let index = run_job(|| indexer.finish()).await?;
-            Ok((
-                observer,
-                digest.finalize(),
-                store_index(self, index, size).await?,
-            ))
+            let index = run_job(|| index_builder.finish_index()).await?;
+            Ok((observer, digest.finalize(), self.store_index(index).await?))
         };
         let ((), (stripes, section_hashes), md5, (observer, crc64, index)) = tokio::try_join!(
             receive_stripes,

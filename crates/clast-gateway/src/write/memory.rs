@@ -13,8 +13,8 @@ use clast_protocol::record::get_record_length;
 
 use super::WriteError;
 use super::retention::{RetainedStripes, RetentionGuard};
-use super::stripe::{StripeBuffer, StripeData};
-use crate::admission::{Admission, AdmissionLimits, Permit};
+use super::stripe::{Reservation, StripeBuffer, StripeData};
+use crate::admission::{Admission, AdmissionLimits};
 
 const MAX_WAITERS_PER_KEY: usize = 256;
 /// Longer than the time for which a stalled holder blocks the budget.
@@ -27,11 +27,6 @@ pub(super) struct MemoryBudget {
     budget_bytes: usize,
     admission: Arc<Admission>,
     pub(super) retained: RetainedStripes,
-}
-
-/// One stripe's share of the budget, which returns to it on drop.
-pub(super) struct Reservation {
-    _permit: Permit,
 }
 
 impl MemoryBudget {

@@ -3,7 +3,8 @@
 //! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
 //! (`memory`, `spool`, `retention`) and submits each stripe to an open volume (`pool`, `selector`).
 //! A task per volume (`volume_task`) encodes and appends the stripes (`appender`) and advances the
-//! committed length (`committer`). These are the first two steps of I8; [`crate::object`] performs the others.
+//! committed length (`committer`). These are the first two steps of I8; `clast-objects`
+//! performs the others.
 //!
 //! Every failure has the same remedy: the volume is sealed at its committed length, the stripes
 //! beyond it are submitted to another volume, and a replacement is opened (`opener`).
@@ -12,6 +13,7 @@ mod appender;
 mod body;
 mod committer;
 mod content;
+mod index;
 mod md5;
 mod memory;
 mod opener;
@@ -32,20 +34,25 @@ use clast_protocol::IoClass;
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 
+pub use self::body::{MAX_CONTENT_SIZE, ReceiveError};
 pub(crate) use self::content::ContentRequest;
-pub use self::content::{Content, ContentObserver, ContentTarget, MAX_CONTENT_SIZE, ReceiveError};
+pub use self::content::{Content, ContentObserver, ContentTarget};
+pub use self::index::{EncodedIndex, IndexBuilder, IndexTooLarge, StoredIndex};
 use self::md5::Md5Scheduler;
 use self::memory::MemoryBudget;
+pub use self::opener::{HolderCheck, Opener};
 use self::pool::VolumePool;
 pub use self::selector::FileId;
 use self::spool::Spool;
 pub(crate) use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
 use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 use crate::metrics::AddMetric;
-use crate::release::PendingChunk;
+use crate::pending::{AbandonedChunks, PendingChunk};
+use crate::worker::TaskGroup;
 
 /// The time within which a stripe must be committed, over all attempts. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.
@@ -62,9 +69,23 @@ pub enum WriteError {
     Overloaded,
 }
 
+/// The limits on uploads in progress.
+#[derive(Clone, Debug)]
+pub struct WriteConfig {
+    /// The bytes that uncommitted stripes and their coded fragments may hold.
+    pub write_memory: usize,
+    /// The bytes of slow uploads in the temporary directory. The default depends on its free space.
+    pub spool_size: Option<u64>,
+    /// The most volumes that are filled at once.
+    pub max_active_volumes: usize,
+}
+
 /// Stores stripes in this gateway's open volumes.
 pub struct Writer {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    volume_size: u64,
+    /// The stored chunks that their requests have given up.
+    pub abandoned_chunks: AbandonedChunks,
     memory: MemoryBudget,
     md5_scheduler: Arc<Md5Scheduler>,
     archive_pool: Arc<VolumePool>,
@@ -76,19 +97,34 @@ pub struct Writer {
 
 impl Writer {
     /// Creates a writer and starts opening volumes in the background.
-    pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let memory = MemoryBudget::new(context.profile, context.config.write_memory);
-        let [archive_pool, staging_pool] =
-            VolumePool::start_pools(&context, [VolumeClass::Archive, VolumeClass::Staging]);
-        let mut registry = context.metrics.lock();
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        config: &WriteConfig,
+        opener: Opener,
+        tasks: &TaskGroup,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let memory = MemoryBudget::new(cluster.profile, config.write_memory);
+        let (volume_size, abandoned_chunks) = (opener.volume_size, AbandonedChunks::default());
+        let [archive_pool, staging_pool] = VolumePool::start_pools(
+            &cluster,
+            config.max_active_volumes,
+            opener,
+            &abandoned_chunks,
+            tasks,
+            [VolumeClass::Archive, VolumeClass::Staging],
+        );
+
         Arc::new(Self {
-            context: context.clone(),
+            cluster,
+            volume_size,
+            abandoned_chunks,
             memory,
             md5_scheduler: Md5Scheduler::new(),
             archive_pool,
             staging_pool,
             spool: Spool::new(
-                context.config.spool_size,
+                config.spool_size,
                 registry.add_metric(
                     "spooled_bytes",
                     "Bytes of slow uploads in the temporary directory",
@@ -114,14 +150,14 @@ impl Writer {
     /// empty volume and in one append. These limits are rounded to a power of two, so that aligned
     /// reads take whole runs.
     pub(crate) fn get_max_depth(&self) -> usize {
-        let (context, chunk_size) = (&self.context, self.context.profile.chunk_size());
-        if context.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
+        let (cluster, chunk_size) = (&self.cluster, self.cluster.profile.chunk_size());
+        if cluster.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
             return 1;
         }
         let max_chunk_count = (self.memory.get_chunk_capacity())
-            .min((context.config.volume_size / chunk_size as u64) as usize)
-            .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&context.profile, chunk_size));
-        let setting = context.cluster.get_view().settings().get_max_stripe_depth();
+            .min((self.volume_size / chunk_size as u64) as usize)
+            .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&cluster.profile, chunk_size));
+        let setting = cluster.get_view().settings().get_max_stripe_depth();
         setting.min(1 << (max_chunk_count / 2).max(1).ilog2())
     }
 
@@ -134,8 +170,8 @@ impl Writer {
     ) -> VolumeClass {
         if matches!(target, ContentTarget::Part(_))
             && max_depth > 1
-            && size < (max_depth * self.context.profile.chunk_size()) as u64
-            && self.context.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
+            && size < (max_depth * self.cluster.profile.chunk_size()) as u64
+            && self.cluster.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
         {
             VolumeClass::Staging
         } else {
@@ -171,8 +207,8 @@ impl Writer {
         let mut chunks = Vec::new();
         // A recovery assembles a manifest copy from the chunks of one volume.
         let file_id =
-            (bytes.len() > self.context.profile.chunk_size()).then(FileId::generate_random);
-        for slice in bytes.chunks(self.context.profile.chunk_size()) {
+            (bytes.len() > self.cluster.profile.chunk_size()).then(FileId::generate_random);
+        for slice in bytes.chunks(self.cluster.profile.chunk_size()) {
             let mut buffer = self
                 .reserve_buffer(slice.len(), INTERNAL_ACCESS_KEY)
                 .await?;

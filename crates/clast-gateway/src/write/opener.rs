@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use async_trait::async_trait;
 use clast_codec::{Matrix, TagKey};
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{
@@ -20,8 +21,11 @@ use parking_lot::Mutex;
 use super::appender::{Appender, HolderError};
 use super::probe::probe_nodes;
 use super::volume_task::can_append_chunk;
-use crate::context::Context;
-use crate::recovery::check_holders;
+use crate::certifier::Certifier;
+use crate::cluster::ClusterHandle;
+use crate::history::HistoryGuard;
+use crate::peers::PeerHealth;
+use crate::worker::TaskGroup;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
@@ -84,9 +88,28 @@ struct Startup {
 
 type Suspects = Mutex<HashMap<NodeId, Instant>>;
 
+/// Compares slot files with the metadata before a volume is opened.
+#[async_trait]
+pub trait HolderCheck: Send + Sync {
+    /// Checks the files of `holders` before a volume is created on them, or before the volume
+    /// `reopened` is truncated. Returns the holders that did not answer, without which nothing is checked.
+    async fn check_holders(
+        &self,
+        view: &ClusterView,
+        holders: &[NodeId],
+        reopened: Option<VolumeId>,
+    ) -> Result<Vec<NodeId>, MetadataError>;
+}
+
 /// Opens one volume of each class at a time.
-pub(super) struct Opener {
-    context: Arc<Context>,
+pub struct Opener {
+    cluster: Arc<ClusterHandle>,
+    pub(super) volume_size: u64,
+    peer_health: PeerHealth,
+    certifier: Arc<Certifier>,
+    pub(super) history: HistoryGuard,
+    holder_check: Box<dyn HolderCheck>,
+    tasks: TaskGroup,
     /// The time of each node's latest failure.
     suspects: Arc<Suspects>,
     /// The holder that refused an append to each volume for lack of space, and when.
@@ -99,9 +122,24 @@ pub(super) struct Opener {
 }
 
 impl Opener {
-    pub(super) fn new(context: Arc<Context>) -> Self {
+    /// Creates an opener of volumes that are full at `volume_size` file bytes.
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        volume_size: u64,
+        peer_health: PeerHealth,
+        certifier: Arc<Certifier>,
+        history: HistoryGuard,
+        holder_check: Box<dyn HolderCheck>,
+        tasks: TaskGroup,
+    ) -> Self {
         Self {
-            context,
+            cluster,
+            volume_size,
+            peer_health,
+            certifier,
+            history,
+            holder_check,
+            tasks,
             suspects: Arc::default(),
             full_volumes: Mutex::default(),
             unchecked_volumes: Mutex::default(),
@@ -118,9 +156,9 @@ impl Opener {
         for &node in nodes {
             let failure_time = Instant::now();
             self.suspects.lock().insert(node, failure_time);
-            let (context, suspects) = (Arc::clone(&self.context), Arc::clone(&self.suspects));
-            self.context
-                .spawn(monitor_suspect(context, suspects, node, failure_time));
+            let (cluster, suspects) = (Arc::clone(&self.cluster), Arc::clone(&self.suspects));
+            self.tasks
+                .spawn(monitor_suspect(cluster, suspects, node, failure_time));
         }
     }
 
@@ -151,8 +189,15 @@ impl Opener {
         let tag_key = self.fetch_tag_key(id).await?;
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
-        let context = Arc::clone(&self.context);
-        let result = Appender::open(context, view.topology(), volume, tag_key).await;
+        let cluster = Arc::clone(&self.cluster);
+        let result = Appender::open(
+            cluster,
+            self.peer_health.clone(),
+            view.topology(),
+            volume,
+            tag_key,
+        )
+        .await;
         Ok(result.inspect_err(|error| {
             self.suspect_nodes(&error.nodes);
             self.seal_volume(id, write_epoch);
@@ -161,17 +206,17 @@ impl Opener {
 
     /// Returns the ID and tag key of `volume`. The local view may lack a recent rotation.
     async fn fetch_tag_key(&self, volume: VolumeId) -> Result<(u32, Arc<TagKey>), OpenError> {
-        let view = self.context.cluster.refresh().await?;
+        let view = self.cluster.refresh_view().await?;
         let key_id = view.security().get_tag_key_id(volume);
-        let key = self.context.keys.get_tag_key(key_id);
+        let key = self.cluster.keys.get_tag_key(key_id);
         Ok((key_id, key.ok_or(OpenError::MissingTagKey(key_id))?))
     }
 
     /// Seals `volume` in the background, however long the cluster group is unavailable.
     pub(super) fn seal_volume(&self, volume: VolumeId, write_epoch: WriteEpoch) {
-        let metadata = self.context.metadata.clone();
+        let metadata = self.cluster.metadata.clone();
         let owned_volumes = Arc::clone(&self.owned_volumes);
-        self.context.spawn(async move {
+        self.tasks.spawn(async move {
             while let Err(MetadataError::Unavailable(_)) =
                 metadata.seal_volume(volume, write_epoch).await
             {
@@ -185,8 +230,8 @@ impl Opener {
     ///
     /// It must not run concurrently with [`Self::open_volume`] for the same `class`.
     pub(super) fn seal_orphaned_volumes(&self, class: VolumeClass) {
-        let owner = Some(self.context.session);
-        for volume in self.context.cluster.get_view().open_volumes() {
+        let owner = Some(self.cluster.session);
+        for volume in self.cluster.get_view().open_volumes() {
             if volume.owner == owner
                 && volume.id.get_class() == class
                 && self.owned_volumes.lock().insert(volume.id)
@@ -202,22 +247,22 @@ impl Opener {
         &self,
         request: &OpenRequest,
     ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
-        let metadata = &self.context.metadata;
-        self.context.confirm_history().await?;
+        let metadata = &self.cluster.metadata;
+        self.history.confirm_history().await?;
         let matrix = self.get_template_matrix().await?;
         (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
         (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
         (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
         loop {
-            let view = self.context.cluster.get_view();
+            let view = self.cluster.get_view();
             let Candidate {
                 existing,
                 mut holders,
             } = self.choose_candidate(request, &view, &matrix)?;
             let reopened = existing.map(|(id, _)| id);
             let (reports, check) = tokio::join!(
-                probe_nodes(&self.context, view.topology(), &holders),
-                check_holders(&self.context, &view, &holders, reopened)
+                probe_nodes(&self.cluster, view.topology(), &holders),
+                self.holder_check.check_holders(&view, &holders, reopened)
             );
             if reports.len() < holders.len() {
                 holders.retain(|holder| !reports.contains_key(holder));
@@ -237,7 +282,7 @@ impl Opener {
                     return Err(error.into());
                 }
             }
-            let session = self.context.session;
+            let session = self.cluster.session;
             let Some((id, epoch)) = existing else {
                 if self.can_defer_creation(request, &view) {
                     return Err(OpenError::Deferred);
@@ -250,7 +295,7 @@ impl Opener {
             match metadata.reopen_volume(session, id, epoch).await {
                 // Another gateway or a repair took the volume first.
                 Err(MetadataError::Rejected(Rejection::Conflict)) => {
-                    self.context.cluster.refresh().await?;
+                    self.cluster.refresh_view().await?;
                 }
                 result => return Ok((view, result?)),
             }
@@ -259,11 +304,11 @@ impl Opener {
 
     /// Returns the certified matrix that new volumes share, and draws it in a new cluster.
     async fn get_template_matrix(&self) -> Result<Arc<Matrix>, MetadataError> {
-        if let Some(matrix) = self.context.cluster.get_view().template_matrix() {
+        if let Some(matrix) = self.cluster.get_view().template_matrix() {
             return Ok(Arc::clone(matrix));
         }
-        let matrix = self.context.certifier.draw_certified_matrix().await;
-        self.context.metadata.set_template_matrix(matrix).await
+        let matrix = self.certifier.draw_certified_matrix().await;
+        self.cluster.metadata.set_template_matrix(matrix).await
     }
 
     /// Returns whether a node may take new records, as of this call.
@@ -278,7 +323,7 @@ impl Opener {
         view: &ClusterView,
         matrix: &Matrix,
     ) -> Result<Candidate, OpenError> {
-        let (profile, topology) = (self.context.profile, view.topology());
+        let (profile, topology) = (self.cluster.profile, view.topology());
         let open_volumes = request.open_volumes.iter().map(Arc::as_ref);
         let recent_volumes = view
             .archive_volumes()
@@ -303,7 +348,7 @@ impl Opener {
             });
         }
         // A node that fails reads is the last choice in its site, but no reason to split a group.
-        let get_slot_count = |node| match self.context.peer_health.is_suspect(node) {
+        let get_slot_count = |node| match self.peer_health.is_suspect(node) {
             true => usize::MAX,
             false => view.count_node_volumes(node),
         };
@@ -333,7 +378,13 @@ impl Opener {
         view: &'view ClusterView,
     ) -> impl Iterator<Item = &'view Arc<Volume>> {
         view.volumes_by_length()
-            .take_while(|volume| can_append_chunk(&self.context, volume.committed_length))
+            .take_while(|volume| {
+                can_append_chunk(
+                    self.cluster.profile,
+                    self.volume_size,
+                    volume.committed_length,
+                )
+            })
             .filter(|volume| {
                 !volume.id.is_staging()
                     && view.security().has_current_tag_key(volume.id)
@@ -351,7 +402,7 @@ impl Opener {
         let is_usable = self.build_node_filter();
         let awaited_volumes = self.iter_reusable_volumes(view).filter(|volume| {
             volume.owner.is_none_or(|owner| {
-                owner == self.context.session && !has_usable_holders(view, volume, &is_usable)
+                owner == self.cluster.session && !has_usable_holders(view, volume, &is_usable)
             })
         });
         let missing_count = request
@@ -401,15 +452,15 @@ impl Opener {
 /// Ends the suspicion of a node that is unreachable and then returns. In a rolling restart, the recent
 /// suspects would otherwise rule out every sealed volume. A node that always answers stays suspect.
 async fn monitor_suspect(
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
     suspects: Arc<Suspects>,
     node: NodeId,
     failure_time: Instant,
 ) {
     let mut was_unreachable = false;
     while failure_time.elapsed() < SUSPICION_PERIOD {
-        let view = context.cluster.get_view();
-        let is_reachable = !probe_nodes(&context, view.topology(), &[node])
+        let view = cluster.get_view();
+        let is_reachable = !probe_nodes(&cluster, view.topology(), &[node])
             .await
             .is_empty();
         if suspects.lock().get(&node) != Some(&failure_time) {

@@ -21,7 +21,9 @@ use super::opener::{OpenError, OpenRequest, Opener};
 use super::selector::VolumeSelector;
 use super::stripe::StripeData;
 use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
+use crate::pending::AbandonedChunks;
+use crate::worker::TaskGroup;
 
 /// A single active volume has a successor, so that no stripe waits when it is sealed.
 const MIN_OPEN_VOLUME_COUNT: usize = 2;
@@ -40,7 +42,10 @@ const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// This gateway's open volumes of one class.
 pub(super) struct VolumePool {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    max_active_volumes: usize,
+    abandoned_chunks: AbandonedChunks,
+    tasks: TaskGroup,
     class: VolumeClass,
     opener: Arc<Opener>,
     committer: Arc<Committer>,
@@ -153,23 +158,30 @@ impl PoolState {
 impl VolumePool {
     /// Creates a pool for each of `classes`, and the tasks that fill them.
     pub(super) fn start_pools<const N: usize>(
-        context: &Arc<Context>,
+        cluster: &Arc<ClusterHandle>,
+        max_active_volumes: usize,
+        opener: Opener,
+        abandoned_chunks: &AbandonedChunks,
+        tasks: &TaskGroup,
         classes: [VolumeClass; N],
     ) -> [Arc<Self>; N] {
-        let opener = Arc::new(Opener::new(Arc::clone(context)));
-        let committer = Arc::new(Committer::start(context));
+        let opener = Arc::new(opener);
+        let committer = Arc::new(Committer::start(cluster, tasks));
         classes.map(|class| {
             let pool = Arc::new(Self {
-                context: Arc::clone(context),
+                cluster: Arc::clone(cluster),
+                max_active_volumes,
+                abandoned_chunks: abandoned_chunks.clone(),
+                tasks: tasks.clone(),
                 class,
                 opener: Arc::clone(&opener),
                 committer: Arc::clone(&committer),
                 state: Mutex::default(),
-                selector: Mutex::new(VolumeSelector::new(context.profile.chunk_size() as u64)),
+                selector: Mutex::new(VolumeSelector::new(cluster.profile.chunk_size() as u64)),
                 volume_needed: Notify::new(),
                 open_attempted: Notify::new(),
             });
-            context.spawn(Arc::clone(&pool).open_volumes());
+            tasks.spawn(Arc::clone(&pool).open_volumes());
             pool
         })
     }
@@ -184,7 +196,8 @@ impl VolumePool {
     }
 
     fn check_history(&self) -> Result<(), WriteError> {
-        (self.context.check_history()).map_err(|error| WriteError::Unavailable(error.to_string()))
+        (self.opener.history.check_history())
+            .map_err(|error| WriteError::Unavailable(error.to_string()))
     }
 
     /// Queues `data` on a volume, and waits for one if none is open.
@@ -248,17 +261,17 @@ impl VolumePool {
     fn update_demand(&self) -> bool {
         match self.class {
             VolumeClass::Archive => {
-                let view = self.context.cluster.get_view();
+                let view = self.cluster.get_view();
                 let active_count =
-                    compute_active_volume_count(self.context.profile, view.topology())
-                        .min(self.context.config.max_active_volumes);
+                    compute_active_volume_count(self.cluster.profile, view.topology())
+                        .min(self.max_active_volumes);
                 let mut state = self.lock_state();
                 state.active_count = active_count;
                 state.volumes.len() < active_count.max(MIN_OPEN_VOLUME_COUNT)
             }
             VolumeClass::Staging => self
                 .lock_state()
-                .update_staging_demand(self.context.config.volume_size),
+                .update_staging_demand(self.opener.volume_size),
         }
     }
 
@@ -267,7 +280,7 @@ impl VolumePool {
         OpenRequest {
             class: self.class,
             active_count: state.active_count.max(1),
-            is_urgent: state.is_volume_urgent(self.context.config.volume_size),
+            is_urgent: state.is_volume_urgent(self.opener.volume_size),
             open_volumes: Vec::from_iter(state.volumes.iter().map(|handle| handle.volume.clone())),
         }
     }
@@ -302,10 +315,15 @@ impl VolumePool {
     fn start_volume(self: &Arc<Self>, appender: Appender) {
         let (volume, write_epoch) = (appender.volume.id, appender.volume.current_write_epoch());
         tracing::debug!(%volume, %write_epoch, "opened a volume");
-        let (handle, mut task) = VolumeTask::new(&self.context, appender);
+        let (handle, mut task) = VolumeTask::new(
+            &self.cluster,
+            self.opener.volume_size,
+            self.abandoned_chunks.clone(),
+            appender,
+        );
         self.state.lock().add_volume(self.class, handle);
         let pool = Arc::clone(self);
-        self.context.spawn(async move {
+        self.tasks.spawn(async move {
             if let Err(error) = task.run(&pool.committer).await {
                 tracing::info!(%volume, %error, "closing a volume before it is full");
                 pool.handle_volume_error(volume, &error);

@@ -8,19 +8,19 @@ use clast_protocol::{NodeReport, Probe};
 use clast_rpc::Payload;
 use futures::future::join_all;
 
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Returns the reports of those `nodes` that answer and are ready.
 pub(crate) async fn probe_nodes(
-    context: &Context,
+    cluster: &ClusterHandle,
     topology: &Topology,
     nodes: &[NodeId],
 ) -> BTreeMap<NodeId, NodeReport> {
     let probes = nodes.iter().map(|&node| async move {
         let peer = get_peer(topology.get_node(node)?);
-        let call = (context.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
+        let call = (cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
         let (report, _) = call.await.ok()?;
         report.ready.then_some((node, report))
     });

@@ -15,9 +15,9 @@ use clast_protocol::IoClass;
 use futures::future::join_all;
 
 use super::FileId;
-use super::memory::Reservation;
+use crate::admission::Permit;
 use crate::compute::run_job;
-use crate::release::PendingChunk;
+use crate::pending::PendingChunk;
 
 /// A committed stripe. Dropping `chunks` releases its space.
 #[derive(Debug)]
@@ -196,6 +196,11 @@ impl StripeData {
         let hashes = hashes?;
         (self.layout).derive_section_hashes(|position| hashes[position.chunk][position.symbol])
     }
+}
+
+/// One stripe's share of the budget, which returns to it on drop.
+pub(super) struct Reservation {
+    pub(super) _permit: Permit,
 }
 
 #[cfg(test)]

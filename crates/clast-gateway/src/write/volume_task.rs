@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_planner::placement::accepts_data;
 use clast_planner::{NodeId, Volume};
@@ -23,9 +24,9 @@ use super::WriteError;
 use super::appender::{Appender, Batch, HolderError, PositionedStripe};
 use super::committer::Committer;
 use super::stripe::StripeData;
+use crate::cluster::ClusterHandle;
 use crate::compute::start_task;
-use crate::context::Context;
-use crate::release::PendingChunk;
+use crate::pending::{AbandonedChunks, PendingChunk};
 
 /// With this many appends in flight, stripes are collected for the next one. An append costs each
 /// holder a wake-up, a write and a sync, which outweigh the bytes of one record.
@@ -66,15 +67,15 @@ pub(super) enum VolumeError {
 
 /// Returns whether a volume whose records end at `length` can take another full chunk. It then also
 /// takes a stripe, which may end beyond `volume_size`.
-pub(super) fn can_append_chunk(context: &Context, length: u64) -> bool {
-    let chunk_size = context.profile.chunk_size();
-    let chunk_count = (context.config.volume_size / chunk_size as u64).max(1);
-    length <= (chunk_count - 1) * get_record_length(&context.profile, chunk_size) as u64
+pub(super) fn can_append_chunk(profile: Profile, volume_size: u64, length: u64) -> bool {
+    let chunk_size = profile.chunk_size();
+    let chunk_count = (volume_size / chunk_size as u64).max(1);
+    length <= (chunk_count - 1) * get_record_length(&profile, chunk_size) as u64
 }
 
 /// Returns the length of the records of `data` in each slot.
-fn get_slot_length(context: &Context, data: &StripeData) -> u64 {
-    let record_length = get_record_length(&context.profile, data.layout.chunk_length());
+fn get_slot_length(profile: Profile, data: &StripeData) -> u64 {
+    let record_length = get_record_length(&profile, data.layout.chunk_length());
     (data.geometry().depth() * record_length) as u64
 }
 
@@ -87,7 +88,8 @@ struct UncommittedStripe {
 
 /// The submitting end of a volume task. Dropping it lets the task commit its queue and finish.
 pub(super) struct VolumeHandle {
-    context: Arc<Context>,
+    profile: Profile,
+    volume_size: u64,
     queue: mpsc::UnboundedSender<(PositionedStripe, Reply)>,
     /// The table entry at the time of opening.
     pub(super) volume: Arc<Volume>,
@@ -96,7 +98,8 @@ pub(super) struct VolumeHandle {
 
 impl VolumeHandle {
     pub(super) fn accepts_stripes(&self) -> bool {
-        !self.queue.is_closed() && can_append_chunk(&self.context, self.next_offset)
+        !self.queue.is_closed()
+            && can_append_chunk(self.profile, self.volume_size, self.next_offset)
     }
 
     pub(super) fn has_any_holder(&self, nodes: &[NodeId]) -> bool {
@@ -105,7 +108,7 @@ impl VolumeHandle {
 
     pub(super) fn submit_stripe(&mut self, kind: ChunkKind, data: StripeData) -> Receipt {
         let offset = self.next_offset;
-        self.next_offset += get_slot_length(&self.context, &data);
+        self.next_offset += get_slot_length(self.profile, &data);
         let (reply, receipt) = oneshot::channel();
         // A failed send drops `reply`, which closes `receipt`.
         let _ = (self.queue).send((PositionedStripe { kind, offset, data }, reply));
@@ -115,7 +118,8 @@ impl VolumeHandle {
 
 /// The state of an open volume.
 pub(super) struct VolumeTask {
-    context: Arc<Context>,
+    cluster: Arc<ClusterHandle>,
+    abandoned_chunks: AbandonedChunks,
     appender: Arc<Appender>,
     /// Bounded by the memory budget, because each stripe carries its reservation.
     queue: mpsc::UnboundedReceiver<(PositionedStripe, Reply)>,
@@ -128,16 +132,23 @@ pub(super) struct VolumeTask {
 }
 
 impl VolumeTask {
-    pub(super) fn new(context: &Arc<Context>, appender: Appender) -> (VolumeHandle, Self) {
+    pub(super) fn new(
+        cluster: &Arc<ClusterHandle>,
+        volume_size: u64,
+        abandoned_chunks: AbandonedChunks,
+        appender: Appender,
+    ) -> (VolumeHandle, Self) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let handle = VolumeHandle {
-            context: Arc::clone(context),
+            profile: cluster.profile,
+            volume_size,
             queue: sender,
             volume: Arc::new(appender.volume.clone()),
             next_offset: appender.volume.committed_length,
         };
         let task = Self {
-            context: Arc::clone(context),
+            cluster: Arc::clone(cluster),
+            abandoned_chunks,
             unproposed_range: handle.next_offset..handle.next_offset,
             appender: Arc::new(appender),
             queue: receiver,
@@ -149,7 +160,7 @@ impl VolumeTask {
 
     /// Runs until the handle is dropped and all chunks are committed, or until the first failure.
     pub(super) async fn run(&mut self, committer: &Committer) -> Result<(), VolumeError> {
-        let mut views = self.context.cluster.subscribe();
+        let mut views = self.cluster.watcher.subscribe();
         views.mark_changed();
         let mut encodings = FuturesOrdered::new();
         let mut batch: Option<Batch> = None;
@@ -171,7 +182,7 @@ impl VolumeTask {
                 Some(chunks) = appends.next() => self.add_durable_stripes(chunks?),
                 () = sleep_until(commit_time.unwrap_or_else(Instant::now)), if commit_time.is_some() => {}
                 verdict = &mut commit => self.finish_commit(committing_count, verdict)?,
-                Ok(()) = views.changed() => self.check_view(&self.context.cluster.get_view())?,
+                Ok(()) = views.changed() => self.check_view(&self.cluster.get_view())?,
             }
             let is_due = |batch: &mut Batch| {
                 appends.len() < EAGER_APPEND_COUNT || batch.get_slot_length() >= FULL_APPEND_LENGTH
@@ -211,7 +222,8 @@ impl VolumeTask {
         stripe: PositionedStripe,
         reply: Reply,
     ) -> impl Future<Output = Batch> + use<> {
-        self.unproposed_range.end = stripe.offset + get_slot_length(&self.context, &stripe.data);
+        self.unproposed_range.end =
+            stripe.offset + get_slot_length(self.cluster.profile, &stripe.data);
         self.stripes.push_back(UncommittedStripe {
             reply,
             depth: stripe.data.geometry().depth(),
@@ -246,7 +258,7 @@ impl VolumeTask {
     /// Returns the command that commits `durable_stripes`, if there are any.
     fn get_length_advance(&self) -> Option<LengthAdvance> {
         let address = self.durable_stripes.back()?.0.last()?.address;
-        let record_length = get_record_length(&self.context.profile, address.length as usize);
+        let record_length = get_record_length(&self.cluster.profile, address.length as usize);
         Some(LengthAdvance {
             volume: address.volume,
             write_epoch: address.write_epoch,
@@ -265,7 +277,7 @@ impl VolumeTask {
                 let durable_stripes = self.durable_stripes.drain(..stripe_count);
                 for ((chunks, _), stripe) in durable_stripes.zip(self.stripes.drain(..stripe_count))
                 {
-                    let track_chunk = |chunk| self.context.abandoned_chunks.track_chunk(chunk);
+                    let track_chunk = |chunk| self.abandoned_chunks.track_chunk(chunk);
                     let _ = stripe
                         .reply
                         .send(Ok(chunks.into_iter().map(track_chunk).collect()));

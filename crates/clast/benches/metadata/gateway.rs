@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use clast_gateway::context::get_peer;
+use clast_gateway::cluster::get_peer;
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
@@ -155,7 +155,7 @@ pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
     measure_phase("First scans of the volume table", sleep(IDLE_DURATION)).await?;
     measure_phase("Idle gateway", sleep(IDLE_DURATION)).await?;
     print_result("Gateway memory", read_anonymous_memory()?);
-    measure_phase("Status report", gateway.get_status()).await?;
+    measure_phase("Status report", gateway.status().get_status()).await?;
 
     let rpc = Client::new(&config.bundle, config.transport);
     let client = MetadataClient::new(RaftClient::new(

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use clast_gateway::GatewayConfig;
 use clast_gateway::recovery::{
-    ObjectName, QuorumState, Recovery, RecoveryOptions, RecoveryPlan, RecoveryReport,
+    ObjectName, QuorumState, Recovery, RecoveryConfig, RecoveryOptions, RecoveryPlan,
+    RecoveryReport,
 };
-use clast_rpc::Bundle;
+use clast_rpc::{Bundle, TransportConfig};
 
 use crate::dev::DevCluster;
 use crate::output::{OutputArguments, Report, escape_controls};
@@ -75,7 +75,7 @@ impl RecoverArguments {
         Ok(())
     }
 
-    fn load_config(&self) -> anyhow::Result<GatewayConfig> {
+    fn load_config(&self) -> anyhow::Result<RecoveryConfig> {
         let (bundle_path, seeds) = match &self.bundle {
             Some(path) => (path.clone(), self.seeds.clone()),
             None => {
@@ -90,10 +90,13 @@ impl RecoverArguments {
                     .get_gateway_access()?
             }
         };
-        let mut config = GatewayConfig::new(Bundle::load(&bundle_path)?, seeds);
-        config.transport.encrypt_loopback = self.encrypt_loopback;
-        config.cache_size = 0;
-        Ok(config)
+        Ok(RecoveryConfig {
+            bundle: Bundle::load(&bundle_path)?,
+            seeds,
+            transport: TransportConfig {
+                encrypt_loopback: self.encrypt_loopback,
+            },
+        })
     }
 }
 

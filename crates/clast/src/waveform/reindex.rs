@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use clast_client::{Client, ClientError};
-use clast_gateway::object::ReindexOutcome;
+use clast_gateway::waveform::ReindexOutcome;
 use clast_metadata::FileName;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};

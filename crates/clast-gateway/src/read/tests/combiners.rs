@@ -9,8 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::volume::{Fault, MockHolders, MockVolume};
 use super::{CHUNK_SIZE, RUN_LENGTH, store_stripe};
-use crate::read::attempt::Holders;
-use crate::read::recoded::{Combiners, SumRequest, SumResponse};
+use crate::read::holders::{Combiners, Holders, SumRequest, SumResponse};
 
 const OWN_GROUP: usize = 5;
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(400);

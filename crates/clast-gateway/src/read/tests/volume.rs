@@ -10,14 +10,12 @@ use clast_planner::{ChunkAddress, read::SlotStatus};
 use clast_protocol::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder, get_header_length};
 use parking_lot::Mutex;
 
-use crate::read::{
-    attempt::{Attempt, AttemptError, Holders, Lateness, ReadOrigin, RequestError, RequestResult},
-    budget::RecoveryBudget,
-    metrics::ReadMetrics,
-    recoded::SumRequest,
-    segment::SegmentCursor,
-    window::{SymbolMap, Window},
-};
+use crate::read::attempt::{Attempt, AttemptError, ReadOrigin};
+use crate::read::budget::RecoveryBudget;
+use crate::read::holders::{Holders, Lateness, RequestError, RequestResult, SumRequest};
+use crate::read::metrics::ReadMetrics;
+use crate::read::segment::SegmentCursor;
+use crate::read::window::{SymbolMap, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

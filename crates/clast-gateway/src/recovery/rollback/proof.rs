@@ -12,7 +12,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
 
 use super::tail::Tail;
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 
 /// A node lists its headers from memory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
@@ -36,11 +36,11 @@ impl SlotFileSurvey {
     /// left out if their generation has been issued.
     pub async fn add_nodes(
         &mut self,
-        context: &Context,
+        cluster: &ClusterHandle,
         nodes: &[&Node],
         volumes: Option<BTreeSet<VolumeId>>,
     ) {
-        let (view, rpc) = (&*context.cluster.get_view(), &context.rpc);
+        let (view, rpc) = (&*cluster.get_view(), &cluster.rpc);
         let min_generation = view.next_generation();
         let search = &volumes
             .filter(|_| rpc.get_active_format() >= FormatVersion::KEPT_TAILS)
@@ -112,19 +112,19 @@ impl SlotFileSurvey {
     /// Returns a description of the proof that `view` or a shard lacks committed commands, if there is one.
     pub async fn prove_lost_history(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
         view: &ClusterView,
         tails: &[Tail<'_>],
     ) -> Result<Option<String>, MetadataError> {
         // A header is only its node's claim.
         let node_count = self.count_nodes_with_unissued_numbers(view);
-        if node_count > context.profile.tolerance() {
+        if node_count > cluster.profile.tolerance() {
             return Ok(Some(format!(
                 "{node_count} nodes have files with a generation or write epoch that it has not issued"
             )));
         }
         for batch in tails.chunks(MAX_CONCURRENT_TAIL_COUNT) {
-            let searches = Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_key(context)));
+            let searches = Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_key(cluster)));
             if let Some(index) = try_join_all(searches)
                 .await?
                 .iter()

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use crate::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
-use crate::context::{Context, get_peer};
+use crate::cluster::{ClusterHandle, get_peer};
 use crate::object::ManifestAssembler;
 use crate::recovery::objects::get_record_range;
 
@@ -33,18 +33,21 @@ pub(in crate::recovery) struct Tail<'a> {
 impl Tail<'_> {
     /// Returns whether the tail has the manifest copy of a key that its shard does not know. A key is
     /// reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.
-    pub(super) async fn has_unknown_key(&self, context: &Context) -> Result<bool, MetadataError> {
-        let metadata = &context.metadata;
-        let mut assembler = ManifestAssembler::new(context.keys.manifest_mac);
-        let mut range = self.get_common_range(context.profile.symbol_count());
+    pub(super) async fn has_unknown_key(
+        &self,
+        cluster: &ClusterHandle,
+    ) -> Result<bool, MetadataError> {
+        let metadata = &cluster.metadata;
+        let mut assembler = ManifestAssembler::new(cluster.keys.manifest_mac);
+        let mut range = self.get_common_range(cluster.profile.symbol_count());
         while !range.is_empty() {
-            let report = self.list_records(context, range.clone()).await?;
+            let report = self.list_records(cluster, range.clone()).await?;
             range.start = report.end;
             for record in report.records {
                 if record.kind != ChunkKind::ManifestCopy {
                     continue;
                 }
-                let chunk = self.read_chunk(context, &record).await.unwrap_or_default();
+                let chunk = self.read_chunk(cluster, &record).await.unwrap_or_default();
                 for copy in assembler.add_chunk(&chunk).into_iter().flatten() {
                     let shard = metadata.compute_shard(&copy.manifest.bucket, &copy.manifest.key);
                     let shard_epoch = metadata.raft().get_recovery_epoch(GroupId::Catalog(shard));
@@ -67,9 +70,9 @@ impl Tail<'_> {
     /// not answer, without which nothing is kept and the tail must not be truncated.
     pub(super) async fn keep_records(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
     ) -> Result<Vec<NodeId>, MetadataError> {
-        let (profile, volume) = (context.profile, self.volume);
+        let (profile, volume) = (cluster.profile, self.volume);
         let restart_count = self
             .files
             .iter()
@@ -77,7 +80,7 @@ impl Tail<'_> {
             .count();
         if restart_count <= profile.tolerance()
             || volume.owner.is_some()
-            || context.rpc.get_active_format() < FormatVersion::KEPT_TAILS
+            || cluster.rpc.get_active_format() < FormatVersion::KEPT_TAILS
         {
             return Ok(Vec::new());
         }
@@ -85,7 +88,7 @@ impl Tail<'_> {
         let mut audits = Vec::new();
         for (node, header) in &self.files {
             let subject = AuditSubject::for_slot(volume, header.slot_file.slot, node);
-            audits.push(find_proven_ranges(context, subject, range.clone()));
+            audits.push(find_proven_ranges(cluster, subject, range.clone()));
         }
         let mut proven = vec![RangeSet::default(); profile.slot_count()];
         let mut silent_holders = Vec::new();
@@ -104,7 +107,7 @@ impl Tail<'_> {
                 .filter(|(_, ranges)| !ranges.is_empty());
             let damaged = BTreeMap::from_iter(damaged);
             let (byte_count, damaged_slot_count) = (kept.total_length(), damaged.len());
-            context.metadata.keep_tail(volume, length, damaged).await?;
+            cluster.metadata.keep_tail(volume, length, damaged).await?;
             tracing::info!(volume = %volume.id, byte_count, damaged_slot_count,
                 "kept an uncommitted tail as unreferenced");
         }
@@ -136,19 +139,19 @@ impl Tail<'_> {
     /// than the tolerance have none.
     async fn list_records(
         &self,
-        context: &Context,
+        cluster: &ClusterHandle,
         range: Range<u64>,
     ) -> Result<AuditReport, MetadataError> {
         let id = self.volume.id;
         let mut result = Err(MetadataError::Unavailable(format!(
             "no holder of volume {id} answered the audit of range {range:?}"
         )));
-        let (batch_length, mut empty_count) = (get_batch_length(context.profile), 0);
+        let (batch_length, mut empty_count) = (get_batch_length(cluster.profile), 0);
         for (node, header) in &self.files {
             let subject = AuditSubject::for_slot(self.volume, header.slot_file.slot, node);
             if header.length >= range.end
                 && let Ok((report, _)) = audit_batch(
-                    context,
+                    cluster,
                     &subject,
                     range.clone(),
                     batch_length,
@@ -156,7 +159,7 @@ impl Tail<'_> {
                 )
                 .await
             {
-                if !report.records.is_empty() || empty_count == context.profile.tolerance() {
+                if !report.records.is_empty() || empty_count == cluster.profile.tolerance() {
                     return Ok(report);
                 }
                 (result, empty_count) = (Ok(report), empty_count + 1);
@@ -166,8 +169,8 @@ impl Tail<'_> {
     }
 
     /// Decodes the chunk of `record`. The read path refuses a range that is not committed.
-    async fn read_chunk(&self, context: &Context, record: &ChunkIdentity) -> Option<Vec<u8>> {
-        let range = get_record_range(context.profile, record.address);
+    async fn read_chunk(&self, cluster: &ClusterHandle, record: &ChunkIdentity) -> Option<Vec<u8>> {
+        let range = get_record_range(cluster.profile, record.address);
         let mut reads = FuturesUnordered::new();
         for (node, header) in &self.files {
             let peer = get_peer(node);
@@ -178,12 +181,12 @@ impl Tail<'_> {
                 class: IoClass::Repair,
             };
             reads.push(async move {
-                let call = (context.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
-                let fragment = Fragment::parse_record(context.profile, &call.await.ok()?.1).ok()?;
+                let call = (cluster.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
+                let fragment = Fragment::parse_record(cluster.profile, &call.await.ok()?.1).ok()?;
                 let row = self.volume.matrix.row(request.slot_file.slot.as_usize());
                 (fragment.record().identity() == record
                     && fragment.record().coefficients() == row
-                    && context.has_valid_tag(fragment.record(), row))
+                    && cluster.has_valid_tag(fragment.record(), row))
                 .then_some(fragment)
             });
         }
@@ -192,7 +195,7 @@ impl Tail<'_> {
             let Some(fragment) = result else { continue };
             let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
             basis.insert_fragment(fragment).ok()?;
-            if basis.records().len() == context.profile.symbol_count() {
+            if basis.records().len() == cluster.profile.symbol_count() {
                 return basis.decode_chunk().ok();
             }
         }
@@ -202,15 +205,15 @@ impl Tail<'_> {
 
 /// Returns the parts of `range` in which `subject` proves records, or `None` if an audit gets no answer.
 async fn find_proven_ranges(
-    context: &Context,
+    cluster: &ClusterHandle,
     subject: AuditSubject<'_>,
     mut range: Range<u64>,
 ) -> Option<RangeSet> {
-    let (profile, mut proven) = (context.profile, RangeSet::default());
+    let (profile, mut proven) = (cluster.profile, RangeSet::default());
     let length_limit = get_batch_length(profile);
     while !range.is_empty() {
         let audit = audit_batch(
-            context,
+            cluster,
             &subject,
             range.clone(),
             length_limit,

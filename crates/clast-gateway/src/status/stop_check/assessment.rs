@@ -16,8 +16,8 @@ use super::StopFindingKind::{
     WritesStop,
 };
 use super::{StopFinding, StopReport, StopRequest};
+use crate::names::format_names;
 use crate::status::durability::compute_loss_margin;
-use crate::status::format_names;
 use crate::status::groups::GroupCheck;
 use crate::status::verdict::MIN_SAFE_MARGIN;
 

@@ -22,10 +22,10 @@ use serde::{Deserialize, Serialize};
 
 use self::assessment::{Observations, ProbeResult};
 use super::groups::check_groups;
-use crate::Gateway;
+use crate::cluster::{ClusterHandle, get_peer};
 use crate::compute::run_blocking;
-use crate::context::{Context, get_peer};
-use crate::health::wait_for_renewal;
+use crate::lease::wait_for_renewal;
+use crate::status::StatusReporter;
 
 const PROBE_TIMEOUT: Duration = DISK_PROBE_TIMEOUT.saturating_add(Duration::from_secs(1));
 
@@ -113,11 +113,11 @@ pub enum UnknownNameError {
     Site(String),
 }
 
-impl Gateway {
+impl StatusReporter {
     /// Probes the cluster, and reports what stopping the processes of `request` would leave.
     pub async fn check_stop(&self, request: StopRequest) -> Result<StopReport, UnknownNameError> {
-        let context = &self.context;
-        let view = match context.cluster.refresh().await {
+        let cluster = &self.cluster;
+        let view = match cluster.refresh_view().await {
             Ok(view) => view,
             Err(error) => return Ok(refuse_without_metadata(&error)),
         };
@@ -138,20 +138,20 @@ impl Gateway {
             .nodes()
             .filter(|node| node.membership != Membership::Removed);
         let probes = Vec::from_iter(
-            members.map(|node| async move { (node.id, probe_node(context, node).await) }),
+            members.map(|node| async move { (node.id, probe_node(cluster, node).await) }),
         );
         let (probes, groups, has_other_gateway) = tokio::join!(
             join_all(probes),
-            check_groups(context),
-            has_other_gateway(context, &view, &request.names),
+            check_groups(cluster),
+            has_other_gateway(cluster, &view, &request.names),
         );
         // A node forgets a lost slot once the volume table lists it, so that table is read last.
-        let view = match context.cluster.refresh().await {
+        let view = match cluster.refresh_view().await {
             Ok(view) => view,
             Err(error) => return Ok(refuse_without_metadata(&error)),
         };
         let mut observations = Observations {
-            profile: context.profile,
+            profile: cluster.profile,
             request,
             topology: view.topology().clone(),
             probes: probes.into_iter().collect(),
@@ -189,7 +189,7 @@ fn is_known_name(view: &ClusterView, name: &str) -> bool {
     view.topology().find_node(name).is_some() || view.gateways().any(|record| record.name == name)
 }
 
-async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
+async fn probe_node(cluster: &ClusterHandle, node: &Node) -> ProbeResult {
     if node.quarantined {
         return Err("in quarantine");
     }
@@ -197,7 +197,7 @@ async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
     if !node.is_up() {
         return Err("down");
     }
-    let (rpc, peer) = (&context.rpc, &get_peer(node));
+    let (rpc, peer) = (&cluster.rpc, &get_peer(node));
     let result = match rpc
         .call(peer, &ProbeDisks, Payload::empty(), PROBE_TIMEOUT)
         .await
@@ -222,7 +222,7 @@ async fn probe_node(context: &Context, node: &Node) -> ProbeResult {
 
 /// Returns whether a gateway outside `names` is running: this one, or one that renews its lease.
 async fn has_other_gateway(
-    context: &Context,
+    cluster: &ClusterHandle,
     view: &ClusterView,
     names: &BTreeSet<String>,
 ) -> bool {
@@ -232,13 +232,13 @@ async fn has_other_gateway(
     );
     if others
         .iter()
-        .any(|record| record.session == context.session)
+        .any(|record| record.session == cluster.session)
     {
         return true;
     }
     let renewals = FuturesUnordered::new();
     for record in others {
-        renewals.push(wait_for_renewal(context, record));
+        renewals.push(wait_for_renewal(cluster, record));
     }
     renewals
         .any(|renewed| async move { renewed.is_some() })

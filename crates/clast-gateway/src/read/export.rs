@@ -10,8 +10,8 @@ use clast_protocol::record::get_record_length;
 use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload};
 
-use crate::Gateway;
-use crate::context::get_peer;
+use super::Reader;
+use crate::cluster::get_peer;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -43,7 +43,7 @@ pub enum ExportError {
     Forged,
 }
 
-impl Gateway {
+impl Reader {
     /// Returns the fragment in `slot` of the chunk at `chunk_index` of `stripes`, verified by its tag.
     pub async fn export_fragment(
         &self,
@@ -53,8 +53,8 @@ impl Gateway {
     ) -> Result<Fragment, ExportError> {
         let (stripe, position) = locate_chunk(stripes, chunk_index)?;
         let chunk = stripe.chunks()[usize::from(position.chunk_index)];
-        let (context, address) = (&self.context, chunk.address);
-        let view = context.cluster.refresh().await?;
+        let (cluster, address) = (&self.fetcher.cluster, chunk.address);
+        let view = cluster.refresh_view().await?;
         let volume = view
             .get_volume(address.volume)
             .ok_or(ExportError::Unavailable)?;
@@ -65,18 +65,18 @@ impl Gateway {
         let request = Read {
             slot_file: volume.get_slot_file(slot),
             offset: address.offset,
-            length: get_record_length(&context.profile, address.length as usize) as u64,
+            length: get_record_length(&cluster.profile, address.length as usize) as u64,
             class: IoClass::ClientRead,
         };
-        let (_, bytes) = (context.rpc)
+        let (_, bytes) = (cluster.rpc)
             .call(&get_peer(holder), &request, Payload::empty(), READ_TIMEOUT)
             .await?;
-        let fragment = Fragment::parse_record(context.profile, &bytes)?;
+        let fragment = Fragment::parse_record(cluster.profile, &bytes)?;
         let (record, row) = (fragment.record(), volume.matrix.row(slot.as_usize()));
         let identity = record.identity();
         let is_authentic = (identity.address, identity.chunk_hash) == (address, chunk.hash)
             && record.coefficients() == row
-            && context.has_valid_tag(record, row);
+            && cluster.has_valid_tag(record, row);
         if !is_authentic {
             return Err(ExportError::Forged);
         }

@@ -2,18 +2,18 @@
 //! rules give other answers.
 
 use bytes::Bytes;
-use clast_metadata::{FileName, KeyState, Manifest};
+use clast_metadata::{FileName, Manifest};
 use clast_mseed::{IndexVersion, Indexer};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::commit::Proposal;
+use super::Waveforms;
 use super::index_check::IndexCheck;
-use super::redundancy::Evidence;
-use super::{ObjectError, Objects};
+use super::ingest::{convert_limit_error, encode_attachment};
+use crate::object::ObjectError;
+use crate::waveform::ingest::load_index;
+
 use crate::compute::run_job;
-use crate::waveform::derive_rows;
-use crate::waveform::ingest::{StoredIndex, load_index, store_index};
 
 /// What [`Objects::rebuild_index`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,15 +27,14 @@ pub enum ReindexOutcome {
     Corrected,
 }
 
-impl Objects {
+impl Waveforms {
     /// Indexes the file `name` by the latest rules, unless they built its index.
     pub async fn rebuild_index(
         &self,
         name: &FileName,
         access_key: &str,
     ) -> Result<ReindexOutcome, ObjectError> {
-        self.check_format()?;
-        let state = self.publish_state(self.load_state(name).await?).await?;
+        let state = self.objects.load_published_state(name).await?;
         let Manifest {
             size,
             ref stripes,
@@ -59,38 +58,14 @@ impl Objects {
             })
         };
         let (indexer, check) = body.await?.try_fold(scanners, scan_bytes).await?;
-        let index = run_job(|| indexer.finish()).await?;
+        let index = run_job(|| indexer.finish())
+            .await
+            .map_err(convert_limit_error)?;
         if check.has_same_answers(&index) {
             return Ok(ReindexOutcome::Unchanged);
         }
-        let stored = store_index(&self.writer, index, size).await?;
-        self.replace_index(state, stored).await?;
+        let encoded = run_job(move || encode_attachment(&index, size)).await;
+        self.objects.replace_index(state, encoded).await?;
         Ok(ReindexOutcome::Corrected)
-    }
-
-    async fn replace_index(&self, state: KeyState, index: StoredIndex) -> Result<(), ObjectError> {
-        let (name, expected) = (state.manifest.get_name(), state.get_version());
-        let revision = state.compute_next_revision(state.manifest.revision);
-        let manifest = Manifest {
-            revision,
-            attachment_revision: revision,
-            attachments: index.attachments.clone(),
-            ..state.manifest
-        };
-        let mut proposal = Proposal {
-            manifest,
-            owned_chunks: index.pending_chunks,
-            secondary_rows: derive_rows(index.directory).await?,
-        };
-        let insert = self.build_insert(&mut proposal);
-        let reservation = (self.context.metadata).reserve_change(expected, insert, state.exclusion);
-        let state = self.authenticate_state(&name, reservation.await?)?;
-        if state.manifest.attachments != index.attachments {
-            let message = "another request changed the key while its index was rebuilt";
-            return Err(ObjectError::Unavailable(message.to_owned()));
-        }
-        self.ensure_durability(state, Evidence::None, None)
-            .await
-            .map(drop)
     }
 }

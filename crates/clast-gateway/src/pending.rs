@@ -9,7 +9,7 @@ use clast_metadata::{ChunkRef, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::ChunkAddress;
 use parking_lot::Mutex;
 
-use crate::context::Context;
+use crate::cluster::ClusterHandle;
 
 /// Bounds the list to 24 MiB while the catalog is unavailable. Further chunks keep their space.
 const MAX_ABANDONED_CHUNK_COUNT: usize = 1 << 20;
@@ -35,14 +35,17 @@ impl AbandonedChunks {
 }
 
 /// Moves the abandoned chunks to a release queue, where they outlive this process.
-pub(crate) async fn queue_abandoned_chunks(context: &Context) -> Result<(), MetadataError> {
-    let metadata = &context.metadata;
-    while let Some(addresses) = context.abandoned_chunks.take_page() {
+pub(crate) async fn queue_abandoned_chunks(
+    cluster: Arc<ClusterHandle>,
+    chunks: AbandonedChunks,
+) -> Result<(), MetadataError> {
+    let metadata = &cluster.metadata;
+    while let Some(addresses) = chunks.take_page() {
         let shard = rand::random_range(0..metadata.raft().get_catalog_shard_count());
         let result = metadata
             .queue_unreferenced_chunks(shard, addresses.clone())
             .await;
-        result.inspect_err(|_| context.abandoned_chunks.0.lock().extend(addresses))?;
+        result.inspect_err(|_| chunks.0.lock().extend(addresses))?;
     }
     Ok(())
 }

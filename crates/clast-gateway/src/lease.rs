@@ -6,13 +6,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
 use clast_planner::{GatewayId, GatewaySession};
 
-use crate::context::{Context, wait_for_view};
+use crate::cluster::{ClusterHandle, wait_for_view};
+use crate::worker::TaskGroup;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The time in which a running gateway commits its next renewal and an observer learns of it.
@@ -20,71 +21,85 @@ const RENEWAL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(2);
 /// The number of the observer's renewals after which an unchanged lease is expired.
 const EXPIRY_RENEWAL_COUNT: u64 = 5;
 
-/// Renews this gateway's lease and expires those of unresponsive gateways.
-pub(super) async fn maintain_leases(context: Arc<Context>) {
-    let mut tracker = LeaseTracker::default();
-    loop {
-        tokio::time::sleep(RENEWAL_INTERVAL).await;
-        // A restored group refuses this process's commands, and the next one needs an open `cluster`.
-        if context.metadata.raft().has_superseded_history()
-            && context.cluster.refresh().await.is_ok()
-        {
-            return request_restart(&context, "a recovery");
-        }
-        if context.cluster.has_rolled_back() {
-            return request_restart(&context, "a rollback of the metadata");
-        }
-        match context.metadata.renew_lease(context.session).await {
-            Ok(()) if is_removed(&context) => {
-                return request_restart(&context, "`clast cluster remove`");
+/// Renews this gateway's lease, and expires those of others.
+pub(crate) struct LeaseKeeper {
+    pub cluster: Arc<ClusterHandle>,
+    pub tasks: TaskGroup,
+    pub needs_restart: Arc<AtomicBool>,
+}
+
+impl LeaseKeeper {
+    /// Renews this gateway's lease and expires those of unresponsive gateways.
+    pub(crate) async fn maintain_leases(self) {
+        let mut tracker = LeaseTracker::default();
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            // A restored group refuses this process's commands, and the next one needs an open `cluster`.
+            if self.cluster.metadata.raft().has_superseded_history()
+                && self.cluster.refresh_view().await.is_ok()
+            {
+                return self.request_restart("a recovery");
             }
-            Ok(()) => expire_overdue_leases(&context, &mut tracker).await,
-            Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
-                tracing::error!("stopping: another process has registered with this bundle");
-                context.shutdown.cancel();
-                return;
+            if self.cluster.watcher.has_rolled_back() {
+                return self.request_restart("a rollback of the metadata");
             }
-            Err(MetadataError::Rejected(Rejection::SessionEnded)) => {
-                return request_restart(&context, "a recovery");
+            match self
+                .cluster
+                .metadata
+                .renew_lease(self.cluster.session)
+                .await
+            {
+                Ok(()) if is_removed(&self.cluster) => {
+                    return self.request_restart("`clast cluster remove`");
+                }
+                Ok(()) => expire_overdue_leases(&self.cluster, &mut tracker).await,
+                Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
+                    tracing::error!("stopping: another process has registered with this bundle");
+                    self.tasks.cancel_tasks();
+                    return;
+                }
+                Err(MetadataError::Rejected(Rejection::SessionEnded)) => {
+                    return self.request_restart("a recovery");
+                }
+                Err(error) => tracing::warn!(%error, "cannot renew the lease"),
             }
-            Err(error) => tracing::warn!(%error, "cannot renew the lease"),
         }
+    }
+
+    fn request_restart(&self, cause: &str) {
+        tracing::warn!("restarting: {cause} has ended this gateway's session");
+        self.needs_restart.store(true, Ordering::Release);
+        self.tasks.cancel_tasks();
     }
 }
 
-fn is_removed(context: &Context) -> bool {
-    let view = context.cluster.get_view();
-    view.get_gateway(context.session.gateway)
+fn is_removed(cluster: &ClusterHandle) -> bool {
+    let view = cluster.get_view();
+    view.get_gateway(cluster.session.gateway)
         .is_some_and(GatewayRecord::is_removed)
 }
 
-fn request_restart(context: &Context, cause: &str) {
-    tracing::warn!("restarting: {cause} has ended this gateway's session");
-    context.needs_restart.store(true, Ordering::Release);
-    context.shutdown.cancel();
-}
-
 /// Expires this gateway's own lease, and returns whether it is expired.
-pub(crate) async fn release_lease(context: &Context) -> Result<bool, MetadataError> {
-    let view = context.cluster.refresh().await?;
-    let record = view.get_gateway(context.session.gateway);
+pub(crate) async fn release_lease(cluster: &ClusterHandle) -> Result<bool, MetadataError> {
+    let view = cluster.refresh_view().await?;
+    let record = view.get_gateway(cluster.session.gateway);
     let renewal_count = record.map_or(0, |record| record.renewal_count);
-    context
+    cluster
         .metadata
-        .expire_lease(context.session, renewal_count)
+        .expire_lease(cluster.session, renewal_count)
         .await
 }
 
 /// Returns the entry that follows a renewal of `record`, or `None` after `RENEWAL_TIMEOUT`.
 /// Gateways have no RPC listener, so this is how one probes another.
 pub(crate) async fn wait_for_renewal(
-    context: &Context,
+    cluster: &ClusterHandle,
     record: &GatewayRecord,
 ) -> Option<GatewayRecord> {
     if !record.is_live {
         return None;
     }
-    let renewal = wait_for_view(context, |view| {
+    let renewal = wait_for_view(cluster, |view| {
         let current = view.get_gateway(record.session.gateway)?;
         let is_renewed = current.is_live
             && !current.is_removed()
@@ -97,16 +112,16 @@ pub(crate) async fn wait_for_renewal(
 
 /// Returns whether the lease of `record` is renewed twice. One renewal may have been in flight when
 /// its process ended.
-pub(crate) async fn is_lease_maintained(context: &Context, record: &GatewayRecord) -> bool {
-    match wait_for_renewal(context, record).await {
-        Some(renewed) => wait_for_renewal(context, &renewed).await.is_some(),
+pub(crate) async fn is_lease_maintained(cluster: &ClusterHandle, record: &GatewayRecord) -> bool {
+    match wait_for_renewal(cluster, record).await {
+        Some(renewed) => wait_for_renewal(cluster, &renewed).await.is_some(),
         None => false,
     }
 }
 
-async fn expire_overdue_leases(context: &Context, tracker: &mut LeaseTracker) {
-    let view = context.cluster.get_view();
-    let Some(observer) = view.get_gateway(context.session.gateway) else {
+async fn expire_overdue_leases(cluster: &ClusterHandle, tracker: &mut LeaseTracker) {
+    let view = cluster.get_view();
+    let Some(observer) = view.get_gateway(cluster.session.gateway) else {
         return;
     };
     let overdue: Vec<_> = view
@@ -114,7 +129,7 @@ async fn expire_overdue_leases(context: &Context, tracker: &mut LeaseTracker) {
         .filter(|record| record.is_live && tracker.is_overdue(record, observer.renewal_count))
         .collect();
     for record in overdue {
-        match context
+        match cluster
             .metadata
             .expire_lease(record.session, record.renewal_count)
             .await

@@ -1,0 +1,67 @@
+//! Stops changes to slot files while the metadata is known to be older than they are.
+
+use clast_metadata::MetadataError;
+use tokio::sync::watch;
+
+/// What this process has found out about the history of the metadata.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum HistoryState {
+    #[default]
+    Unchecked,
+    /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
+    Inconclusive,
+    /// At most the tolerated number of holders was missing in a check that found no contradiction.
+    Consistent,
+    /// Has a description of the proof. Final, because a recovery restarts the process.
+    Lost(String),
+}
+
+/// The latest [`HistoryState`]. A clone refers to the same state.
+#[derive(Clone, Default)]
+pub struct HistoryGuard(watch::Sender<HistoryState>);
+
+impl HistoryGuard {
+    /// Records the `result` of a check. Only a proof of a lost history replaces a conclusive result.
+    pub fn record_result(&self, result: HistoryState) {
+        self.0.send_modify(|state| {
+            if matches!(state, HistoryState::Unchecked | HistoryState::Inconclusive)
+                || matches!(result, HistoryState::Lost(_))
+            {
+                *state = result;
+            }
+        });
+    }
+
+    /// Fails if slot files have proven a lost history.
+    pub(crate) fn check_history(&self) -> Result<(), MetadataError> {
+        self.format_lost_history()
+            .map_or(Ok(()), |message| Err(MetadataError::Unavailable(message)))
+    }
+
+    /// Returns whether enough slot files have been checked to destroy data on the metadata's word (I10).
+    pub(crate) fn is_history_consistent(&self) -> bool {
+        *self.0.borrow() == HistoryState::Consistent
+    }
+
+    /// Waits for the first check, and then calls [`Self::check_history`].
+    pub(crate) async fn confirm_history(&self) -> Result<(), MetadataError> {
+        self.wait_for_history(|state| *state != HistoryState::Unchecked)
+            .await;
+        self.check_history()
+    }
+
+    pub(crate) async fn wait_for_history(&self, predicate: impl FnMut(&HistoryState) -> bool) {
+        drop(self.0.subscribe().wait_for(predicate).await);
+    }
+
+    /// Returns the message for operators and clients, if the history is lost.
+    pub fn format_lost_history(&self) -> Option<String> {
+        let HistoryState::Lost(proof) = &*self.0.borrow() else {
+            return None;
+        };
+        Some(format!(
+            "The metadata is older than the slot files: {proof}. Writes, listings and repairs are \
+             stopped. Run `clast cluster recover` to restore the missing keys."
+        ))
+    }
+}

@@ -1,0 +1,23 @@
+//! A manifest that a request proposes to the catalog, and the limit on its attempts.
+
+use clast_metadata::{Manifest, SecondaryRow};
+
+use super::error::ObjectError;
+use crate::pending::PendingChunk;
+
+/// Holders can fail and other requests can change the key during a step, which is then repeated.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
+
+pub(super) fn describe_exhausted_attempts() -> ObjectError {
+    ObjectError::Unavailable(format!(
+        "holders failed or another request changed the key during each of {MAX_ATTEMPT_COUNT} attempts"
+    ))
+}
+
+/// A manifest that the catalog has not accepted yet.
+pub(super) struct Proposal {
+    pub(super) manifest: Manifest,
+    /// The chunks that the current request wrote. Dropping them releases their space.
+    pub(super) owned_chunks: Vec<PendingChunk>,
+    pub(super) secondary_rows: Vec<SecondaryRow>,
+}

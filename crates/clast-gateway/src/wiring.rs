@@ -1,0 +1,261 @@
+//! Builds the subsystems of a gateway from the bottom, and gives each the handles that it uses.
+
+use std::sync::Arc;
+
+use clast_metadata::ClusterView;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+use crate::access_keys::AccessKeys;
+use crate::activation::{FormatCommands, activate_when_supported};
+use crate::buckets::Buckets;
+use crate::certifier::Certifier;
+use crate::cluster::ClusterHandle;
+use crate::config::GatewayConfig;
+use crate::connections::maintain_connections;
+use crate::damage::DamageReporter;
+use crate::gateway::Gateway;
+use crate::history::HistoryGuard;
+use crate::integrity::{FindingCounters, IntegrityCommands};
+use crate::lease::LeaseKeeper;
+use crate::membership::MembershipCommands;
+use crate::object::Objects;
+use crate::peers::PeerHealth;
+use crate::read::Reader;
+use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
+use crate::release::RangeReleaser;
+use crate::security::{self, AccessClock, CredentialCommands};
+use crate::session_lock::SessionLock;
+use crate::status::{
+    ActivityLog, DiskCommands, StatusReporter, TrafficLog, TrafficSampler, measure_node_latencies,
+};
+use crate::usage::Accounting;
+use crate::waveform::{WaveformIndexer, Waveforms};
+use crate::worker::{TaskGroup, Worker};
+use crate::write::{Opener, Writer};
+use crate::{health, integrity, membership, release, repair};
+
+/// Starts every subsystem and worker of a gateway whose session is registered.
+pub(crate) fn start_gateway(
+    config: GatewayConfig,
+    cluster: Arc<ClusterHandle>,
+    initial_view: Arc<ClusterView>,
+    access_clock: Arc<AccessClock>,
+    session_lock: Option<SessionLock>,
+) -> Gateway {
+    let (tasks, history) = (TaskGroup::default(), HistoryGuard::default());
+    let mut registry = Registry::with_prefix("clast");
+    let peer_health = PeerHealth::new(&cluster, tasks.clone());
+    let certifier = Arc::new(Certifier::new(cluster.profile));
+    let (damage_reporter, damage_receiver) = DamageReporter::create_queue();
+    let history_checker = HistoryChecker {
+        cluster: cluster.clone(),
+        history: history.clone(),
+    };
+
+    // The data path.
+    let reader = Reader::new(
+        cluster.clone(),
+        &config.get_read_config(),
+        peer_health.clone(),
+        damage_reporter.clone(),
+        &tasks,
+        &mut registry,
+    );
+    let opener = Opener::new(
+        cluster.clone(),
+        config.volume_size,
+        peer_health.clone(),
+        certifier.clone(),
+        history.clone(),
+        Box::new(history_checker.clone()),
+        tasks.clone(),
+    );
+    let writer = Writer::new(
+        cluster.clone(),
+        &config.get_write_config(),
+        opener,
+        &tasks,
+        &mut registry,
+    );
+    let objects = Objects::new(
+        cluster.clone(),
+        history.clone(),
+        damage_reporter,
+        writer.clone(),
+        reader.clone(),
+        Arc::new(WaveformIndexer {
+            reader: reader.clone(),
+        }),
+        &tasks,
+    );
+    let waveforms = Waveforms::new(
+        cluster.clone(),
+        reader.clone(),
+        objects.clone(),
+        peer_health.clone(),
+    );
+
+    // Maintenance and recovery.
+    let finding_counters = FindingCounters::register_in(&mut registry);
+    let (repair_config, wait_reasons) = (config.get_repair_config(), WaitReasons::default());
+    let mut workers = vec![
+        Worker::new(history_checker.monitor_history()),
+        membership::create_retirement_worker(cluster.clone(), &mut registry),
+        repair::create_range_examiner(&cluster, repair_config.delays, objects.clone()),
+        create_reconciler(
+            &cluster,
+            reader.clone(),
+            objects.clone(),
+            certifier.clone(),
+            wait_reasons.clone(),
+        ),
+    ];
+    workers.extend(repair::create_workers(
+        &cluster,
+        repair_config,
+        &peer_health,
+        &certifier,
+        &finding_counters,
+        &tasks,
+        &mut registry,
+    ));
+    workers.extend(release::create_workers(
+        &cluster,
+        initial_view,
+        config.upload_expiry,
+        writer.abandoned_chunks.clone(),
+        history.clone(),
+        &mut registry,
+    ));
+    workers.extend(integrity::create_workers(
+        &cluster,
+        config.scrub_interval,
+        &finding_counters,
+        &mut registry,
+    ));
+    workers.extend(health::create_workers(
+        &cluster,
+        damage_receiver,
+        &finding_counters,
+        &tasks,
+    ));
+
+    // The session and the status of this gateway.
+    let (needs_restart, node_latencies) = (Arc::default(), Arc::default());
+    let lease_keeper = LeaseKeeper {
+        cluster: cluster.clone(),
+        tasks: tasks.clone(),
+        needs_restart: Arc::clone(&needs_restart),
+    };
+    let accounting = Arc::new(Accounting::new(&cluster.metadata, &cluster.watcher));
+    workers.extend(security::create_workers(
+        &cluster,
+        &access_clock,
+        &tasks,
+        &mut registry,
+    ));
+    workers.extend([
+        Worker::new(lease_keeper.maintain_leases()),
+        Worker::new(maintain_connections(cluster.clone())),
+        Worker::new(activate_when_supported(cluster.clone())),
+        Worker::new(measure_node_latencies(
+            cluster.clone(),
+            peer_health,
+            Arc::clone(&node_latencies),
+        )),
+        Worker::new(accounting.clone().run_tasks(cluster.session.gateway)),
+    ]);
+    for worker in workers {
+        worker.spawn(&tasks, &history);
+    }
+    let status = StatusReporter {
+        cluster: cluster.clone(),
+        objects: objects.clone(),
+        accounting: accounting.clone(),
+        access_clock: access_clock.clone(),
+        history: history.clone(),
+        wait_reasons,
+        activity: ActivityLog::spawn(&cluster, reader.clone(), &tasks),
+        traffic: spawn_traffic_sampler(&cluster, &reader, &writer, &tasks),
+        node_latencies,
+        registry: Mutex::new(registry),
+        repair_delays: repair_config.delays,
+        default_scrub_interval: config.scrub_interval,
+    };
+
+    Gateway {
+        waveforms: Arc::new(waveforms),
+        buckets: Buckets {
+            cluster: cluster.clone(),
+            access_clock: access_clock.clone(),
+        },
+        access_keys: AccessKeys {
+            cluster: cluster.clone(),
+            access_clock,
+            initial_key: config.initial_access_key,
+        },
+        credentials: CredentialCommands {
+            cluster: cluster.clone(),
+        },
+        formats: FormatCommands {
+            cluster: cluster.clone(),
+        },
+        integrity: IntegrityCommands {
+            cluster: cluster.clone(),
+            reader: reader.clone(),
+            objects: objects.clone(),
+            default_scrub_interval: config.scrub_interval,
+        },
+        membership: MembershipCommands {
+            cluster: cluster.clone(),
+            default_scrub_interval: config.scrub_interval,
+        },
+        disks: DiskCommands {
+            cluster: cluster.clone(),
+        },
+        releaser: RangeReleaser {
+            cluster: cluster.clone(),
+            objects: objects.clone(),
+            history,
+        },
+        finalizer: VolumeFinalizer {
+            cluster: cluster.clone(),
+            certifier,
+            reader: reader.clone(),
+        },
+        status: Arc::new(status),
+        abandoned_chunks: writer.abandoned_chunks.clone(),
+        cluster,
+        tasks,
+        needs_restart,
+        accounting,
+        reader,
+        objects,
+        _session_lock: session_lock,
+    }
+}
+
+fn spawn_traffic_sampler(
+    cluster: &ClusterHandle,
+    reader: &Reader,
+    writer: &Writer,
+    tasks: &TaskGroup,
+) -> TrafficLog {
+    let (log, metrics) = (TrafficLog::default(), reader.metrics());
+    let sampler = TrafficSampler {
+        bundle: cluster.bundle.clone(),
+        session: cluster.session,
+        rpc: cluster.rpc.clone(),
+        cluster: cluster.watcher.clone(),
+        counters: [
+            &metrics.requests,
+            &metrics.failures,
+            &metrics.served_bytes,
+            &writer.written_bytes,
+        ]
+        .map(Clone::clone),
+    };
+    tasks.spawn(sampler.record_reports(log.clone()));
+    log
+}
