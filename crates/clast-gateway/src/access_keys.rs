@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use clast_metadata::{AccessKey, KeyScope, MetadataError};
 use clast_planner::Timestamp;
+use clast_runtime::cluster::ClusterHandle;
 
-use crate::cluster::ClusterHandle;
 use crate::security::{AccessClock, AccessKeyPair, CreateKey, KeyStore};
 
 /// The reason why an access key cannot be used.

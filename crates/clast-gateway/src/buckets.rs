@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use clast_metadata::{Bucket, MetadataError};
 use clast_planner::Timestamp;
+use clast_runtime::cluster::ClusterHandle;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_name::{BucketNameError, check_bucket_name};
-use crate::cluster::ClusterHandle;
 use crate::security::AccessClock;
 
 /// The reason why a bucket was not created.

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use clast_planner::Membership;
 use clast_rpc::{Lane, Peer};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-
-use crate::cluster::{ClusterHandle, get_peer};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the handshakes of a starting gateway, and its padding to about 1 Gbit/s at a round trip

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::cluster::ConnectError;
+use clast_runtime::cluster::ConnectError;
 
 /// The reason why a gateway cannot start.
 #[derive(Debug, thiserror::Error)]

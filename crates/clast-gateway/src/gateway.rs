@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use crate::access_keys::AccessKeys;
 use crate::activation::FormatCommands;
 use crate::buckets::Buckets;
-use crate::cluster::ClusterHandle;
 use crate::integrity::IntegrityCommands;
 use crate::lease::release_lease;
 use crate::membership::MembershipCommands;
@@ -24,7 +25,6 @@ use crate::session_lock::SessionLock;
 use crate::status::{DiskCommands, StatusReporter};
 use crate::usage::Accounting;
 use crate::waveform::Waveforms;
-use crate::worker::TaskGroup;
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
 use clast_planner::{GatewayId, GatewaySession};
-
-use crate::cluster::{ClusterHandle, wait_for_view};
-use crate::worker::TaskGroup;
+use clast_runtime::cluster::{ClusterHandle, wait_for_view};
+use clast_runtime::worker::TaskGroup;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The time in which a running gateway commits its next renewal and an observer learns of it.

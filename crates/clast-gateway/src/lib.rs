@@ -5,29 +5,18 @@
 
 mod access_keys;
 pub mod activation;
-mod admission;
-mod audit;
 mod bucket_name;
 mod buckets;
-pub mod certifier;
-pub mod cluster;
-mod compute;
 mod config;
 mod connections;
-mod damage;
 mod error;
 mod gateway;
 mod health;
-mod history;
 pub mod integrity;
-pub mod keys;
 mod lease;
 pub mod membership;
-mod metrics;
-mod names;
 pub mod object;
 mod pacing;
-pub mod peers;
 mod pending;
 pub mod read;
 pub mod recovery;
@@ -40,7 +29,6 @@ pub mod status;
 pub mod usage;
 pub mod waveform;
 mod wiring;
-mod worker;
 pub mod write;
 
 pub use access_keys::AccessKeyError;

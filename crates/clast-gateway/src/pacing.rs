@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
-
-use crate::cluster::ClusterHandle;
+use clast_runtime::cluster::ClusterHandle;
 
 pub(crate) const MIN_SWEEP_PAUSE: Duration = Duration::from_secs(2);
 

@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use clast_metadata::{ChunkRef, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::ChunkAddress;
+use clast_runtime::cluster::ClusterHandle;
 use parking_lot::Mutex;
-
-use crate::cluster::ClusterHandle;
 
 /// Bounds the list to 24 MiB while the catalog is unavailable. Further chunks keep their space.
 const MAX_ABANDONED_CHUNK_COUNT: usize = 1 << 20;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use clast_metadata::{ClusterWatcher, MetadataClient};
 use clast_planner::GatewaySession;
 use clast_raft::RaftClient;
+use clast_runtime::cluster::{ClusterHandle, retry_while_unavailable};
 
 use crate::access_keys::install_initial_key;
 use crate::activation::activate_if_new;
-use crate::cluster::{ClusterHandle, retry_while_unavailable};
 use crate::config::GatewayConfig;
 use crate::error::StartError;
 use crate::gateway::Gateway;

@@ -3,24 +3,25 @@
 use std::sync::Arc;
 
 use clast_metadata::ClusterView;
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::damage::DamageReporter;
+use clast_runtime::history::HistoryGuard;
+use clast_runtime::peers::PeerHealth;
+use clast_runtime::worker::{TaskGroup, Worker};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use crate::access_keys::AccessKeys;
 use crate::activation::{FormatCommands, activate_when_supported};
 use crate::buckets::Buckets;
-use crate::certifier::Certifier;
-use crate::cluster::ClusterHandle;
 use crate::config::GatewayConfig;
 use crate::connections::maintain_connections;
-use crate::damage::DamageReporter;
 use crate::gateway::Gateway;
-use crate::history::HistoryGuard;
 use crate::integrity::{FindingCounters, IntegrityCommands};
 use crate::lease::LeaseKeeper;
 use crate::membership::MembershipCommands;
 use crate::object::Objects;
-use crate::peers::PeerHealth;
 use crate::read::Reader;
 use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use crate::release::RangeReleaser;
@@ -31,7 +32,6 @@ use crate::status::{
 };
 use crate::usage::Accounting;
 use crate::waveform::{WaveformIndexer, Waveforms};
-use crate::worker::{TaskGroup, Worker};
 use crate::write::{Opener, Writer};
 use crate::{health, integrity, membership, release, repair};
 

@@ -8,8 +8,7 @@
 use clast_metadata::{AccessKey, ClusterView, KeyScope, MetadataError};
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
-
-use crate::cluster::ClusterHandle;
+use clast_runtime::cluster::ClusterHandle;
 
 const ID_PREFIX: &str = "format-hold/";
 

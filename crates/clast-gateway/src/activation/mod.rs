@@ -14,12 +14,12 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{GatewaySession, Membership, Node, NodeId};
 use clast_protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
 use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::hold::is_hold_record;
 use self::hold::{is_held, set_hold};
-use crate::cluster::{ClusterHandle, get_peer};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_planner::{Node, NodeId, Slot, SlotFileId, SlotState, Volume};
 use clast_protocol::IoClass;
+use clast_runtime::audit::AUDIT_TIMEOUT;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::damage::DamageReport;
+use clast_runtime::worker::TaskGroup;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 
-use crate::audit::AUDIT_TIMEOUT;
-use crate::cluster::ClusterHandle;
-use crate::damage::DamageReport;
 use crate::integrity::{FindingCounters, ObservedSlot};
-use crate::worker::TaskGroup;
 
 const MAX_BATCH_SIZE: usize = 128;
 

@@ -9,8 +9,7 @@ use clast_metadata::MetadataError;
 use clast_planner::{Disk, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp};
 use clast_protocol::{DirectoryReport, NodeReport};
 use clast_rpc::FormatVersion;
-
-use crate::cluster::ClusterHandle;
+use clast_runtime::cluster::ClusterHandle;
 
 /// Commits the disks of `report` if they differ from those of `node`, which was read before the
 /// probe was sent.

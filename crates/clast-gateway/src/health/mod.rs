@@ -11,13 +11,13 @@ mod timeout;
 
 use std::sync::Arc;
 
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::damage::DamageReport;
+use clast_runtime::worker::{TaskGroup, Worker};
 use tokio::sync::mpsc;
 
 pub(crate) use self::disks::{commit_disks, iter_valid_directories};
-use crate::cluster::ClusterHandle;
-use crate::damage::DamageReport;
 use crate::integrity::FindingCounters;
-use crate::worker::{TaskGroup, Worker};
 
 /// Returns the workers that probe nodes and commit the reports of `damage_receiver`.
 pub fn create_workers(

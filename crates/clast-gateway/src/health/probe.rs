@@ -13,6 +13,8 @@ use clast_planner::rendezvous::select_gateways;
 use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
 use clast_protocol::Probe;
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::worker::TaskGroup;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,8 +23,6 @@ use super::damage::commit_lost_slots;
 use super::disks::commit_disks;
 use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
 use super::timeout::ProbeTimeout;
-use crate::cluster::{ClusterHandle, get_peer};
-use crate::worker::TaskGroup;
 
 const PROBERS_PER_NODE: usize = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);

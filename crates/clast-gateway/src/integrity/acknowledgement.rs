@@ -11,10 +11,10 @@ use clast_codec::Profile;
 use clast_metadata::{ClusterView, FileName, Manifest, MetadataError, Rejection};
 use clast_planner::repair::find_undecodable_ranges;
 use clast_planner::{RangeSet, VolumeId};
+use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use serde::{Deserialize, Serialize};
 
 use super::IntegrityCommands;
-use crate::cluster::{ClusterHandle, is_assigned};
 use crate::read::get_record_range;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);

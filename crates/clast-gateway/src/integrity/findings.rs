@@ -5,13 +5,13 @@ use std::ops::Range;
 use clast_metadata::{ClusterView, Finding, FindingKind, MetadataError};
 use clast_planner::{SlotIndex, Timestamp, Volume};
 use clast_protocol::IoClass;
+use clast_runtime::cluster::ClusterHandle;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
 use super::IntegrityCommands;
 use super::report::{FindingsReport, describe_findings, get_node_name};
-use crate::cluster::ClusterHandle;
 use crate::membership::MembershipError;
 
 /// This gateway's findings, by kind.

@@ -11,11 +11,11 @@ use clast_metadata::{FindingKind, MetadataError};
 use clast_planner::RangeSet;
 use clast_protocol::{AuditReport, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use clast_rpc::CallError;
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
+use clast_runtime::cluster::ClusterHandle;
 use tokio::time::Instant;
 
 use super::ObservedSlot;
-use crate::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
-use crate::cluster::ClusterHandle;
 
 /// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
 const MAX_INVALID_PROOF_COUNT: usize = 64;

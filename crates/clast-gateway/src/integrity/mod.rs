@@ -23,6 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use clast_metadata::FindingKind;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::metrics::AddMetric;
+use clast_runtime::worker::Worker;
 use prometheus_client::registry::Registry;
 
 pub(crate) use self::acknowledgement::VolumeLoss;
@@ -36,11 +39,8 @@ pub use self::report::{
 };
 pub use self::scrub_request::ScrubError;
 pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
-use crate::cluster::ClusterHandle;
-use crate::metrics::AddMetric;
 use crate::object::Objects;
 use crate::read::Reader;
-use crate::worker::Worker;
 
 /// An operator's commands on scrubs, findings and losses.
 pub struct IntegrityCommands {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, FileName, Finding, FindingKind, ScrubScope};
 use clast_planner::repair::list_active_transfers;
 use clast_planner::{Membership, NodeId, Timestamp, Volume};
+use clast_runtime::cluster::ClusterHandle;
 use serde::{Deserialize, Serialize};
 
 use super::VolumeLoss;
 use super::scrub_schedule::{ScrubSchedule, Selection};
-use crate::cluster::ClusterHandle;
 use crate::pacing::get_scrub_interval;
 
 /// The progress of the scrub. Counts of slots and bytes cover each volume's latest pass.

@@ -8,6 +8,8 @@ use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{Node, SlotIndex, Timestamp, Volume, VolumeId};
 use clast_protocol::IoClass;
+use clast_runtime::audit::{AUDIT_TIMEOUT, get_batch_length};
+use clast_runtime::cluster::{ClusterHandle, is_assigned, wait_for_view};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -18,8 +20,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::ObservedSlot;
 use super::findings::FindingCounters;
 use super::scrub_schedule::{ScrubSchedule, Selection};
-use crate::audit::{AUDIT_TIMEOUT, get_batch_length};
-use crate::cluster::{ClusterHandle, is_assigned, wait_for_view};
 use crate::pacing::{count_disks_per_gateway, get_scrub_interval};
 
 const MAX_RUNNING_VOLUME_COUNT: usize = 8;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use clast_metadata::{ClusterView, FileName, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::VolumeId;
+use clast_runtime::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,6 @@ use tokio::time::{Instant, timeout};
 use super::IntegrityCommands;
 use super::acknowledgement::{VolumeLoss, find_file_losses, find_manifest};
 use super::lost_ranges::{LostSymbols, find_time_ranges, is_lost};
-use crate::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use crate::waveform::ChannelReport;
 use crate::waveform::ingest::load_index;
 

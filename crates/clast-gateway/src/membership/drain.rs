@@ -12,10 +12,10 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::placement::{PlacementError, place_volume};
 use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
 use clast_planner::{Membership, Node, Topology, VolumeId};
+use clast_runtime::compute::run_blocking;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
-use crate::compute::run_blocking;
 
 /// A request to change the membership of some nodes together.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Timestamp, Topology};
+use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
-use crate::names::format_names;
 
 const DURATION_SECONDS_RANGE: RangeInclusive<u64> = 1..=30 * 24 * 3600;
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 pub use clast_metadata::FileName;
 use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
+use clast_runtime::cluster::ClusterHandle;
 
 pub use self::drain::{MembershipError, MembershipReport, MembershipRequest, NodeEvacuation};
 pub use self::maintenance::{MaintenanceReport, MaintenanceRequest, NodeRequestError};
@@ -23,7 +24,6 @@ pub use self::report::{StuckVolumeReport, TransferReport};
 pub(crate) use self::report::{describe_stuck_volumes, describe_transfers};
 pub(crate) use self::retirement::create_retirement_worker;
 pub use self::settings::{SettingsReport, SettingsUpdate};
-use crate::cluster::ClusterHandle;
 
 /// An operator's commands on nodes and settings.
 pub struct MembershipCommands {

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Liveness, Membership, Node, Timestamp};
+use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use clast_runtime::metrics::AddMetric;
+use clast_runtime::worker::Worker;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-
-use crate::cluster::{ClusterHandle, is_assigned};
-use crate::metrics::AddMetric;
-use crate::worker::Worker;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 

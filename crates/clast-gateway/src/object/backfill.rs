@@ -10,13 +10,13 @@ use clast_metadata::{
 use clast_planner::Timestamp;
 use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
+use clast_runtime::compute::run_job;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::{ObjectError, Objects};
-use crate::compute::run_job;
 
 /// The least time between two warnings about one shard.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);

@@ -12,13 +12,13 @@ use clast_metadata::{
     ObjectAttributes, Reservation, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
+use clast_runtime::compute::start_detached_task;
 
 use super::indexer::Indexer;
 use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::restoration::RepeatedWrite;
 use super::{ObjectError, Objects, mac, validate_key};
-use crate::compute::start_detached_task;
 use crate::pending::PendingChunk;
 use crate::write::{Content, StoredIndex};
 

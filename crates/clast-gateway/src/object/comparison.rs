@@ -8,11 +8,11 @@ use bytes::Bytes;
 use clast_codec::{Hash, hash_chunk_bytes, hash_file};
 use clast_metadata::Manifest;
 use clast_planner::split_range;
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 
 use super::{ObjectError, Objects};
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::compute::run_job;
 
 /// What identifies the bytes of a write.
 pub(super) struct Fingerprint {

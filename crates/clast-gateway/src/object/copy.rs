@@ -8,12 +8,12 @@ use bytes::Bytes;
 use clast_metadata::{Manifest, ObjectAttributes, Stripe, StripeList};
 use clast_planner::split_range;
 use clast_rpc::FormatVersion;
+use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 
 use super::commit::Draft;
 use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, validate_key};
-use crate::compute::run_job;
 use crate::read::ReadError;
 use crate::write::{
     Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError, StoredIndex,

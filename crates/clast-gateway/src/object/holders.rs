@@ -14,13 +14,13 @@ use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{Node, NodeId, SlotIndex, Volume};
 use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
+use clast_runtime::cluster::{ClusterHandle, get_peer, wait_for_view};
+use clast_runtime::damage::{DamageReport, DamageReporter};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::ObjectError;
-use crate::cluster::{ClusterHandle, get_peer, wait_for_view};
-use crate::damage::{DamageReport, DamageReporter};
 use crate::read::get_record_range;
 
 /// Twice the time that the failure detector needs for a hung node, and below the 30 s after which

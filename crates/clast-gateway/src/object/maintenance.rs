@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{FileName, KeyState, Manifest};
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::cluster::is_assigned;
+use clast_runtime::worker::TaskGroup;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::correction::acknowledge_withdrawals;
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::cluster::is_assigned;
-use crate::worker::TaskGroup;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_PUBLICATIONS: usize = 16;

@@ -35,6 +35,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectAttributes, ObjectSummary};
 use clast_rpc::FormatVersion;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::damage::DamageReporter;
+use clast_runtime::history::HistoryGuard;
+use clast_runtime::worker::TaskGroup;
 use futures::Stream;
 use tokio::sync::Semaphore;
 
@@ -53,11 +57,7 @@ pub use self::inspection::{
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{Assembly, Completion, validate_part_number};
 pub use self::restoration::{RestorationReport, RestorationRequest};
-use crate::cluster::ClusterHandle;
-use crate::damage::DamageReporter;
-use crate::history::HistoryGuard;
 use crate::read::{Reader, is_released};
-use crate::worker::TaskGroup;
 use crate::write::{
     Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
 };

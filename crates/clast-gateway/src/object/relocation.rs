@@ -8,10 +8,10 @@ use clast_metadata::{Manifest, Stripe, StripeList};
 use clast_planner::ChunkAddress;
 use clast_planner::stripe::StripeGeometry;
 use clast_protocol::record::ChunkKind;
+use clast_runtime::compute::run_job;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
-use crate::compute::run_job;
 use crate::pending::PendingChunk;
 use crate::write::{FileId, PendingStripe};
 

@@ -8,12 +8,12 @@ use clast_metadata::{ChunkRef, Exclusion, FileName, KeyState, MetadataError, Rej
 use clast_planner::VolumeId;
 use clast_protocol::IoClass;
 use clast_rpc::encoding::{decode, encode};
+use clast_runtime::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
+use clast_runtime::compute::run_job;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{ObjectError, Objects};
-use crate::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
-use crate::compute::run_job;
 
 /// Version 1 is the segment of a single copy.
 const FORMAT_VERSION: u32 = 2;

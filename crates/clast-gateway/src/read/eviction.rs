@@ -13,12 +13,12 @@ use std::{
 
 use bytes::Bytes;
 use clast_metadata::StripeList;
+use clast_runtime::admission::{Admission, AdmissionLimits, Permit};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{ReadError, ReadStream, Reader, stream::resume_stream};
-use crate::admission::{Admission, AdmissionLimits, Permit};
 
 const STALL_DURATION: Duration = Duration::from_millis(750);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);

@@ -9,9 +9,9 @@ use clast_protocol::fragment::{Fragment, FragmentFileError, StripeDescriptor, St
 use clast_protocol::record::get_record_length;
 use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload};
+use clast_runtime::cluster::get_peer;
 
 use super::Reader;
-use crate::cluster::get_peer;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -5,6 +5,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use clast_planner::VolumeId;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::damage::DamageReporter;
+use clast_runtime::peers::PeerHealth;
 use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -19,9 +22,6 @@ use super::request::RecordSource;
 use super::segment::Segment;
 use super::window::{ChunkRead, SymbolMap, Window};
 use super::{ReadConfig, ReadError};
-use crate::cluster::ClusterHandle;
-use crate::damage::DamageReporter;
-use crate::peers::PeerHealth;
 
 /// How long a fetch waits for holders that neither answer nor refuse, if it cannot do without them.
 pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);

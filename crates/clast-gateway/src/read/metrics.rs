@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clast_runtime::metrics::AddMetric;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
@@ -9,7 +10,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
 use super::{ReadError, ReadStream};
-use crate::metrics::AddMetric;
 
 const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
 

@@ -47,6 +47,12 @@ use std::{
 
 use bytes::Bytes;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
+use clast_runtime::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::compute::start_task;
+use clast_runtime::damage::DamageReporter;
+use clast_runtime::peers::PeerHealth;
+use clast_runtime::worker::TaskGroup;
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
 use prometheus_client::registry::Registry;
@@ -63,12 +69,6 @@ use self::{
     segment::{Segment, SegmentCursor},
     shedding::LoadShedder,
 };
-use crate::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
-use crate::cluster::ClusterHandle;
-use crate::compute::start_task;
-use crate::damage::DamageReporter;
-use crate::peers::PeerHealth;
-use crate::worker::TaskGroup;
 
 /// The memory of admitted reads grows with the threads, as the achievable read rate does.
 const MEMORY_PER_THREAD: usize = 48 << 20;

@@ -5,13 +5,13 @@ use std::time::{Duration, SystemTime};
 use clast_planner::{NodeId, SiteId};
 use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
 use clast_rpc::{CallError, FormatVersion, Payload, TransportError};
+use clast_runtime::cluster::get_peer;
+use clast_runtime::peers::OpenRequest;
 use tokio::time::Instant;
 
 use super::holders::{Combiners, SumRequest, SumResponse};
 use super::request::{MAX_QUEUE_DELAY, REQUEST_TIMEOUT, RecordSource, is_node_failure};
 use super::window::IndexSet;
-use crate::cluster::get_peer;
-use crate::peers::OpenRequest;
 
 /// Shorter runs cost less to send than their ticket costs to verify.
 const MIN_RUN_LENGTH: u64 = 16 << 10;

@@ -7,6 +7,9 @@ use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read:
 use clast_protocol::record::Record;
 use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::damage::{DamageReport, DamageReporter};
+use clast_runtime::peers::{PeerHealth, PeerLoad, Transfer};
 use tokio::time::{Instant, sleep_until};
 
 use super::holders::{Holders, Lateness, RequestError, RequestResult};
@@ -14,9 +17,6 @@ use super::metrics::ReadMetrics;
 use super::recoding_failures::RecodingFailures;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::window::Window;
-use crate::cluster::{ClusterHandle, get_peer};
-use crate::damage::{DamageReport, DamageReporter};
-use crate::peers::{PeerHealth, PeerLoad, Transfer};
 
 /// Longer than any attempt, whose own timeout cancels its requests.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

@@ -6,10 +6,9 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::admission::INTERNAL_ACCESS_KEY;
 
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
 /// Nothing is refused while requests to nodes queue for less than this on average.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,7 +21,6 @@ use super::{
     fetch::Fetcher,
     segment::{Segment, SegmentCursor},
 };
-use crate::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 
 const MIN_WINDOW: usize = 4 << 20;
 const INITIAL_WINDOW: usize = 8 << 20;

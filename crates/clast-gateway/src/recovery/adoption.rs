@@ -11,6 +11,8 @@ use clast_metadata::{
 };
 use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::ClusterHandle;
 
 use super::catalog::Rebuild;
 use super::objects::are_decodable;
@@ -22,8 +24,6 @@ use super::slot_files::{
 use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
-use crate::certifier::Certifier;
-use crate::cluster::ClusterHandle;
 use crate::object::{ObjectError, Objects};
 use crate::read::Reader;
 use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};

@@ -14,6 +14,8 @@ use clast_planner::{RangeSet, Volume};
 use clast_protocol::SURVEY_WINDOW_LENGTH;
 use clast_protocol::record::ChunkKind;
 use clast_raft::GroupId;
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
+use clast_runtime::cluster::ClusterHandle;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -23,8 +25,6 @@ use super::reconcile::find_known_holes;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
-use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
-use crate::cluster::ClusterHandle;
 use crate::object::ManifestAssembler;
 use crate::read::Reader;
 

@@ -46,6 +46,11 @@ use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
 use clast_rpc::{Bundle, Client, FormatVersion, GatewayKeys, Peer, TransportConfig};
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::{ClusterHandle, ConnectError, get_gateway_keys, get_peer};
+use clast_runtime::damage::DamageReporter;
+use clast_runtime::peers::PeerHealth;
+use clast_runtime::worker::TaskGroup;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -57,13 +62,8 @@ use self::rollback::SlotFileSurvey;
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
 pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
-use crate::certifier::Certifier;
-use crate::cluster::{ClusterHandle, ConnectError, get_gateway_keys, get_peer};
-use crate::damage::DamageReporter;
-use crate::peers::PeerHealth;
 use crate::read::{ReadConfig, Reader};
 use crate::waveform::marks::list_undecided_marks;
-use crate::worker::TaskGroup;
 
 /// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(180);

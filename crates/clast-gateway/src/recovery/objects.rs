@@ -7,11 +7,11 @@ use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
 use clast_planner::{ChunkAddress, VolumeId};
 use clast_protocol::record::get_record_length;
+use clast_runtime::cluster::ClusterHandle;
 
 use super::coverage::has_full_rank;
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
-use crate::cluster::ClusterHandle;
 
 pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
     address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64

@@ -11,6 +11,9 @@ use clast_metadata::ClusterView;
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
 use clast_protocol::SlotHeader;
 use clast_rpc::FormatVersion;
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use clast_runtime::worker::Worker;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -18,11 +21,8 @@ use super::adoption::adopt_files;
 use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use super::wait_reasons::{WaitReason, WaitReasons};
-use crate::certifier::Certifier;
-use crate::cluster::{ClusterHandle, is_assigned};
 use crate::object::Objects;
 use crate::read::Reader;
-use crate::worker::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have

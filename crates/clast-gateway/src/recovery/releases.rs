@@ -13,10 +13,10 @@ use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_protocol::CountHoleBytes;
 use clast_protocol::record::ChunkKind;
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 
 use super::coverage::has_full_rank;
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// Short, because one stalled holder delays the scan of each of its volumes by this much.
 const HOLE_COUNT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -9,13 +9,13 @@ use clast_codec::Hash;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{ChunkAddress, Volume};
 use clast_protocol::record::ChunkKind;
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::catalog::Rebuild;
 use super::objects::get_record_range;
 use super::report::VolumeRange;
-use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 
 /// The reported ranges of unreadable copies, by chunk hash.
 type UnreadableCopies = HashMap<Hash, Vec<VolumeRange>>;

@@ -17,14 +17,14 @@ use clast_protocol::{
     IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
 use clast_rpc::{CallError, Payload};
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::RETRY_DELAY;
 use super::reconcile::{Evidence, VerifiedFile};
 use super::runs::{intersect_runs, list_committed_runs};
-use crate::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
-use crate::cluster::{ClusterHandle, get_peer};
 
 pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the requests that a node can cause by claiming a long file.

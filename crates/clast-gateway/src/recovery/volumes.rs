@@ -9,6 +9,8 @@ use clast_planner::epochs::WRITE_EPOCHS_PER_EPOCH;
 use clast_planner::{Topology, Volume, VolumeId, WriteEpoch};
 use clast_protocol::OpenSlot;
 use clast_rpc::{FormatVersion, Payload};
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -17,8 +19,6 @@ use super::holders::replace_unknown_holders;
 use super::reconcile::{Evidence, Holes, Reconciled};
 use super::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
 use super::{RecoveryReport, retry_request};
-use crate::certifier::Certifier;
-use crate::cluster::{ClusterHandle, get_peer};
 
 pub(super) const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
 

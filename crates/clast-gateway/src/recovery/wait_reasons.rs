@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use clast_metadata::ClusterView;
 use clast_planner::{Membership, Node, Topology, VolumeId};
+use clast_runtime::names::format_names;
 use parking_lot::Mutex;
 
 use super::reconcile::{Evidence, Reconciled};
-use crate::names::format_names;
 
 const MAX_EXPLAINED_VOLUME_COUNT: usize = 5;
 

@@ -13,11 +13,11 @@ use clast_planner::{ChunkAddress, RangeSet, Volume, VolumeId};
 use clast_protocol::record::get_record_length;
 use clast_protocol::{Deallocate, SlotError};
 use clast_rpc::{CallError, Payload};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::{join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// Bounds the size of a volume's entry, which every gateway holds and every change rewrites.
 const MAX_RELEASED_RANGE_COUNT: usize = 16_384;

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, MetadataError, Rejection, Upload};
 use clast_planner::Timestamp;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::history::HistoryGuard;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
-use crate::cluster::ClusterHandle;
-use crate::history::HistoryGuard;
 use crate::object::MAX_PART_NUMBER;
 
 pub(super) async fn expire_uploads(

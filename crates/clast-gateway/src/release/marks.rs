@@ -10,13 +10,13 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_rpc::FormatVersion;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::names::format_names;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep};
 
 use super::is_responsible;
 use super::references::find_unreferenced_ranges;
-use crate::cluster::ClusterHandle;
-use crate::names::format_names;
 use crate::pacing::get_sweep_pause;
 
 /// Up to this bound, the interval between two searches is the time since the last relevant change.

@@ -20,6 +20,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
+use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use clast_runtime::history::HistoryGuard;
+use clast_runtime::metrics::AddMetric;
+use clast_runtime::worker::Worker;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
@@ -28,11 +32,7 @@ pub(crate) use self::references::{
     ReferenceSearch, find_unreferenced_ranges, replace_manifest_copies,
 };
 pub use self::unreferenced::{RangeReleaser, ReleaseError};
-use crate::cluster::{ClusterHandle, is_assigned};
-use crate::history::HistoryGuard;
-use crate::metrics::AddMetric;
 use crate::pending::{AbandonedChunks, queue_abandoned_chunks};
-use crate::worker::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);

@@ -12,11 +12,11 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{GatewaySession, VolumeId, WriteEpoch};
 use clast_protocol::record::get_record_length;
 use clast_rpc::FormatVersion;
+use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use tokio::time::{Instant, sleep};
 
 use super::references::find_unreferenced_records;
 use super::{POLL_INTERVAL, mark_ranges};
-use crate::cluster::{ClusterHandle, is_assigned};
 
 /// Lets the session's last commands be applied, and its queued chunks be released.
 const SEARCH_DELAY: Duration = Duration::from_secs(20);

@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejection};
 use clast_planner::{RangeSet, VolumeId};
+use clast_runtime::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::expiry::list_open_uploads;
-use crate::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use crate::object::{MAX_PART_NUMBER, ObjectError, Objects};
 use crate::read::get_record_range;
 

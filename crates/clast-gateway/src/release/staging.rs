@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{RangeSet, Volume, VolumeId};
+use clast_runtime::cluster::ClusterHandle;
 use prometheus_client::metrics::counter::Counter;
 
 use super::drain::{deallocate_ranges, find_record_ranges, has_too_many_released_ranges};
 use super::is_responsible;
-use crate::cluster::ClusterHandle;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(5);

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::VolumeId;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::history::HistoryGuard;
+use clast_runtime::names::format_names;
 
 use super::drain::deallocate_ranges;
 use super::marks::verify_marks;
 use super::references::replace_manifest_copies;
-use crate::cluster::ClusterHandle;
-use crate::history::HistoryGuard;
-use crate::names::format_names;
 use crate::object::{ObjectError, Objects};
 
 /// Why the marked ranges of a volume were not released.

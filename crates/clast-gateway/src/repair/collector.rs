@@ -11,12 +11,12 @@ use std::time::Duration;
 use clast_planner::{Node, NodeId, VolumeId};
 use clast_protocol::{DeleteSlot, ListSlots};
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::is_assigned;
 use super::salvage::{CollectError, salvage_file};
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// Batches deletions, and lets reads that were planned on the old generation finish.
 const COLLECTION_DELAY: Duration = Duration::from_secs(2);

@@ -14,12 +14,12 @@ use clast_planner::repair::{Chain, Hop};
 use clast_planner::{NodeId, SlotIndex};
 use clast_protocol::{AuditTrace, ChainError, ChainPlan, InputFault, TraceId, TraceSide};
 use clast_rpc::Payload;
+use clast_runtime::audit::{AUDIT_TIMEOUT, get_batch_length, verify_proof};
 use futures::future::try_join_all;
 
 use super::failures::Suspect;
 use super::span::{Span, SpanFailure};
 use super::stalls::HOP_TIMEOUT;
-use crate::audit::{AUDIT_TIMEOUT, get_batch_length, verify_proof};
 use crate::integrity::ObservedSlot;
 
 /// Gives a restarting node time before a failed span is repeated. A crashed one is silent by then.

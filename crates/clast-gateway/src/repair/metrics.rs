@@ -1,10 +1,9 @@
 //! This gateway's repair metrics. The cluster-wide byte counters are in the cluster view.
 
+use clast_runtime::metrics::AddMetric;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-
-use crate::metrics::AddMetric;
 
 #[derive(Default)]
 pub(super) struct RepairMetrics {

@@ -52,6 +52,10 @@ use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairMode, UnrepairableRange};
 use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::{ClusterHandle, is_assigned, wait_for_view};
+use clast_runtime::peers::PeerHealth;
+use clast_runtime::worker::{TaskGroup, Worker};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -60,11 +64,7 @@ use self::metrics::RepairMetrics;
 use self::planning::TargetPlanner;
 use self::throttle::Throttle;
 pub(crate) use self::undecodable::create_range_examiner;
-use crate::certifier::Certifier;
-use crate::cluster::{ClusterHandle, is_assigned, wait_for_view};
 use crate::integrity::FindingCounters;
-use crate::peers::PeerHealth;
-use crate::worker::{TaskGroup, Worker};
 
 /// Why the repair of a volume did not commit.
 #[derive(Debug, thiserror::Error)]

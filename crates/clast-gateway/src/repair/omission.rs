@@ -8,9 +8,9 @@ use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
 use clast_protocol::Deallocate;
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 
 use super::stalls::HOP_TIMEOUT;
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// The omitted ranges of each staged generation that has any.
 pub(super) type Omissions = BTreeMap<Generation, RangeSet>;

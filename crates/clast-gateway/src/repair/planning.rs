@@ -12,15 +12,15 @@ use clast_planner::repair::{
     find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::peers::PeerHealth;
 use parking_lot::Mutex;
 
 use super::receivers::ReceiverLoads;
 use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
-use crate::certifier::Certifier;
-use crate::cluster::ClusterHandle;
-use crate::peers::PeerHealth;
 
 /// The number of rejected draws after which the rows are restored exactly.
 const MAX_DRAW_COUNT: u64 = 16;

@@ -13,11 +13,11 @@ use clast_planner::{
     VolumeId,
 };
 use clast_protocol::IoClass;
+use clast_runtime::audit::{AuditError, AuditSubject, get_batch_length};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::audit::{AuditError, AuditSubject, get_batch_length};
-use crate::cluster::{ClusterHandle, get_peer};
 use crate::integrity::inspect_file;
 
 /// How long the retries of a repair rely on an earlier audit instead of reading the file again.

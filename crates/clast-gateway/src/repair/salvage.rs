@@ -8,11 +8,11 @@ use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_range
 use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
 use clast_protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotSummary, SurveySlot};
 use clast_rpc::{CallError, Payload, Peer};
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 
 use super::may_omit_ranges;
 use super::reverification::add_verified_ranges;
-use crate::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject};
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// Returns whether the file of `summary` on `node` must be kept, and then lists it in its volume.
 pub(super) async fn salvage_file(

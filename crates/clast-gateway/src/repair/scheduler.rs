@@ -12,6 +12,7 @@ use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, Volume, VolumeId};
+use clast_runtime::cluster::ClusterHandle;
 use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
@@ -21,7 +22,6 @@ use super::queue::RepairQueue;
 use super::stuck::{StuckReasons, run_publisher};
 use super::sweep::Sweep;
 use super::{Coordinator, RepairError, is_assigned};
-use crate::cluster::ClusterHandle;
 
 /// Further workers for critical volumes, because each of the others may run for hours.
 const RESERVED_WORKER_COUNT: usize = 8;

@@ -5,8 +5,7 @@
 use std::time::Duration;
 
 use clast_planner::{Node, NodeId};
-
-use crate::peers::PeerHealth;
+use clast_runtime::peers::PeerHealth;
 
 /// Reads go around a suspect after 0.3 s. A chain waits longer, because its replacement may have to
 /// cross sites.

@@ -12,6 +12,8 @@ use clast_protocol::{
     IoClass, RecordSpan, TraceId,
 };
 use clast_rpc::Payload;
+use clast_runtime::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
+use clast_runtime::cluster::get_peer;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -20,8 +22,6 @@ use super::concurrency::get_chain_limit;
 use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
 use super::{Coordinator, wait_for_view};
-use crate::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
-use crate::cluster::get_peer;
 
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;

@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use clast_metadata::{MetadataError, StuckVolumes};
 use clast_planner::VolumeId;
+use clast_runtime::cluster::ClusterHandle;
 use parking_lot::Mutex;
-
-use crate::cluster::ClusterHandle;
 
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PUBLISHED_VOLUME_COUNT: usize = 100;

@@ -11,12 +11,12 @@ use std::time::Duration;
 use clast_metadata::ClusterView;
 use clast_planner::repair::{Chain, RangePlan};
 use clast_planner::{GatewayId, NodeId, SiteId, Topology};
+use clast_runtime::cluster::ClusterHandle;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
 use super::concurrency::iter_coordinators;
-use crate::cluster::ClusterHandle;
 
 /// An idle bucket holds the tokens of this many seconds.
 const BURST_SECONDS: f64 = 1.0;

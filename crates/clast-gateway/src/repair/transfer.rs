@@ -21,6 +21,7 @@ use clast_planner::repair::{
 };
 use clast_planner::{NodeId, Transfer, Volume};
 use clast_protocol::{ChainError, IoClass, TraceId};
+use clast_runtime::audit::get_batch_length;
 use futures::future::OptionFuture;
 
 use super::diagnosis::Diagnosis;
@@ -31,7 +32,6 @@ use super::silence::is_silent;
 use super::span::{Span, SpanFailure, StreamReport};
 use super::stalls::StallHistory;
 use super::{Coordinator, RepairError, may_omit_ranges};
-use crate::audit::get_batch_length;
 
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
 /// excluding a group neighbour replaces a chain within a site by one across all sites.

@@ -7,14 +7,14 @@ use std::time::Instant;
 use clast_metadata::{ClusterView, FileName};
 use clast_planner::repair::{RepairDelays, RepairSchedule, find_rank_deficient_ranges, is_usable};
 use clast_planner::{RangeSet, Timestamp, Volume, VolumeId};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::Worker;
 use tokio::task::coop::consume_budget;
 
 use super::{is_assigned, may_omit_ranges};
-use crate::cluster::ClusterHandle;
 use crate::object::{ObjectError, Objects};
 use crate::pacing::get_sweep_pause;
 use crate::release::{ReferenceSearch, mark_ranges, replace_manifest_copies};
-use crate::worker::Worker;
 
 /// Returns the worker that marks undecodable ranges.
 pub(crate) fn create_range_examiner(

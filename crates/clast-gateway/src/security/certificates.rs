@@ -11,13 +11,13 @@ use clast_metadata::{ClusterView, UpdateSecurity};
 use clast_planner::{Membership, Node, Timestamp};
 use clast_protocol::AddRevocations;
 use clast_rpc::{Payload, Revocation};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use super::{CredentialCommands, SecurityError};
-use crate::cluster::{ClusterHandle, get_peer};
 
 const DELIVERY_INTERVAL: Duration = Duration::from_secs(1);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);

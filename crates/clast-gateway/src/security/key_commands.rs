@@ -6,12 +6,12 @@ use clast_metadata::{
     AccessKey, ClusterView, ClusterWatcher, KeyScope, MetadataClient, MetadataError,
 };
 use clast_planner::Timestamp;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::keys::SecretCipher;
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKeyPair, SecurityError, check_time};
 use crate::activation::is_hold_record;
-use crate::cluster::ClusterHandle;
-use crate::keys::SecretCipher;
 
 const MAX_DESCRIPTION_LENGTH: usize = 256;
 

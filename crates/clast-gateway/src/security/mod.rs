@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 use clast_metadata::MetadataError;
 use clast_planner::Timestamp;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::{TaskGroup, Worker};
 use prometheus_client::registry::Registry;
 
 pub use self::certificates::{RevocationReport, RevokeCertificates};
@@ -22,8 +24,6 @@ pub use self::key_pair::AccessKeyPair;
 pub(crate) use self::staleness::AccessClock;
 pub use self::tag_keys::RotationReport;
 pub(crate) use self::tag_keys::{check_secret_generation, report_secret_generation};
-use crate::cluster::ClusterHandle;
-use crate::worker::{TaskGroup, Worker};
 
 /// The start of the year 9000, which RFC 3339 can still express.
 const MAX_TIME: Timestamp = Timestamp(221_845_392_000_000);

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use clast_metadata::{MetadataError, UpdateSecurity};
 use clast_rpc::{TAG_KEYS_PER_SECRET, get_secret_generation};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::TaskGroup;
 use serde::{Deserialize, Serialize};
 
 use super::{CredentialCommands, SecurityError};
 use crate::StartError;
-use crate::cluster::ClusterHandle;
-use crate::worker::TaskGroup;
 
 /// The outcome of a rotation.
 #[derive(Debug, Serialize, Deserialize)]

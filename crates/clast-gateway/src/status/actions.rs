@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clast_planner::DiskState;
+use clast_runtime::names::format_names;
 
 use super::{NodeReport, RepairState, Safety, StatusReport, format_count};
-use crate::names::format_names;
 
 const MIN_FREE_SPACE_PERCENT: u64 = 10;
 

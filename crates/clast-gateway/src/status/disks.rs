@@ -7,11 +7,11 @@ use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{Disk, DiskState, Membership, Node, Topology};
 use clast_protocol::{DirectoryReport, Probe, ReplaceDisk};
 use clast_rpc::{CallError, Payload};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{REFRESH_TIMEOUT, get_site_name};
-use crate::cluster::{ClusterHandle, get_peer};
 use crate::health::{commit_disks, iter_valid_directories};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);

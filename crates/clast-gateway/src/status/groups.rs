@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use clast_raft::{GroupId, VoterSurvey};
+use clast_runtime::cluster::ClusterHandle;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::REFRESH_TIMEOUT;
-use crate::cluster::ClusterHandle;
 
 /// The state of one Raft group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

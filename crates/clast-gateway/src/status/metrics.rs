@@ -10,13 +10,13 @@ use clast_protocol::{
     OperationCounters,
 };
 use clast_rpc::Payload;
+use clast_runtime::cluster::get_peer;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::{DiskReport, RaftGroupReport, Safety, StatusReport, StatusReporter, get_site_name};
-use crate::cluster::get_peer;
 use crate::health::iter_valid_directories;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -31,6 +31,9 @@ use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::compute::run_blocking;
+use clast_runtime::history::HistoryGuard;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -58,9 +61,6 @@ pub use self::summary::{
 pub use self::traffic::TrafficReport;
 pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
 use self::volume::describe_volume;
-use crate::cluster::ClusterHandle;
-use crate::compute::run_blocking;
-use crate::history::HistoryGuard;
 use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
 use crate::membership::{describe_stuck_volumes, format_maintenance_end};
 use crate::object::Objects;

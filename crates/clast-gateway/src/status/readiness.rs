@@ -8,12 +8,12 @@ use std::time::Duration;
 use clast_protocol::Probe;
 use clast_raft::GroupId;
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::StatusReporter;
-use crate::cluster::{ClusterHandle, get_peer};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Holders are probed only if no catalog shard has answered for this long.

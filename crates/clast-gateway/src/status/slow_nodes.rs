@@ -10,13 +10,12 @@ use clast_metadata::ClusterView;
 use clast_planner::{Membership, Node, NodeId, SiteId};
 use clast_protocol::Probe;
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::names::format_names;
+use clast_runtime::peers::PeerHealth;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-
-use crate::cluster::{ClusterHandle, get_peer};
-use crate::names::format_names;
-use crate::peers::PeerHealth;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// A node without a recent slow sample is probed in one of this many rounds.

@@ -3,9 +3,9 @@
 use std::sync::OnceLock;
 
 use clast_raft::{GroupId, RaftClient, VoterProbe, VoterState};
+use clast_runtime::names::format_names;
 
 use super::{NodeReport, RaftGroupReport, StatusReport, Verdict};
-use crate::names::format_names;
 use crate::{AccessKeyPair, GatewayConfig};
 
 /// The error message for every request that a gateway refuses because it has not joined its cluster.

@@ -8,6 +8,7 @@ use clast_metadata::{ClusterView, ClusterWatcher};
 use clast_planner::{GatewaySession, Timestamp};
 use clast_protocol::{ExchangeTraffic, TrafficRates, TrafficSample};
 use clast_rpc::{Bundle, Client, Payload};
+use clast_runtime::cluster::get_peer;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -15,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::activity::{MAX_SAMPLE_COUNT, SAMPLE_INTERVAL};
-use crate::cluster::get_peer;
 
 const RELAY_NODE_COUNT: usize = 3;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
+use clast_runtime::names::format_names;
+
 use super::StatusReport;
 use super::actions::list_actions;
 use super::summary::{Loss, Safety, Verdict};
 use super::warnings::list_warnings;
-use crate::names::format_names;
 
 /// A volume or a quorum that has lost redundancy is at risk below this margin.
 pub(super) const MIN_SAFE_MARGIN: i64 = 2;

@@ -1,7 +1,8 @@
 //! The facts that an operator must know before any advice: outages, refused uploads and single points of failure.
 
+use clast_runtime::names::format_names;
+
 use super::{SiteReport, StatusReport};
-use crate::names::format_names;
 
 /// Returns whole sentences, causes before their effects.
 pub(super) fn list_warnings(report: &StatusReport) -> Vec<String> {

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_runtime::admission::{Admission, AdmissionLimits, Permit};
 use parking_lot::Mutex;
 
 use super::{WaveformError, Waveforms};
-use crate::admission::{Admission, AdmissionLimits, Permit};
 
 /// Shorter than ObsPy's timeout of 120 s.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use clast_metadata::{Attachment, Manifest, SecondaryRow, StripeList};
 use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality};
 use clast_rpc::encoding::encode;
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::compute::run_job;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::compute::run_job;
 use crate::object::ObjectError;
 use crate::read::{ReadError, Reader};
 

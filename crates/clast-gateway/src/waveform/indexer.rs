@@ -4,13 +4,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::{Manifest, Part, SecondaryRow, StripeList};
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::compute::run_job;
 
 use super::attachment::{derive_rows, read_directory};
 use super::ingest::{
     assemble_index, convert_limit_error, encode_attachment, get_index_version, index_range,
 };
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::compute::run_job;
 use crate::object::{Indexer, ObjectError};
 use crate::read::Reader;
 use crate::write::{EncodedIndex, IndexBuilder, IndexTooLarge};

@@ -8,11 +8,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexLimitError, IndexVersion, Indexer};
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::compute::run_job;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::compute::run_job;
 use crate::object::ObjectError;
 use crate::read::Reader;
 use crate::write::{EncodedIndex, IndexTooLarge};

@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 
 use clast_metadata::{ClusterView, MetadataError, WaveformMark};
+use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
 use super::Waveforms;
-use crate::names::format_names;
 
 /// The start of every bucket's base path. No bucket can be called `fdsnws`, so this hides no key.
 pub const BUCKET_PATH_PREFIX: &str = "/fdsnws/buckets/";

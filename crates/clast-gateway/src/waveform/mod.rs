@@ -38,6 +38,9 @@ use std::sync::Arc;
 
 use clast_metadata::{MetadataError, Rejection, SearchBatcher};
 use clast_mseed::{Channel, ConversionError, Time};
+use clast_runtime::admission::Admission;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::peers::PeerHealth;
 use tokio::sync::Semaphore;
 
 pub use self::admission::QueryPermit;
@@ -51,10 +54,7 @@ pub use self::records::RecordStream;
 pub use self::reindex::ReindexOutcome;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
-use crate::admission::Admission;
-use crate::cluster::ClusterHandle;
 use crate::object::{ObjectError, Objects};
-use crate::peers::PeerHealth;
 use crate::read::Reader;
 
 /// Answers time queries, and holds the limits and caches that they share.

@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::StripeList;
+use clast_runtime::admission::{Admission, AdmissionLimits};
 
 use super::Waveforms;
-use crate::admission::{Admission, AdmissionLimits};
 use crate::read::ReadError;
 
 /// Reading this many unselected bytes costs about as much as a further read.

@@ -4,6 +4,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use clast_mseed::{Record, parse_header, split_block, trim_record};
+use clast_runtime::compute::start_task;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
@@ -15,7 +16,6 @@ use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
 use super::planned_file::PlannedFile;
 use super::read_queue::ReadMode;
 use super::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
-use crate::compute::start_task;
 use crate::object::ObjectError;
 
 /// The batches in progress for which a query reserves memory.

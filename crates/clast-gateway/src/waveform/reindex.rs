@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use clast_metadata::{FileName, Manifest};
 use clast_mseed::{IndexVersion, Indexer};
+use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +13,6 @@ use super::index_check::IndexCheck;
 use super::ingest::{convert_limit_error, encode_attachment};
 use crate::object::ObjectError;
 use crate::waveform::ingest::load_index;
-
-use crate::compute::run_job;
 
 /// What [`Objects::rebuild_index`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,9 @@ use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume
 use clast_protocol::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
 use clast_rpc::{CallError, Method, Payload, Peer};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::compute::run_job;
+use clast_runtime::peers::PeerHealth;
 use futures::future::{Fuse, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -20,9 +23,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stripe::StripeData;
-use crate::cluster::{ClusterHandle, get_peer};
-use crate::compute::run_job;
-use crate::peers::PeerHealth;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 

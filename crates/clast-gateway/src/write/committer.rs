@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use clast_metadata::{LengthAdvance, MetadataError};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::TaskGroup;
 use tokio::sync::{mpsc, oneshot};
 
 use super::WriteError;
-use crate::cluster::ClusterHandle;
-use crate::worker::TaskGroup;
 
 type Request = (LengthAdvance, oneshot::Sender<Result<bool, WriteError>>);
 

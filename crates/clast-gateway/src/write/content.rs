@@ -10,6 +10,7 @@ use clast_metadata::StripeList;
 use clast_planner::VolumeClass;
 use clast_planner::stripe::split_stripes;
 use clast_protocol::record::ChunkKind;
+use clast_runtime::compute::{run_job, start_task};
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;
@@ -19,7 +20,6 @@ use super::index::{IndexBuilder, StoredIndex};
 use super::retention::RetentionGuard;
 use super::stripe::{PendingStripe, StripeData};
 use super::{FileId, WriteError, Writer};
-use crate::compute::{run_job, start_task};
 use crate::pending::PendingChunk;
 
 /// The bytes of one body that may await their commit, so that it leaves memory for the others.

@@ -10,11 +10,11 @@ use clast_codec::Profile;
 use clast_metadata::Stripe;
 use clast_planner::stripe::{StripeGeometry, StripeLayout};
 use clast_protocol::record::get_record_length;
+use clast_runtime::admission::{Admission, AdmissionLimits};
 
 use super::WriteError;
 use super::retention::{RetainedStripes, RetentionGuard};
 use super::stripe::{Reservation, StripeBuffer, StripeData};
-use crate::admission::{Admission, AdmissionLimits};
 
 const MAX_WAITERS_PER_KEY: usize = 256;
 /// Longer than the time for which a stalled holder blocks the budget.

@@ -33,6 +33,10 @@ use clast_planner::VolumeClass;
 use clast_protocol::IoClass;
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
+use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::metrics::AddMetric;
+use clast_runtime::worker::TaskGroup;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
@@ -48,11 +52,7 @@ pub use self::selector::FileId;
 use self::spool::Spool;
 pub(crate) use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
-use crate::admission::INTERNAL_ACCESS_KEY;
-use crate::cluster::ClusterHandle;
-use crate::metrics::AddMetric;
 use crate::pending::{AbandonedChunks, PendingChunk};
-use crate::worker::TaskGroup;
 
 /// The time within which a stripe must be committed, over all attempts. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.

@@ -16,16 +16,16 @@ use clast_planner::placement::{
 };
 use clast_planner::spread::UnitRowPreference;
 use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_runtime::certifier::Certifier;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::history::HistoryGuard;
+use clast_runtime::peers::PeerHealth;
+use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 
 use super::appender::{Appender, HolderError};
 use super::probe::probe_nodes;
 use super::volume_task::can_append_chunk;
-use crate::certifier::Certifier;
-use crate::cluster::ClusterHandle;
-use crate::history::HistoryGuard;
-use crate::peers::PeerHealth;
-use crate::worker::TaskGroup;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);

@@ -10,6 +10,8 @@ use std::time::Duration;
 use clast_planner::spread::compute_active_volume_count;
 use clast_planner::{VolumeClass, VolumeId};
 use clast_protocol::record::ChunkKind;
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::worker::TaskGroup;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -21,9 +23,7 @@ use super::opener::{OpenError, OpenRequest, Opener};
 use super::selector::VolumeSelector;
 use super::stripe::StripeData;
 use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
-use crate::cluster::ClusterHandle;
 use crate::pending::AbandonedChunks;
-use crate::worker::TaskGroup;
 
 /// A single active volume has a successor, so that no stripe waits when it is sealed.
 const MIN_OPEN_VOLUME_COUNT: usize = 2;

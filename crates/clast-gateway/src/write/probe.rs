@@ -6,9 +6,8 @@ use std::time::Duration;
 use clast_planner::{NodeId, Topology};
 use clast_protocol::{NodeReport, Probe};
 use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
-
-use crate::cluster::{ClusterHandle, get_peer};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 

@@ -12,11 +12,11 @@ use clast_codec::{Hash, Profile, hash_chunk_bytes, hash_symbol};
 use clast_metadata::Stripe;
 use clast_planner::stripe::{BlockPosition, StripeGeometry, StripeLayout};
 use clast_protocol::IoClass;
+use clast_runtime::admission::Permit;
+use clast_runtime::compute::run_job;
 use futures::future::join_all;
 
 use super::FileId;
-use crate::admission::Permit;
-use crate::compute::run_job;
 use crate::pending::PendingChunk;
 
 /// A committed stripe. Dropping `chunks` releases its space.

@@ -14,6 +14,8 @@ use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_planner::placement::accepts_data;
 use clast_planner::{NodeId, Volume};
 use clast_protocol::record::{ChunkKind, get_record_length};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::compute::start_task;
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -24,8 +26,6 @@ use super::WriteError;
 use super::appender::{Appender, Batch, HolderError, PositionedStripe};
 use super::committer::Committer;
 use super::stripe::StripeData;
-use crate::cluster::ClusterHandle;
-use crate::compute::start_task;
 use crate::pending::{AbandonedChunks, PendingChunk};
 
 /// With this many appends in flight, stripes are collected for the next one. An append costs each

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use clast_gateway::cluster::get_peer;
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
@@ -18,6 +17,7 @@ use clast_planner::repair::{RepairMode, apply_targets, choose_newcomers, draw_ta
 use clast_planner::{RangeSet, VolumeId};
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Payload, Role};
+use clast_runtime::cluster::get_peer;
 use tokio::process::Command;
 use tokio::time::sleep;
 

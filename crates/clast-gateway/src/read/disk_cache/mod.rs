@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use clast_buffer::Buffer;
 use clast_codec::Profile;
+use clast_runtime::metrics::AddMetric;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
@@ -35,7 +36,6 @@ use self::index::CacheIndex;
 use self::run_file::{RunKey, RunRead};
 use self::workers::WorkerPool;
 use super::window::{ChunkRead, Symbol, SymbolMap};
-use crate::metrics::AddMetric;
 
 /// Enough to keep an SSD busy while some of the threads hash.
 const READ_THREAD_COUNT: usize = 16;

@@ -15,12 +15,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, VolumeId};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::history::{HistoryGuard, HistoryState};
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::proof::SlotFileSurvey;
 use super::slot_files::iter_live_nodes;
-use crate::cluster::ClusterHandle;
-use crate::history::{HistoryGuard, HistoryState};
 use crate::write::HolderCheck;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

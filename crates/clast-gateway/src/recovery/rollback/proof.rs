@@ -8,11 +8,11 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
 use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
 
 use super::tail::Tail;
-use crate::cluster::{ClusterHandle, get_peer};
 
 /// A node lists its headers from memory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(4);

@@ -12,12 +12,12 @@ use clast_protocol::record::{ChunkIdentity, ChunkKind};
 use clast_protocol::{AuditReport, IoClass, Read, SlotHeader};
 use clast_raft::GroupId;
 use clast_rpc::{FormatVersion, Payload};
+use clast_runtime::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
-use crate::cluster::{ClusterHandle, get_peer};
 use crate::object::ManifestAssembler;
 use crate::recovery::objects::get_record_range;
 

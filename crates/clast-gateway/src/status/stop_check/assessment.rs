@@ -10,13 +10,13 @@ use clast_planner::repair::find_rank_deficient_ranges;
 use clast_planner::{
     Liveness, Membership, Node, NodeId, SlotFileId, SlotState, Timestamp, Topology, Volume,
 };
+use clast_runtime::names::format_names;
 
 use super::StopFindingKind::{
     LastGateway, LossMargin, MetadataUnavailable, QuorumMargin, UnavailableNodes, Undecodable,
     WritesStop,
 };
 use super::{StopFinding, StopReport, StopRequest};
-use crate::names::format_names;
 use crate::status::durability::compute_loss_margin;
 use crate::status::groups::GroupCheck;
 use crate::status::verdict::MIN_SAFE_MARGIN;

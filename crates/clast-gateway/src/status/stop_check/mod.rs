@@ -15,6 +15,8 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Topology};
 use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_rpc::{CallError, Payload, TransportError};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::compute::run_blocking;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -22,8 +24,6 @@ use serde::{Deserialize, Serialize};
 
 use self::assessment::{Observations, ProbeResult};
 use super::groups::check_groups;
-use crate::cluster::{ClusterHandle, get_peer};
-use crate::compute::run_blocking;
 use crate::lease::wait_for_renewal;
 use crate::status::StatusReporter;
 

@@ -19,7 +19,7 @@ const START_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The number of manifests that one scan holds in memory.
-pub(crate) const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
+pub const MAX_CONCURRENT_LOOKUP_COUNT: usize = 16;
 
 /// The reason why a process cannot act as a gateway of the cluster.
 #[derive(Debug, thiserror::Error)]
@@ -103,7 +103,7 @@ impl ClusterHandle {
 
     /// Applies `find` to the local view, and on a miss to a refreshed view, so that `None` is
     /// linearizable and a hit costs no metadata request.
-    pub(crate) async fn find_in_view<T>(
+    pub async fn find_in_view<T>(
         &self,
         find: impl Fn(&ClusterView) -> Option<T>,
     ) -> Result<Option<T>, MetadataError> {
@@ -153,7 +153,7 @@ impl ClusterHandle {
     }
 
     /// Returns the history of the `cluster` group for which this process acts.
-    pub(crate) fn get_history(&self) -> Option<BootstrapId> {
+    pub fn get_history(&self) -> Option<BootstrapId> {
         self.metadata.raft().get_history()
     }
 }
@@ -164,12 +164,12 @@ pub fn get_peer(node: &Node) -> Peer {
 }
 
 /// Returns whether rendezvous hashing assigns `key` to this gateway.
-pub(crate) fn is_assigned(cluster: &ClusterHandle, view: &ClusterView, key: u64) -> bool {
+pub fn is_assigned(cluster: &ClusterHandle, view: &ClusterView, key: u64) -> bool {
     rendezvous::select_gateways(key, view.live_gateways(), 1) == [cluster.session.gateway]
 }
 
 /// Completes when `find` returns a value for the current view or a later one.
-pub(crate) async fn wait_for_view<T>(
+pub async fn wait_for_view<T>(
     cluster: &ClusterHandle,
     find: impl Fn(&ClusterView) -> Option<T>,
 ) -> T {
@@ -186,7 +186,7 @@ pub(crate) async fn wait_for_view<T>(
 }
 
 /// Fails if `bundle` was issued for a node.
-pub(crate) fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, ConnectError> {
+pub fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, ConnectError> {
     bundle
         .gateway_keys()
         .ok_or_else(|| ConnectError::WrongRole {
@@ -195,9 +195,7 @@ pub(crate) fn get_gateway_keys(bundle: &Bundle) -> Result<&GatewayKeys, ConnectE
 }
 
 /// Repeats a `request` of the start-up until the `cluster` group answers it.
-pub(crate) async fn retry_while_unavailable<T, F>(
-    request: impl Fn() -> F,
-) -> Result<T, ConnectError>
+pub async fn retry_while_unavailable<T, F>(request: impl Fn() -> F) -> Result<T, ConnectError>
 where
     F: Future<Output = Result<T, MetadataError>>,
 {

@@ -2,7 +2,7 @@
 
 use prometheus_client::registry::{Metric, Registry};
 
-pub(crate) trait AddMetric {
+pub trait AddMetric {
     /// Registers a new counter or gauge, and returns its handle.
     fn add_metric<M: Metric + Clone + Default>(&mut self, name: &str, help: &str) -> M;
 }

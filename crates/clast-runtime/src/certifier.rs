@@ -64,7 +64,7 @@ impl Certifier {
     }
 
     /// Runs `compute` on one of the certifier's threads.
-    pub(crate) async fn run_blocking<T: Send + 'static>(
+    pub async fn run_blocking<T: Send + 'static>(
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> T {

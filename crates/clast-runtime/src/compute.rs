@@ -12,7 +12,7 @@ static CORE_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
 
 /// Runs the CPU-bound `job` off the I/O threads. Jobs start in the order of their arrival.
-pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     let permit = CORE_PERMITS.acquire().await;
     run_blocking(move || {
         let _permit = permit;
@@ -22,12 +22,12 @@ pub(crate) async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 
 }
 
 /// Runs `job` off the I/O threads, without waiting for other jobs.
-pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     join_task(clast_rpc::spawn_blocking(job)).await
 }
 
 /// Starts `task` at once. Dropping the returned future cancels it.
-pub(crate) fn start_task<F>(task: F) -> impl Future<Output = F::Output>
+pub fn start_task<F>(task: F) -> impl Future<Output = F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -35,7 +35,7 @@ where
 }
 
 /// Starts `task` at once. It runs to its end even if the returned future is dropped.
-pub(crate) fn start_detached_task<F>(task: F) -> impl Future<Output = F::Output>
+pub fn start_detached_task<F>(task: F) -> impl Future<Output = F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {

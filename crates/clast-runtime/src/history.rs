@@ -5,7 +5,7 @@ use tokio::sync::watch;
 
 /// What this process has found out about the history of the metadata.
 #[derive(Clone, Default, PartialEq)]
-pub(crate) enum HistoryState {
+pub enum HistoryState {
     #[default]
     Unchecked,
     /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
@@ -33,18 +33,18 @@ impl HistoryGuard {
     }
 
     /// Fails if slot files have proven a lost history.
-    pub(crate) fn check_history(&self) -> Result<(), MetadataError> {
+    pub fn check_history(&self) -> Result<(), MetadataError> {
         self.format_lost_history()
             .map_or(Ok(()), |message| Err(MetadataError::Unavailable(message)))
     }
 
     /// Returns whether enough slot files have been checked to destroy data on the metadata's word (I10).
-    pub(crate) fn is_history_consistent(&self) -> bool {
+    pub fn is_history_consistent(&self) -> bool {
         *self.0.borrow() == HistoryState::Consistent
     }
 
     /// Waits for the first check, and then calls [`Self::check_history`].
-    pub(crate) async fn confirm_history(&self) -> Result<(), MetadataError> {
+    pub async fn confirm_history(&self) -> Result<(), MetadataError> {
         self.wait_for_history(|state| *state != HistoryState::Unchecked)
             .await;
         self.check_history()

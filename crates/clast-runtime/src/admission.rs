@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The gateway's own requests are admitted under this name, which no access key can have.
-pub(crate) const INTERNAL_ACCESS_KEY: &str = "(internal)";
+pub const INTERNAL_ACCESS_KEY: &str = "(internal)";
 
 #[derive(Clone, Copy)]
-pub(crate) struct AdmissionLimits {
+pub struct AdmissionLimits {
     pub total_bytes: usize,
     pub bytes_per_key: usize,
     /// A new request is refused at once if its key has this many waiters.
@@ -25,7 +25,7 @@ pub(crate) struct AdmissionLimits {
     pub queue_timeout: Duration,
 }
 
-pub(crate) struct Admission {
+pub struct Admission {
     limits: AdmissionLimits,
     state: Mutex<State>,
 }
@@ -195,7 +195,7 @@ impl Admission {
 }
 
 /// Admitted bytes. Dropping the permit releases the remainder.
-pub(crate) struct Permit {
+pub struct Permit {
     admission: Arc<Admission>,
     access_key: Arc<str>,
     byte_count: usize,

@@ -22,11 +22,11 @@ pub struct Keys {
     pub manifest_mac: [u8; 32],
     /// Signs recode chain tickets.
     pub gateway: GatewayKeys,
-    pub(crate) secret_cipher: SecretCipher,
+    pub secret_cipher: SecretCipher,
 }
 
 impl Keys {
-    pub(crate) fn new(profile: Profile, gateway: &GatewayKeys) -> Self {
+    pub fn new(profile: Profile, gateway: &GatewayKeys) -> Self {
         Self {
             profile,
             tag_keys: Cache::new(TAG_KEY_CACHE_CAPACITY),
@@ -38,7 +38,7 @@ impl Keys {
     }
 
     /// Returns the homomorphic tag key `key_id`, if the bundle has its secret.
-    pub(crate) fn get_tag_key(&self, key_id: u32) -> Option<Arc<TagKey>> {
+    pub fn get_tag_key(&self, key_id: u32) -> Option<Arc<TagKey>> {
         let expand_key = || match self.gateway.derive_tag_key(key_id) {
             Some(secret) => Ok(Arc::new(TagKey::new(self.profile, &secret))),
             None => Err(()),
@@ -48,11 +48,7 @@ impl Keys {
 
     /// Returns the value that opens `bucket` to anonymous reads at `public_from`, or at once. No voter
     /// can compute it.
-    pub(crate) fn compute_anonymous_grant(
-        &self,
-        bucket: &str,
-        public_from: Option<Timestamp>,
-    ) -> Hash {
+    pub fn compute_anonymous_grant(&self, bucket: &str, public_from: Option<Timestamp>) -> Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.anonymous_grant);
         hasher.update(bucket.as_bytes());
         if let Some(time) = public_from {
@@ -68,7 +64,7 @@ impl Keys {
 /// The format is a version byte, a random nonce and the AES-256-GCM ciphertext. The key's ID, identity,
 /// expiry, scope and limit are the associated data, so a voter can neither move a secret to another
 /// key nor widen a key.
-pub(crate) struct SecretCipher(LessSafeKey);
+pub struct SecretCipher(LessSafeKey);
 
 impl SecretCipher {
     fn new(key: &[u8; 32]) -> Self {
@@ -76,7 +72,7 @@ impl SecretCipher {
         Self(LessSafeKey::new(key))
     }
 
-    pub(crate) fn encrypt_secret(&self, key: &AccessKey, secret_key: &str) -> Bytes {
+    pub fn encrypt_secret(&self, key: &AccessKey, secret_key: &str) -> Bytes {
         let nonce: [u8; NONCE_LEN] = rand::random();
         let mut ciphertext = secret_key.as_bytes().to_vec();
         self.0
@@ -92,7 +88,7 @@ impl SecretCipher {
     }
 
     /// Returns `None` unless a gateway encrypted the secret for exactly this `key`.
-    pub(crate) fn decrypt_secret(&self, key: &AccessKey) -> Option<String> {
+    pub fn decrypt_secret(&self, key: &AccessKey) -> Option<String> {
         let (nonce, ciphertext) = key
             .encrypted_secret
             .strip_prefix(&[SECRET_FORMAT_VERSION])?
