@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use clast_planner::repair::{RepairDelays, RepairMode};
 use clast_rpc::{Bundle, TransportConfig};
+use clast_stripes::read::{DiskCacheConfig, ReadConfig};
+use clast_stripes::write::WriteConfig;
 
-use crate::read::{DiskCacheConfig, ReadConfig};
 use crate::repair::RepairConfig;
 use crate::security::AccessKeyPair;
-use crate::write::WriteConfig;
 
 /// The settings of a gateway. [`GatewayConfig::new`] gives the production defaults.
 #[derive(Clone, Debug)]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
+use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
+use clast_stripes::read::Reader;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -16,8 +18,6 @@ use crate::integrity::IntegrityCommands;
 use crate::lease::release_lease;
 use crate::membership::MembershipCommands;
 use crate::object::Objects;
-use crate::pending::{AbandonedChunks, queue_abandoned_chunks};
-use crate::read::Reader;
 use crate::recovery::VolumeFinalizer;
 use crate::release::RangeReleaser;
 use crate::security::{CredentialCommands, KeyStore};

@@ -17,8 +17,6 @@ mod lease;
 pub mod membership;
 pub mod object;
 mod pacing;
-mod pending;
-pub mod read;
 pub mod recovery;
 mod registration;
 pub mod release;
@@ -29,7 +27,6 @@ pub mod status;
 pub mod usage;
 pub mod waveform;
 mod wiring;
-pub mod write;
 
 pub use access_keys::AccessKeyError;
 pub use error::StartError;

@@ -9,6 +9,8 @@ use clast_runtime::damage::DamageReporter;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::{TaskGroup, Worker};
+use clast_stripes::read::Reader;
+use clast_stripes::write::{Opener, Writer};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -22,7 +24,6 @@ use crate::integrity::{FindingCounters, IntegrityCommands};
 use crate::lease::LeaseKeeper;
 use crate::membership::MembershipCommands;
 use crate::object::Objects;
-use crate::read::Reader;
 use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use crate::release::RangeReleaser;
 use crate::security::{self, AccessClock, CredentialCommands};
@@ -32,7 +33,6 @@ use crate::status::{
 };
 use crate::usage::Accounting;
 use crate::waveform::{WaveformIndexer, Waveforms};
-use crate::write::{Opener, Writer};
 use crate::{health, integrity, membership, release, repair};
 
 /// Starts every subsystem and worker of a gateway whose session is registered.

@@ -8,10 +8,10 @@ use anyhow::Context;
 use bytes::Bytes;
 use clast_gateway::Gateway;
 use clast_gateway::object::Completion;
-use clast_gateway::write::{Content, ContentObserver, ContentTarget, FileId};
 use clast_harness::faults::Event;
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, Manifest, UniqueId, Upload, UploadRef};
 use clast_planner::{Timestamp, split_range};
+use clast_stripes::write::{Content, ContentObserver, ContentTarget, FileId};
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::{StreamExt, TryStreamExt, stream};
 

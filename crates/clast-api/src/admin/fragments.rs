@@ -2,9 +2,9 @@
 
 use std::str::FromStr;
 
-use clast_gateway::read::ExportError;
 use clast_metadata::Permission;
 use clast_planner::SlotIndex;
+use clast_stripes::read::ExportError;
 use http::StatusCode;
 use s3s::{HttpResponse, S3Result, s3_error};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_gateway::write::{Content, ContentTarget};
+use clast_stripes::write::{Content, ContentTarget};
 use futures::TryStreamExt;
 use http::HeaderMap;
 use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};

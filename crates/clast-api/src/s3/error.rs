@@ -6,10 +6,10 @@
 use std::fmt::Display;
 
 use clast_gateway::object::{MIN_PART_SIZE, ObjectError};
-use clast_gateway::read::ReadError;
-use clast_gateway::write::{MAX_CONTENT_SIZE, ReceiveError, WriteError};
 use clast_gateway::{AccessKeyError, CreateBucketError};
 use clast_metadata::MetadataError;
+use clast_stripes::read::ReadError;
+use clast_stripes::write::{MAX_CONTENT_SIZE, ReceiveError, WriteError};
 use http::StatusCode;
 use s3s::{S3Error, S3ErrorCode, S3Result};
 

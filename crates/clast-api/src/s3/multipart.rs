@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_gateway::object::{ObjectError, validate_part_number};
-use clast_gateway::write::{Content, ContentTarget, FileId};
 use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
 use clast_planner::Timestamp;
+use clast_stripes::write::{Content, ContentTarget, FileId};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::attributes::parse_attributes;

@@ -1,7 +1,7 @@
 //! PutObject.
 
 use clast_gateway::Gateway;
-use clast_gateway::write::ContentTarget;
+use clast_stripes::write::ContentTarget;
 use s3s::{S3Request, S3Response, S3Result, dto};
 
 use super::attributes::parse_attributes;

@@ -12,10 +12,10 @@ use clast_metadata::{ClusterView, FileName, Manifest, MetadataError, Rejection};
 use clast_planner::repair::find_undecodable_ranges;
 use clast_planner::{RangeSet, VolumeId};
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use clast_stripes::read::get_record_range;
 use serde::{Deserialize, Serialize};
 
 use super::IntegrityCommands;
-use crate::read::get_record_range;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 

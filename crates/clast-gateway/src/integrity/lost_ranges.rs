@@ -7,9 +7,9 @@ use clast_metadata::{ChunkRef, ClusterView, Manifest};
 use clast_mseed::{FileIndex, Interval};
 use clast_planner::repair::find_unrepairable_ranges;
 use clast_planner::{RangeSet, VolumeId};
+use clast_stripes::read::get_record_range;
 
 use super::VolumeLoss;
-use crate::read::get_record_range;
 use crate::waveform::ChannelReport;
 
 /// Returns whether the `losses` of a file include its `chunk`.

@@ -26,6 +26,7 @@ pub use clast_metadata::FindingKind;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::Worker;
+use clast_stripes::read::Reader;
 use prometheus_client::registry::Registry;
 
 pub(crate) use self::acknowledgement::VolumeLoss;
@@ -40,7 +41,6 @@ pub use self::report::{
 pub use self::scrub_request::ScrubError;
 pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
 use crate::object::Objects;
-use crate::read::Reader;
 
 /// An operator's commands on scrubs, findings and losses.
 pub struct IntegrityCommands {

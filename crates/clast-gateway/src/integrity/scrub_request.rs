@@ -8,12 +8,12 @@ use clast_metadata::{
 };
 use clast_planner::{RangeSet, VolumeId};
 use clast_rpc::FormatVersion;
+use clast_stripes::read::get_record_range;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::report::ScrubTarget;
 use super::{IntegrityCommands, ScrubReport, describe_scrub};
 use crate::object::ObjectError;
-use crate::read::get_record_range;
 
 /// Bounds the duration of a request, which looks up every key under its prefix.
 const MAX_PREFIX_KEY_COUNT: usize = 100_000;

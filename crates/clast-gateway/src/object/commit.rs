@@ -13,14 +13,14 @@ use clast_metadata::{
 };
 use clast_planner::Timestamp;
 use clast_runtime::compute::start_detached_task;
+use clast_stripes::pending::PendingChunk;
+use clast_stripes::write::{Content, StoredIndex};
 
 use super::indexer::Indexer;
 use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::restoration::RepeatedWrite;
 use super::{ObjectError, Objects, mac, validate_key};
-use crate::pending::PendingChunk;
-use crate::write::{Content, StoredIndex};
 
 /// An object that may be acknowledged.
 #[derive(Debug)]

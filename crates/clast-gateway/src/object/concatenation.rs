@@ -11,10 +11,10 @@ use clast_codec::Profile;
 use clast_metadata::{Part, Stripe, StripeList};
 use clast_planner::stripe::split_stripes;
 use clast_protocol::record::ChunkKind;
+use clast_stripes::pending::PendingChunk;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
-use crate::pending::PendingChunk;
 
 /// The stripes of one completion that are being read, encoded, appended or committed.
 const MAX_CONCURRENT_STRIPES: usize = 10;

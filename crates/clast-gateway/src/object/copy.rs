@@ -9,15 +9,15 @@ use clast_metadata::{Manifest, ObjectAttributes, Stripe, StripeList};
 use clast_planner::split_range;
 use clast_rpc::FormatVersion;
 use clast_runtime::compute::run_job;
+use clast_stripes::read::ReadError;
+use clast_stripes::write::{
+    Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError, StoredIndex,
+};
 use futures::TryStreamExt;
 
 use super::commit::Draft;
 use super::redundancy::Evidence;
 use super::{Committed, ObjectError, Objects, validate_key};
-use crate::read::ReadError;
-use crate::write::{
-    Content, ContentObserver, ContentRequest, ContentTarget, FileId, ReceiveError, StoredIndex,
-};
 
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if `key` exists and either `requires_absent_key` is set or

@@ -16,12 +16,12 @@ use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan,
 use clast_rpc::{CallError, Payload, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer, wait_for_view};
 use clast_runtime::damage::{DamageReport, DamageReporter};
+use clast_stripes::read::get_record_range;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::ObjectError;
-use crate::read::get_record_range;
 
 /// Twice the time that the failure detector needs for a hung node, and below the 30 s after which
 /// some clients give up.

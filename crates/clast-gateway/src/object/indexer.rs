@@ -4,12 +4,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::{FileName, KeyState, Manifest, Part, SecondaryRow, StripeList};
+use clast_stripes::write::{EncodedIndex, IndexBuilder};
 
 use super::Objects;
 use super::error::ObjectError;
 use super::proposal::Proposal;
 use super::redundancy::Evidence;
-use crate::write::{EncodedIndex, IndexBuilder};
 
 /// Builds and reads the index that a manifest carries as an attachment.
 #[async_trait]

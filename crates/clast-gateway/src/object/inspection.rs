@@ -7,12 +7,12 @@ use std::time::Duration;
 use clast_codec::{Hash, Profile};
 use clast_metadata::{ChunkRef, FileName, KeyState, Stripe, StripeList};
 use clast_runtime::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
+use clast_stripes::read::ReadError;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::redundancy::Evidence;
 use super::{ObjectError, Objects};
-use crate::read::ReadError;
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
 const PAGE_CHUNK_COUNT: usize = 256;

@@ -7,11 +7,11 @@ use clast_metadata::{ChunkRef, Exclusion, KeyState, Manifest, StoredCopy};
 use clast_protocol::IoClass;
 use clast_protocol::record::ChunkKind;
 use clast_rpc::encoding::{decode, encode};
+use clast_stripes::pending::PendingChunk;
 use serde::{Deserialize, Serialize};
 
 use super::shared_copy::{SharedCopies, encode_state};
 use super::{ObjectError, Objects, mac};
-use crate::pending::PendingChunk;
 
 const FORMAT_VERSION: u32 = 1;
 

@@ -39,6 +39,10 @@ use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::worker::TaskGroup;
+use clast_stripes::read::{Reader, is_released};
+use clast_stripes::write::{
+    Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
+};
 use futures::Stream;
 use tokio::sync::Semaphore;
 
@@ -57,10 +61,6 @@ pub use self::inspection::{
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{Assembly, Completion, validate_part_number};
 pub use self::restoration::{RestorationReport, RestorationRequest};
-use crate::read::{Reader, is_released};
-use crate::write::{
-    Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
-};
 
 /// The highest part number, as in S3.
 pub const MAX_PART_NUMBER: u32 = 10_000;

@@ -14,13 +14,13 @@ use clast_metadata::{
 };
 use clast_planner::Timestamp;
 use clast_runtime::compute::run_job;
+use clast_stripes::write::Content;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
 use super::commit::{CompletionRequest, Draft};
 use super::comparison::Fingerprint;
 use super::redundancy::Evidence;
 use super::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
-use crate::write::Content;
 
 /// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
 pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {

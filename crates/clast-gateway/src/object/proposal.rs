@@ -1,9 +1,9 @@
 //! A manifest that a request proposes to the catalog, and the limit on its attempts.
 
 use clast_metadata::{Manifest, SecondaryRow};
+use clast_stripes::pending::PendingChunk;
 
 use super::error::ObjectError;
-use crate::pending::PendingChunk;
 
 /// Holders can fail and other requests can change the key during a step, which is then repeated.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 5;

@@ -16,13 +16,13 @@ use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{ChunkAddress, NodeId, Volume};
 use clast_protocol::NodeReport;
+use clast_stripes::read::{get_record_range, is_released};
 use futures::future::{join, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::holders::{UnknownRedundancy, find_valid_records, probe_holder};
 use super::{ObjectError, Objects};
-use crate::read::{get_record_range, is_released};
 
 /// Holders that confirmed their records this recently are not probed.
 const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);

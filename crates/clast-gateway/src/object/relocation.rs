@@ -9,11 +9,11 @@ use clast_planner::ChunkAddress;
 use clast_planner::stripe::StripeGeometry;
 use clast_protocol::record::ChunkKind;
 use clast_runtime::compute::run_job;
+use clast_stripes::pending::PendingChunk;
+use clast_stripes::write::{FileId, PendingStripe};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ObjectError, Objects};
-use crate::pending::PendingChunk;
-use crate::write::{FileId, PendingStripe};
 
 const MAX_CONCURRENT_COPIES: usize = 4;
 

@@ -10,13 +10,13 @@ use std::time::Instant;
 use clast_metadata::{FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
 use clast_planner::ChunkAddress;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_stripes::pending::PendingChunk;
 use serde::{Deserialize, Serialize};
 
 use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use super::redundancy::Evidence;
 use super::relocation::has_same_chunks;
 use super::{ObjectError, Objects};
-use crate::pending::PendingChunk;
 
 /// Bounds the duration of one request: 4 GiB in the default profile. Each page may cost a revision.
 const PAGE_CHUNK_COUNT: usize = 1024;

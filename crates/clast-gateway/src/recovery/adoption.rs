@@ -13,6 +13,7 @@ use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
+use clast_stripes::read::Reader;
 
 use super::catalog::Rebuild;
 use super::objects::are_decodable;
@@ -25,7 +26,6 @@ use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
 use crate::object::{ObjectError, Objects};
-use crate::read::Reader;
 use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 
 /// What the scan of a volume could not restore.

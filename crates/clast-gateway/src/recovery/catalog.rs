@@ -16,6 +16,7 @@ use clast_protocol::record::ChunkKind;
 use clast_raft::GroupId;
 use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_length};
 use clast_runtime::cluster::ClusterHandle;
+use clast_stripes::read::Reader;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -26,7 +27,6 @@ use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
 use crate::object::ManifestAssembler;
-use crate::read::Reader;
 
 const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 /// The scan of a volume keeps one disk busy, so a larger cluster scans more of them at once.

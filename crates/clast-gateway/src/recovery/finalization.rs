@@ -9,11 +9,11 @@ use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
+use clast_stripes::read::Reader;
 use serde::{Deserialize, Serialize};
 
 use super::adoption::{commit_and_scan, finish_reconciliation};
 use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
-use crate::read::Reader;
 
 /// A request to make an unreconciled volume an ordinary one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

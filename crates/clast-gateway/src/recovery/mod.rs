@@ -51,6 +51,7 @@ use clast_runtime::cluster::{ClusterHandle, ConnectError, get_gateway_keys, get_
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
+use clast_stripes::read::{ReadConfig, Reader};
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -62,7 +63,6 @@ use self::rollback::SlotFileSurvey;
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
 pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
-use crate::read::{ReadConfig, Reader};
 use crate::waveform::marks::list_undecided_marks;
 
 /// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.

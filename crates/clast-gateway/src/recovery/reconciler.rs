@@ -14,6 +14,7 @@ use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_runtime::worker::Worker;
+use clast_stripes::read::Reader;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +23,6 @@ use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use super::wait_reasons::{WaitReason, WaitReasons};
 use crate::object::Objects;
-use crate::read::Reader;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have

@@ -24,6 +24,7 @@ use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::Worker;
+use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
@@ -32,7 +33,6 @@ pub(crate) use self::references::{
     ReferenceSearch, find_unreferenced_ranges, replace_manifest_copies,
 };
 pub use self::unreferenced::{RangeReleaser, ReleaseError};
-use crate::pending::{AbandonedChunks, queue_abandoned_chunks};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);

@@ -10,11 +10,10 @@ use clast_planner::repair::list_active_transfers;
 use clast_planner::{Timestamp, Transfer, Volume};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
+use clast_stripes::read::Reader;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
-
-use crate::read::Reader;
 
 /// An estimate rests on at most this many samples, which cover a dozen checkpoints of each transfer.
 const MAX_ESTIMATE_SAMPLE_COUNT: usize = 24;

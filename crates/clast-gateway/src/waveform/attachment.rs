@@ -8,10 +8,10 @@ use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality
 use clast_rpc::encoding::encode;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
+use clast_stripes::read::{ReadError, Reader};
 use serde::{Deserialize, Serialize};
 
 use crate::object::ObjectError;
-use crate::read::{ReadError, Reader};
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
 

@@ -6,14 +6,14 @@ use clast_codec::Profile;
 use clast_metadata::{Manifest, Part, SecondaryRow, StripeList};
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
+use clast_stripes::read::Reader;
+use clast_stripes::write::{EncodedIndex, IndexBuilder, IndexTooLarge};
 
 use super::attachment::{derive_rows, read_directory};
 use super::ingest::{
     assemble_index, convert_limit_error, encode_attachment, get_index_version, index_range,
 };
 use crate::object::{Indexer, ObjectError};
-use crate::read::Reader;
-use crate::write::{EncodedIndex, IndexBuilder, IndexTooLarge};
 
 /// Indexes the miniSEED records of every object.
 pub struct WaveformIndexer {

@@ -10,12 +10,12 @@ use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexLimitError, IndexVersion, Indexer};
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
+use clast_stripes::read::Reader;
+use clast_stripes::write::{EncodedIndex, IndexTooLarge};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
 use crate::object::ObjectError;
-use crate::read::Reader;
-use crate::write::{EncodedIndex, IndexTooLarge};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// An index that is not inline is padded to at most this fraction of its content.

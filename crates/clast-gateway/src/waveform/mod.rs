@@ -41,6 +41,7 @@ use clast_mseed::{Channel, ConversionError, Time};
 use clast_runtime::admission::Admission;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::peers::PeerHealth;
+use clast_stripes::read::Reader;
 use tokio::sync::Semaphore;
 
 pub use self::admission::QueryPermit;
@@ -55,7 +56,6 @@ pub use self::reindex::ReindexOutcome;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
 use crate::object::{ObjectError, Objects};
-use crate::read::Reader;
 
 /// Answers time queries, and holds the limits and caches that they share.
 pub struct Waveforms {

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::StripeList;
 use clast_runtime::admission::{Admission, AdmissionLimits};
+use clast_stripes::read::ReadError;
 
 use super::Waveforms;
-use crate::read::ReadError;
 
 /// Reading this many unselected bytes costs about as much as a further read.
 pub(super) const MAX_READ_GAP: u64 = 32 << 10;

@@ -10,11 +10,11 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgAction, Args};
 use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
-use clast_gateway::read::DiskCacheConfig;
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
 use clast_rpc::{Bundle, read_secret_file};
+use clast_stripes::read::DiskCacheConfig;
 use humantime::Duration;
 use tokio_util::sync::CancellationToken;
 

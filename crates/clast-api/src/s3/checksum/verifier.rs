@@ -1,8 +1,8 @@
 //! Verifies `Content-MD5` and the checksum in the headers or trailers of one request body.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clast_gateway::write::ContentObserver;
 use clast_metadata::Checksum;
+use clast_stripes::write::ContentObserver;
 use http::{HeaderMap, Uri};
 use s3s::header::{CONTENT_MD5, X_AMZ_SDK_CHECKSUM_ALGORITHM};
 use s3s::{S3Result, s3_error};

@@ -17,11 +17,11 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::{HistoryGuard, HistoryState};
+use clast_stripes::write::HolderCheck;
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::proof::SlotFileSurvey;
 use super::slot_files::iter_live_nodes;
-use crate::write::HolderCheck;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a starting gateway waits for enough nodes and shards to complete its first check.

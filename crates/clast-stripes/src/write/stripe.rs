@@ -21,13 +21,13 @@ use crate::pending::PendingChunk;
 
 /// A committed stripe. Dropping `chunks` releases its space.
 #[derive(Debug)]
-pub(crate) struct PendingStripe {
+pub struct PendingStripe {
     pub stripe: Stripe,
     pub chunks: Vec<PendingChunk>,
 }
 
 /// Collects the bytes of one stripe.
-pub(crate) struct StripeBuffer {
+pub struct StripeBuffer {
     profile: Profile,
     length: usize,
     filled_length: usize,
@@ -55,7 +55,7 @@ impl StripeBuffer {
     }
 
     /// Appends `bytes`, which must not exceed the length of the stripe.
-    pub(crate) fn append_bytes(&mut self, mut bytes: &[u8]) {
+    pub fn append_bytes(&mut self, mut bytes: &[u8]) {
         assert!(bytes.len() <= self.get_missing_length());
         while !bytes.is_empty() {
             let output = self.extend_section(bytes.len());
@@ -87,7 +87,7 @@ impl StripeBuffer {
     }
 
     /// Returns the complete stripe, with `geometry` or else with that of a new stripe.
-    pub(crate) fn into_stripe(self, geometry: Option<StripeGeometry>) -> StripeData {
+    pub fn into_stripe(self, geometry: Option<StripeGeometry>) -> StripeData {
         assert_eq!(self.filled_length, self.length);
         let (profile, length) = (self.profile, self.length as u64);
         let sections = Vec::from_iter(self.sections.into_iter().map(Buffer::into_bytes));
@@ -111,13 +111,13 @@ impl StripeBuffer {
 
 /// The bytes of one stripe. Its reservation lasts until the last clone is dropped.
 #[derive(Clone)]
-pub(crate) struct StripeData {
+pub struct StripeData {
     pub(super) layout: StripeLayout,
     /// Whether the stripe is committed at once, instead of waiting to share a later commit.
     pub(super) is_awaited: bool,
     pub(super) io_class: IoClass,
     /// `None` for a manifest copy or time index of one chunk.
-    pub(crate) file_id: Option<FileId>,
+    pub file_id: Option<FileId>,
     shared: Arc<SharedBytes>,
 }
 

@@ -59,8 +59,8 @@ use prometheus_client::registry::Registry;
 
 pub use self::disk_cache::DiskCacheConfig;
 pub use self::export::ExportError;
-pub(crate) use self::replacement::is_released;
-pub(crate) use self::window::get_record_range;
+pub use self::replacement::is_released;
+pub use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};
 use self::{
     attempt::ReadOrigin,
@@ -203,7 +203,7 @@ impl Reader {
         )
     }
 
-    pub(crate) fn metrics(&self) -> &metrics::ReadMetrics {
+    pub fn metrics(&self) -> &metrics::ReadMetrics {
         &self.fetcher.metrics
     }
 
@@ -219,11 +219,7 @@ impl Reader {
     }
 
     /// Succeeds if the holders supply all chunks of `stripe` now, whatever the cache contains.
-    pub(crate) async fn check_stripe(
-        &self,
-        stripe: &Stripe,
-        access_key: &str,
-    ) -> Result<(), ReadError> {
+    pub async fn check_stripe(&self, stripe: &Stripe, access_key: &str) -> Result<(), ReadError> {
         let (profile, access_key) = (self.fetcher.cluster.profile, Arc::from(access_key));
         let permit = self
             .admission
@@ -245,7 +241,7 @@ impl Reader {
     }
 
     /// Like [`Self::read_range`], but collects the bytes in one buffer.
-    pub(crate) async fn read_bytes(
+    pub async fn read_bytes(
         &self,
         stripes: StripeList,
         range: Range<u64>,
@@ -257,7 +253,7 @@ impl Reader {
 
     /// Reads all segments of `range` concurrently, and waits instead of being refused. The permit
     /// accounts for the memory of the buffers.
-    pub(crate) async fn read_buffers(
+    pub async fn read_buffers(
         &self,
         stripes: StripeList,
         range: Range<u64>,
@@ -281,7 +277,7 @@ impl Reader {
     }
 
     /// Like [`Self::read_bytes`], for a response that has begun. It waits instead of being refused.
-    pub(crate) async fn read_continuation(
+    pub async fn read_continuation(
         &self,
         stripes: StripeList,
         range: Range<u64>,

@@ -41,7 +41,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
 pub use self::body::{MAX_CONTENT_SIZE, ReceiveError};
-pub(crate) use self::content::ContentRequest;
+pub use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, ContentTarget};
 pub use self::index::{EncodedIndex, IndexBuilder, IndexTooLarge, StoredIndex};
 use self::md5::Md5Scheduler;
@@ -50,7 +50,7 @@ pub use self::opener::{HolderCheck, Opener};
 use self::pool::VolumePool;
 pub use self::selector::FileId;
 use self::spool::Spool;
-pub(crate) use self::stripe::PendingStripe;
+pub use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
 use crate::pending::{AbandonedChunks, PendingChunk};
 
@@ -91,7 +91,7 @@ pub struct Writer {
     archive_pool: Arc<VolumePool>,
     staging_pool: Arc<VolumePool>,
     spool: Spool,
-    pub(crate) written_bytes: Counter,
+    pub written_bytes: Counter,
     retry_count: Counter,
 }
 
@@ -149,7 +149,7 @@ impl Writer {
     /// The last stripe of a body, which may be twice as deep, must fit in the memory budget, in an
     /// empty volume and in one append. These limits are rounded to a power of two, so that aligned
     /// reads take whole runs.
-    pub(crate) fn get_max_depth(&self) -> usize {
+    pub fn get_max_depth(&self) -> usize {
         let (cluster, chunk_size) = (&self.cluster, self.cluster.profile.chunk_size());
         if cluster.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
             return 1;
@@ -180,7 +180,7 @@ impl Writer {
     }
 
     /// Waits for the memory that storing a stripe of `length` bytes takes, on the share of `access_key`.
-    pub(crate) async fn reserve_buffer(
+    pub async fn reserve_buffer(
         &self,
         length: usize,
         access_key: &str,
@@ -191,14 +191,14 @@ impl Writer {
     }
 
     /// Returns the bytes of `stripe` if the request that wrote it still has them in memory.
-    pub(crate) fn find_retained_data(&self, stripe: &Stripe) -> Option<StripeData> {
+    pub fn find_retained_data(&self, stripe: &Stripe) -> Option<StripeData> {
         let mut data = self.memory.retained.find_data(stripe)?;
         data.is_awaited = true;
         Some(data)
     }
 
     /// Stores `bytes` as the chunks of plain stripes.
-    pub(crate) async fn store_chunks(
+    pub async fn store_chunks(
         &self,
         kind: ChunkKind,
         bytes: &[u8],
@@ -222,7 +222,7 @@ impl Writer {
     }
 
     /// Returns once `data` is durable on all holders of one archive volume, below its committed length.
-    pub(crate) async fn store_stripe(
+    pub async fn store_stripe(
         &self,
         kind: ChunkKind,
         data: StripeData,

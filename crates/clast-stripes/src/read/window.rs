@@ -43,7 +43,7 @@ pub(super) fn get_index_range(set: IndexSet) -> Range<usize> {
 }
 
 /// Returns the range that the record of `chunk` occupies in each slot file.
-pub(crate) fn get_record_range(profile: Profile, chunk: &ChunkRef) -> Range<u64> {
+pub fn get_record_range(profile: Profile, chunk: &ChunkRef) -> Range<u64> {
     let length = get_record_length(&profile, chunk.address.length as usize);
     chunk.address.offset..chunk.address.offset + length as u64
 }

@@ -15,11 +15,11 @@ const MAX_ABANDONED_CHUNK_COUNT: usize = 1 << 20;
 
 /// Dropped chunks that are not yet in a release queue of the catalog.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct AbandonedChunks(Arc<Mutex<Vec<ChunkAddress>>>);
+pub struct AbandonedChunks(Arc<Mutex<Vec<ChunkAddress>>>);
 
 impl AbandonedChunks {
     /// Takes ownership of the newly committed `chunk`.
-    pub(crate) fn track_chunk(&self, chunk: ChunkRef) -> PendingChunk {
+    pub fn track_chunk(&self, chunk: ChunkRef) -> PendingChunk {
         PendingChunk {
             chunk,
             owner: Some(self.clone()),
@@ -34,7 +34,7 @@ impl AbandonedChunks {
 }
 
 /// Moves the abandoned chunks to a release queue, where they outlive this process.
-pub(crate) async fn queue_abandoned_chunks(
+pub async fn queue_abandoned_chunks(
     cluster: Arc<ClusterHandle>,
     chunks: AbandonedChunks,
 ) -> Result<(), MetadataError> {
@@ -51,19 +51,19 @@ pub(crate) async fn queue_abandoned_chunks(
 
 /// A committed chunk on its way into a part or manifest. Dropping it releases its space.
 #[derive(Debug)]
-pub(crate) struct PendingChunk {
+pub struct PendingChunk {
     chunk: ChunkRef,
     owner: Option<AbandonedChunks>,
 }
 
 impl PendingChunk {
     /// Returns a reference that must not reach the catalog before [`Self::into_retained`].
-    pub(crate) fn get_reference(&self) -> ChunkRef {
+    pub fn get_reference(&self) -> ChunkRef {
         self.chunk
     }
 
     /// Gives up the right to release the chunk.
-    pub(crate) fn into_retained(mut self) -> ChunkRef {
+    pub fn into_retained(mut self) -> ChunkRef {
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_release_retained_chunks") {
             return self.chunk;

@@ -53,7 +53,7 @@ pub enum ContentTarget {
 }
 
 /// Describes a body to store.
-pub(crate) struct ContentRequest<'key> {
+pub struct ContentRequest<'key> {
     pub target: ContentTarget,
     pub size: u64,
     /// The key on whose share of the memory the body is admitted.
@@ -68,13 +68,13 @@ pub(crate) struct ContentRequest<'key> {
 #[derive(Debug)]
 pub struct Content {
     /// The stripes, in order.
-    pub(crate) stripes: StripeList,
+    pub stripes: StripeList,
     /// See [`clast_metadata::Part::stripe_offset`].
-    pub(crate) stripe_offset: Option<u64>,
+    pub stripe_offset: Option<u64>,
     /// The hash of each section.
-    pub(crate) section_hashes: Vec<Hash>,
+    pub section_hashes: Vec<Hash>,
     /// The chunks of `stripes`, or none if they belong to the source of a copy.
-    pub(crate) pending_chunks: Vec<PendingChunk>,
+    pub pending_chunks: Vec<PendingChunk>,
     /// The length of the body.
     pub size: u64,
     /// The CRC-64/NVME of the bytes.
@@ -82,15 +82,15 @@ pub struct Content {
     /// The MD5 of the bytes.
     pub md5: [u8; 16],
     /// The time index of the bytes.
-    pub(crate) index: StoredIndex,
+    pub index: StoredIndex,
     /// Every holder of `stripes` has acknowledged an append since this time.
-    pub(crate) started_at: Instant,
+    pub started_at: Instant,
     _retention_guards: Vec<RetentionGuard>,
 }
 
 impl Writer {
     /// Stores `stream`, which must yield exactly `request.size` bytes, and shows them to `observer`.
-    pub(crate) async fn write_content<E, O: ContentObserver>(
+    pub async fn write_content<E, O: ContentObserver>(
         self: &Arc<Self>,
         stream: impl Stream<Item = Result<Bytes, E>>,
         request: ContentRequest<'_>,

@@ -12,7 +12,7 @@ use futures::future::join_all;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Returns the reports of those `nodes` that answer and are ready.
-pub(crate) async fn probe_nodes(
+pub async fn probe_nodes(
     cluster: &ClusterHandle,
     topology: &Topology,
     nodes: &[NodeId],

@@ -147,7 +147,7 @@ impl Fetcher {
 }
 
 /// Returns whether `view` shows that the space of `chunk` was released.
-pub(crate) fn is_released(view: &ClusterView, chunk: &ChunkRef) -> bool {
+pub fn is_released(view: &ClusterView, chunk: &ChunkRef) -> bool {
     let volume = view.get_volume(chunk.address.volume);
     volume.is_some_and(|volume| volume.released.contains(chunk.address.offset))
 }

@@ -26,7 +26,7 @@ impl FileId {
     }
 
     /// Returns the ID for stripes that are copied from `source`.
-    pub(crate) fn from_stripes(source: &StripeList) -> Self {
+    pub fn from_stripes(source: &StripeList) -> Self {
         let address = source
             .iter()
             .next()

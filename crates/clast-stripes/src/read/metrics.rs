@@ -37,7 +37,7 @@ const CAUSE_LABELS: [&str; 6] = [
     "internal",
 ];
 
-pub(crate) struct ReadMetrics {
+pub struct ReadMetrics {
     fetched_runs: [Counter; CAUSE_LABELS.len()],
     latencies: Histogram,
     /// In microseconds, since the last call of `take_latencies`.
