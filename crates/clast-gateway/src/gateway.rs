@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use clast_objects::Objects;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
@@ -17,7 +18,6 @@ use crate::buckets::Buckets;
 use crate::integrity::IntegrityCommands;
 use crate::lease::release_lease;
 use crate::membership::MembershipCommands;
-use crate::object::Objects;
 use crate::recovery::VolumeFinalizer;
 use crate::release::RangeReleaser;
 use crate::security::{CredentialCommands, KeyStore};

@@ -15,7 +15,6 @@ mod health;
 pub mod integrity;
 mod lease;
 pub mod membership;
-pub mod object;
 mod pacing;
 pub mod recovery;
 mod registration;

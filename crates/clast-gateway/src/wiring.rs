@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use clast_metadata::ClusterView;
+use clast_objects::Objects;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
@@ -23,7 +24,6 @@ use crate::gateway::Gateway;
 use crate::integrity::{FindingCounters, IntegrityCommands};
 use crate::lease::LeaseKeeper;
 use crate::membership::MembershipCommands;
-use crate::object::Objects;
 use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use crate::release::RangeReleaser;
 use crate::security::{self, AccessClock, CredentialCommands};

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use clast_codec::Profile;
-use clast_gateway::object::ManifestAssembler;
 use clast_metadata::{ChunkRef, Manifest, Stripe, StripeList};
+use clast_objects::ManifestAssembler;
 use clast_planner::stripe::StripeGeometry;
 use clast_rpc::encoding::encode;
 use serde::Serialize;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_gateway::Gateway;
-use clast_gateway::object::ObjectError;
 use clast_harness::faults::Event;
 use clast_metadata::UploadRef;
+use clast_objects::ObjectError;
 use clast_planner::split_range;
 use futures::future::{join_all, try_join_all};
 use rand::{random, random_bool, random_range};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use clast_gateway::object::{BatchInspectionRequest, RestorationRequest};
 use clast_metadata::{Manifest, Permission};
+use clast_objects::{BatchInspectionRequest, RestorationRequest};
 use s3s::{HttpResponse, S3Result};
 
 use super::fragments::parse_index;

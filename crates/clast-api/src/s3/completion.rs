@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_gateway::object::{Assembly, Completion};
 use clast_metadata::{Checksum, Manifest, ObjectAttributes, Permission};
+use clast_objects::{Assembly, Completion};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Method, Uri};
 use s3s::xml::{DeError, DeResult, DeserializeContent, Deserializer, SerResult, Serializer};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use clast_gateway::Gateway;
-use clast_gateway::object::{Committed, ObjectError};
 use clast_metadata::Manifest;
+use clast_objects::{Committed, ObjectError};
 use http::header::{IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, IF_UNMODIFIED_SINCE};
 use http::{HeaderMap, HeaderName};
 use s3s::{S3Error, S3Result, s3_error};

@@ -5,9 +5,9 @@
 
 use std::fmt::Display;
 
-use clast_gateway::object::{MIN_PART_SIZE, ObjectError};
 use clast_gateway::{AccessKeyError, CreateBucketError};
 use clast_metadata::MetadataError;
+use clast_objects::{MIN_PART_SIZE, ObjectError};
 use clast_stripes::read::ReadError;
 use clast_stripes::write::{MAX_CONTENT_SIZE, ReceiveError, WriteError};
 use http::StatusCode;

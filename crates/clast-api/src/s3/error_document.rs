@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::time::SystemTime;
 
 use clast_gateway::check_bucket_name;
-use clast_gateway::object::MAX_KEY_LENGTH;
+use clast_objects::MAX_KEY_LENGTH;
 use http::header::{CONTENT_TYPE, HOST, IntoHeaderName, RANGE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use s3s::config::S3Config;

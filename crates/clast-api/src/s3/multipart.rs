@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use clast_gateway::Gateway;
-use clast_gateway::object::{ObjectError, validate_part_number};
 use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
+use clast_objects::{ObjectError, validate_part_number};
 use clast_planner::Timestamp;
 use clast_stripes::write::{Content, ContentTarget, FileId};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};

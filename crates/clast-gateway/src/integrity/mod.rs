@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use clast_metadata::FindingKind;
+use clast_objects::Objects;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::Worker;
@@ -40,7 +41,6 @@ pub use self::report::{
 };
 pub use self::scrub_request::ScrubError;
 pub use self::unreadable::{UnreadableFile, UnreadableFileCursor, UnreadableFilePage};
-use crate::object::Objects;
 
 /// An operator's commands on scrubs, findings and losses.
 pub struct IntegrityCommands {

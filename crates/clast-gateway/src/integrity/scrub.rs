@@ -148,7 +148,7 @@ impl Scrubber {
     /// Audits the due batches of a volume until the next checkpoint, and commits the progress.
     async fn scrub_volume(&self, id: VolumeId) -> Result<(), MetadataError> {
         #[cfg(feature = "fault-injection")]
-        crate::object::faults::wait_while_set("pause_scrub").await;
+        clast_objects::faults::wait_while_set("pause_scrub").await;
         let checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
         let mut progress = self.cluster.get_view().get_scrub_progress(id).cloned();
         let mut has_changed = false;

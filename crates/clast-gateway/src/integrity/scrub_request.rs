@@ -6,6 +6,7 @@ use std::ops::Range;
 use clast_metadata::{
     FileName, ListRequest, MAX_PAGE_LENGTH, MetadataError, ScrubRequest, ScrubScope,
 };
+use clast_objects::ObjectError;
 use clast_planner::{RangeSet, VolumeId};
 use clast_rpc::FormatVersion;
 use clast_stripes::read::get_record_range;
@@ -13,7 +14,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::report::ScrubTarget;
 use super::{IntegrityCommands, ScrubReport, describe_scrub};
-use crate::object::ObjectError;
 
 /// Bounds the duration of a request, which looks up every key under its prefix.
 const MAX_PREFIX_KEY_COUNT: usize = 100_000;

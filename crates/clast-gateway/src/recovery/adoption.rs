@@ -9,6 +9,7 @@ use std::sync::Arc;
 use clast_metadata::{
     ClusterView, FileName, MetadataError, OPEN_SHARD_EPOCH, Rejection, UpdateSecurity,
 };
+use clast_objects::{ObjectError, Objects};
 use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
 use clast_runtime::certifier::Certifier;
@@ -25,7 +26,6 @@ use super::slot_files::{
 use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
-use crate::object::{ObjectError, Objects};
 use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 
 /// What the scan of a volume could not restore.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use clast_metadata::{ChunkRef, Manifest, MetadataError};
+use clast_objects::ManifestAssembler;
 use clast_planner::{RangeSet, Volume};
 use clast_protocol::SURVEY_WINDOW_LENGTH;
 use clast_protocol::record::ChunkKind;
@@ -26,7 +27,6 @@ use super::reconcile::find_known_holes;
 use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
 use super::volumes::HoleTable;
 use super::{RecoveryReport, retry_request};
-use crate::object::ManifestAssembler;
 
 const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 /// The scan of a volume keeps one disk busy, so a larger cluster scans more of them at once.

@@ -11,6 +11,7 @@ use clast_metadata::{
     ChunkRef, Exclusion, FileName, KeyVersion, Manifest, ManifestInsert, MetadataClient,
     MetadataError, OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
 };
+use clast_objects::{InvalidManifestCopy, ManifestCopy};
 use clast_protocol::record::ChunkIdentity;
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
@@ -19,7 +20,6 @@ use futures::{TryFutureExt, TryStreamExt, stream};
 use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
 use super::objects::{get_record_range, is_readable};
 use super::retry_request;
-use crate::object::{InvalidManifestCopy, ManifestCopy};
 use crate::waveform::{derive_rows, read_directory};
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
+use clast_objects::Objects;
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
 use clast_protocol::SlotHeader;
 use clast_rpc::FormatVersion;
@@ -22,7 +23,6 @@ use super::adoption::adopt_files;
 use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use super::wait_reasons::{WaitReason, WaitReasons};
-use crate::object::Objects;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ListRequest, MAX_PAGE_LENGTH, MetadataError, Rejection, Upload};
+use clast_objects::MAX_PART_NUMBER;
 use clast_planner::Timestamp;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
@@ -14,7 +15,6 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
-use crate::object::MAX_PART_NUMBER;
 
 pub(super) async fn expire_uploads(
     cluster: Arc<ClusterHandle>,

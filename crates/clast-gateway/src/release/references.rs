@@ -8,13 +8,13 @@ use std::mem;
 use std::ops::Range;
 
 use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejection};
+use clast_objects::{MAX_PART_NUMBER, ObjectError, Objects};
 use clast_planner::{RangeSet, VolumeId};
 use clast_runtime::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use clast_stripes::read::get_record_range;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::expiry::list_open_uploads;
-use crate::object::{MAX_PART_NUMBER, ObjectError, Objects};
 
 /// Returns those of `ranges` to no part of which a key or an open upload refers.
 pub(crate) async fn find_unreferenced_ranges(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use clast_metadata::{MetadataError, Rejection};
+use clast_objects::{ObjectError, Objects};
 use clast_planner::VolumeId;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
@@ -11,7 +12,6 @@ use clast_runtime::names::format_names;
 use super::drain::deallocate_ranges;
 use super::marks::verify_marks;
 use super::references::replace_manifest_copies;
-use crate::object::{ObjectError, Objects};
 
 /// Why the marked ranges of a volume were not released.
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clast_metadata::{ClusterView, FileName};
+use clast_objects::{ObjectError, Objects};
 use clast_planner::repair::{RepairDelays, RepairSchedule, find_rank_deficient_ranges, is_usable};
 use clast_planner::{RangeSet, Timestamp, Volume, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
@@ -12,7 +13,6 @@ use clast_runtime::worker::Worker;
 use tokio::task::coop::consume_budget;
 
 use super::{is_assigned, may_omit_ranges};
-use crate::object::{ObjectError, Objects};
 use crate::pacing::get_sweep_pause;
 use crate::release::{ReferenceSearch, mark_ranges, replace_manifest_copies};
 

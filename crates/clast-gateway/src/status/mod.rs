@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
+use clast_objects::Objects;
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
@@ -63,7 +64,6 @@ pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
 use self::volume::describe_volume;
 use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
 use crate::membership::{describe_stuck_volumes, format_maintenance_end};
-use crate::object::Objects;
 use crate::recovery::WaitReasons;
 use crate::security::AccessClock;
 use crate::usage::Accounting;

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use clast_codec::{Hash, Profile};
+use clast_objects::BackfillReport;
 use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,6 @@ use super::{
 };
 use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
 use crate::membership::{StuckVolumeReport, TransferReport};
-use crate::object::BackfillReport;
 use crate::usage::SpaceReport;
 
 /// The state of the whole cluster.

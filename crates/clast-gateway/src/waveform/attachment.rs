@@ -5,13 +5,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, Manifest, SecondaryRow, StripeList};
 use clast_mseed::{Directory, FormatError, IndexVersion, PREAMBLE_LENGTH, Quality};
+use clast_objects::ObjectError;
 use clast_rpc::encoding::encode;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use clast_stripes::read::{ReadError, Reader};
 use serde::{Deserialize, Serialize};
-
-use crate::object::ObjectError;
 
 pub(super) const ATTACHMENT_NAME: &str = "time-index";
 

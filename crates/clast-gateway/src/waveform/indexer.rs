@@ -4,6 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::{Manifest, Part, SecondaryRow, StripeList};
+use clast_objects::{Indexer, ObjectError};
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use clast_stripes::read::Reader;
@@ -13,7 +14,6 @@ use super::attachment::{derive_rows, read_directory};
 use super::ingest::{
     assemble_index, convert_limit_error, encode_attachment, get_index_version, index_range,
 };
-use crate::object::{Indexer, ObjectError};
 
 /// Indexes the miniSEED records of every object.
 pub struct WaveformIndexer {

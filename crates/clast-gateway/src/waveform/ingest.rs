@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
 use clast_mseed::{Assembler, FileIndex, IndexLimitError, IndexVersion, Indexer};
+use clast_objects::ObjectError;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use clast_stripes::read::Reader;
@@ -15,7 +16,6 @@ use clast_stripes::write::{EncodedIndex, IndexTooLarge};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
-use crate::object::ObjectError;
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// An index that is not inline is padded to at most this fraction of its content.

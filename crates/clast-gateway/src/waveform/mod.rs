@@ -38,6 +38,7 @@ use std::sync::Arc;
 
 use clast_metadata::{MetadataError, Rejection, SearchBatcher};
 use clast_mseed::{Channel, ConversionError, Time};
+use clast_objects::{ObjectError, Objects};
 use clast_runtime::admission::Admission;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::peers::PeerHealth;
@@ -55,7 +56,6 @@ pub use self::records::RecordStream;
 pub use self::reindex::ReindexOutcome;
 pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
 pub use self::search::{Search, Selector};
-use crate::object::{ObjectError, Objects};
 
 /// Answers time queries, and holds the limits and caches that they share.
 pub struct Waveforms {

@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use clast_metadata::{Stripe, StripeList};
 use clast_mseed::Channel;
+use clast_objects::ObjectError;
 
 use super::WaveformError;
-use crate::object::ObjectError;
 
 pub(super) struct PlannedFile {
     pub bucket: String,

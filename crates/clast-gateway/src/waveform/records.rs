@@ -4,6 +4,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use clast_mseed::{Record, parse_header, split_block, trim_record};
+use clast_objects::ObjectError;
 use clast_runtime::compute::start_task;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesOrdered};
@@ -16,7 +17,6 @@ use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
 use super::planned_file::PlannedFile;
 use super::read_queue::ReadMode;
 use super::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
-use crate::object::ObjectError;
 
 /// The batches in progress for which a query reserves memory.
 const RESERVED_BATCH_COUNT: usize = 2;

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use clast_metadata::{FileName, Manifest};
 use clast_mseed::{IndexVersion, Indexer};
+use clast_objects::ObjectError;
 use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::Waveforms;
 use super::index_check::IndexCheck;
 use super::ingest::{convert_limit_error, encode_attachment};
-use crate::object::ObjectError;
 use crate::waveform::ingest::load_index;
 
 /// What [`Objects::rebuild_index`] did.

@@ -2,11 +2,11 @@
 
 use clast_metadata::{Correction, Manifest};
 use clast_mseed::{Directory, DirectoryEntry, FileIndex, IndexVersion, SkippedRange};
+use clast_objects::ObjectError;
 use serde::{Deserialize, Serialize};
 
 use super::Waveforms;
 use super::attachment::{convert_format_error, read_directory};
-use crate::object::ObjectError;
 
 /// The summary of a file's time index.
 #[derive(Clone, Debug, Serialize, Deserialize)]

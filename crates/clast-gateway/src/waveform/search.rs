@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use clast_metadata::{ObjectRow, RowSelector};
 use clast_mseed::{Channel, IndexVersion, Interval, Quality, Span, Time};
+use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::decode;
 
 use super::attachment::{RowFields, RowValue};
 use super::{QueryPermit, WaveformError, Waveforms};
-use crate::object::ObjectError;
 
 const MAX_ROW_COUNT: usize = 200_000;
 /// The estimated memory of a row and its [`Source`].

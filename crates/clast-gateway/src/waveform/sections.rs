@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use clast_metadata::Manifest;
 use clast_mseed::{Channel, SeriesIndex};
+use clast_objects::{ObjectError, create_cache};
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use quick_cache::Weighter;
@@ -15,7 +16,6 @@ use super::attachment::{convert_format_error, find_index, read_attachment_with};
 use super::read_queue::{MAX_READ_GAP, ReadMode};
 use super::search::{ChannelMatch, Source};
 use super::{WaveformError, Waveforms};
-use crate::object::{ObjectError, create_cache};
 
 /// The sections of 9,000 files of 50 MB.
 const CACHE_CAPACITY_BYTES: u64 = 256 << 20;

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::ensure;
 use clap::Args;
 use clast_client::Client;
-use clast_gateway::object::{SupersessionCommand, WithdrawalCommand, WithdrawalReport};
 use clast_metadata::FileName;
+use clast_objects::{SupersessionCommand, WithdrawalCommand, WithdrawalReport};
 
 use super::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use clast_client::Client;
-use clast_gateway::object::{
+use clast_objects::{
     BatchInspectionReport, BatchInspectionRequest, RestorationReport, RestorationRequest,
 };
 use tokio::sync::OnceCell;

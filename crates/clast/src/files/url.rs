@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use clast_client::Client;
-use clast_gateway::object::InspectionReport;
 use clast_gateway::status::StatReport;
+use clast_objects::InspectionReport;
 
 use crate::output::escape_controls;
 

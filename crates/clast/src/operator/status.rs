@@ -4,9 +4,9 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clast_gateway::object::BackfillReport;
 use clast_gateway::status::{RaftGroupReport, StatusReport, TrafficReport};
 use clast_gateway::usage::SpaceReport;
+use clast_objects::BackfillReport;
 
 use crate::output::{Report, ReportArguments, escape_controls};
 

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use clast_client::{Client, ClientConfig, ClientError, Request};
-use clast_gateway::object::InspectionReport;
 use clast_gateway::status::{StatReport, StatusReport};
 use clast_harness::{TestCluster, wait_until};
 use clast_load::Content;
+use clast_objects::InspectionReport;
 use futures::future::join_all;
 use http::Method;
 use rustix::process::Signal;

@@ -1,8 +1,8 @@
 //! The entity tag and checksum of a multipart object, derived from those of its parts.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clast_gateway::object::Assembly;
 use clast_metadata::{Checksum, Part};
+use clast_objects::Assembly;
 use http::HeaderMap;
 use s3s::dto::ChecksumType;
 use s3s::header::{X_AMZ_CHECKSUM_TYPE, X_AMZ_MP_OBJECT_SIZE};

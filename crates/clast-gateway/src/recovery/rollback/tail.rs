@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clast_codec::Matrix;
 use clast_metadata::MetadataError;
+use clast_objects::ManifestAssembler;
 use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
 use clast_protocol::fragment::{Fragment, FragmentBasis};
 use clast_protocol::record::{ChunkIdentity, ChunkKind};
@@ -18,7 +19,6 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::object::ManifestAssembler;
 use crate::recovery::objects::get_record_range;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

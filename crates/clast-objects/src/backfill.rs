@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::{ObjectError, Objects};
+use crate::{ObjectError, Objects};
 
 /// The least time between two warnings about one shard.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -84,7 +84,7 @@ impl BackfillReport {
 
 impl Objects {
     /// Returns `None` until the format allows the backfill, and if a shard does not answer.
-    pub(crate) async fn describe_backfill(&self) -> Option<BackfillReport> {
+    pub async fn describe_backfill(&self) -> Option<BackfillReport> {
         let metadata = &self.cluster.metadata;
         metadata.require_format(FormatVersion::SHARED_COPIES).ok()?;
         let shards = 0..metadata.raft().get_catalog_shard_count();
@@ -99,7 +99,7 @@ impl Objects {
 
     /// Returns when the backfill of `shard` has finished. Only a recovery starts it again, and that also
     /// restarts the gateway. `lock` limits all shards to one page at a time.
-    pub(super) async fn run_backfill(self, shard: u32, lock: Arc<Mutex<()>>) {
+    pub(crate) async fn run_backfill(self, shard: u32, lock: Arc<Mutex<()>>) {
         let mut warning_time: Option<Instant> = None;
         loop {
             self.wait_for_sweep(shard).await;

@@ -13,7 +13,7 @@ mod copy;
 mod correction;
 mod error;
 #[cfg(feature = "fault-injection")]
-pub(crate) mod faults;
+pub mod faults;
 mod holders;
 mod indexer;
 mod inspection;
@@ -48,7 +48,7 @@ use tokio::sync::Semaphore;
 
 pub use self::backfill::BackfillReport;
 use self::cache::ManifestCache;
-pub(crate) use self::cache::create_cache;
+pub use self::cache::create_cache;
 pub use self::commit::Committed;
 pub use self::correction::{
     CorrectionError, SupersessionCommand, WithdrawalCommand, WithdrawalReport,
@@ -132,7 +132,7 @@ impl Objects {
     }
 
     /// Fails if this gateway's local state already rules out a write.
-    pub(crate) fn check_writable(&self) -> Result<(), ObjectError> {
+    pub fn check_writable(&self) -> Result<(), ObjectError> {
         self.check_format()?;
         Ok(self.writer.check_ready()?)
     }
@@ -222,10 +222,7 @@ impl Objects {
     }
 
     /// Returns the latest revision of the manifest of the published key `name`.
-    pub(crate) async fn reload_manifest(
-        &self,
-        name: &FileName,
-    ) -> Result<Arc<Manifest>, ObjectError> {
+    pub async fn reload_manifest(&self, name: &FileName) -> Result<Arc<Manifest>, ObjectError> {
         let lookup = self.cluster.metadata.get_latest_manifest(name.clone());
         let manifest = lookup.await?.ok_or_else(describe_missing_key)?;
         self.accept_manifest(&name.bucket, &name.key, manifest)

@@ -13,18 +13,18 @@ use clast_stripes::pending::PendingChunk;
 use clast_stripes::write::{FileId, PendingStripe};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{ObjectError, Objects};
+use crate::{ObjectError, Objects};
 
 const MAX_CONCURRENT_COPIES: usize = 4;
 
 /// The stripes that all rewrites of a gateway keep in read memory, which they share with clients.
-pub(super) const MAX_CONCURRENT_READS: usize = 4;
+pub(crate) const MAX_CONCURRENT_READS: usize = 4;
 
 /// Rewrites have their own queue for memory, so that manifest copies do not wait behind whole stripes.
 const REWRITE_ACCESS_KEY: &str = "(rewrite)";
 
 /// Returns whether the stripes differ at most in the addresses of their chunks.
-pub(super) fn has_same_chunks(left: &Stripe, right: &Stripe) -> bool {
+pub(crate) fn has_same_chunks(left: &Stripe, right: &Stripe) -> bool {
     let [left_hashes, right_hashes] =
         [left, right].map(|stripe| stripe.chunks().iter().map(|chunk| chunk.hash));
     left.geometry() == right.geometry() && left_hashes.eq(right_hashes)
@@ -35,7 +35,7 @@ impl Objects {
     ///
     /// The content is read from `source`, which may have other stripes, or else from
     /// `manifest` itself.
-    pub(super) async fn relocate_chunks(
+    pub(crate) async fn relocate_chunks(
         &self,
         manifest: &mut Manifest,
         degraded: &BTreeSet<ChunkAddress>,
@@ -118,7 +118,7 @@ impl Objects {
     }
 
     /// Stores `range` of `content` as one stripe, with `geometry` or else with that of a new stripe.
-    pub(super) async fn copy_stripe(
+    pub(crate) async fn copy_stripe(
         &self,
         content: &StripeList,
         range: Range<u64>,

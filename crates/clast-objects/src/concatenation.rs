@@ -14,7 +14,7 @@ use clast_protocol::record::ChunkKind;
 use clast_stripes::pending::PendingChunk;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{ObjectError, Objects};
+use crate::{ObjectError, Objects};
 
 /// The stripes of one completion that are being read, encoded, appended or committed.
 const MAX_CONCURRENT_STRIPES: usize = 10;
@@ -27,7 +27,7 @@ enum StripeSource {
 
 impl Objects {
     /// Returns stripes that hold the bytes of `parts`, and the chunks that were written for them.
-    pub(super) async fn concatenate_parts(
+    pub(crate) async fn concatenate_parts(
         &self,
         parts: &[Part],
     ) -> Result<(StripeList, Vec<PendingChunk>), ObjectError> {
@@ -52,7 +52,7 @@ impl Objects {
             StripeSource::Rewritten(content, range) => {
                 #[cfg(feature = "fault-injection")]
                 if range.start > 0 {
-                    super::faults::wait_while_set("pause_rewrite").await;
+                    crate::faults::wait_while_set("pause_rewrite").await;
                 }
                 let copy = self
                     .copy_stripe(&content, range, ChunkKind::FileData, None)

@@ -8,12 +8,12 @@ use std::collections::HashSet;
 use clast_metadata::{FileName, KeyState, Manifest};
 use clast_protocol::IoClass;
 
-use super::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
-use super::{ObjectError, Objects, describe_missing_key, mac};
+use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use crate::{ObjectError, Objects, describe_missing_key, mac};
 
 impl Objects {
     /// Checks the `state` that the catalog returned for `name`.
-    pub(super) fn authenticate_state(
+    pub(crate) fn authenticate_state(
         &self,
         name: &FileName,
         state: KeyState,
@@ -24,13 +24,13 @@ impl Objects {
     }
 
     /// Returns the latest state of a key that is known to be reserved or published.
-    pub(crate) async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
+    pub async fn load_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
         let state = self.cluster.metadata.get_key_state(name.clone()).await?;
         self.authenticate_state(name, state.ok_or_else(describe_missing_key)?)
     }
 
     /// Returns `state` or a later one, once that is visible and has a recorded copy.
-    pub(super) async fn publish_state(&self, mut state: KeyState) -> Result<KeyState, ObjectError> {
+    pub(crate) async fn publish_state(&self, mut state: KeyState) -> Result<KeyState, ObjectError> {
         let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !state.copy_chunks.is_empty() {
@@ -49,7 +49,7 @@ impl Objects {
                 metadata.record_withdrawal(reversal).await?;
             }
             #[cfg(feature = "fault-injection")]
-            super::faults::check_fault("fail_publication")?;
+            crate::faults::check_fault("fail_publication")?;
             let published = metadata.publish_key(name.clone(), copy).await?;
             state = self.authenticate_state(&name, published)?;
         }

@@ -10,8 +10,8 @@ use clast_rpc::encoding::{decode, encode};
 use clast_stripes::pending::PendingChunk;
 use serde::{Deserialize, Serialize};
 
-use super::shared_copy::{SharedCopies, encode_state};
-use super::{ObjectError, Objects, mac};
+use crate::shared_copy::{SharedCopies, encode_state};
+use crate::{ObjectError, Objects, mac};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -48,7 +48,7 @@ pub struct ManifestCopy {
 
 impl Objects {
     /// Commits a copy of the manifest and exclusion of `state`, in chunks of its own.
-    pub(super) async fn store_manifest_copy(
+    pub(crate) async fn store_manifest_copy(
         &self,
         state: &KeyState,
         io_class: IoClass,
@@ -66,13 +66,13 @@ impl Objects {
     }
 
     /// Commits `content`, which must fit in one chunk. Only an operator can release that chunk.
-    pub(super) async fn store_copy_chunk(
+    pub(crate) async fn store_copy_chunk(
         &self,
         content: &[u8],
         io_class: IoClass,
     ) -> Result<ChunkRef, ObjectError> {
         #[cfg(feature = "fault-injection")]
-        super::faults::check_fault("fail_manifest_copy")?;
+        crate::faults::check_fault("fail_manifest_copy")?;
         let chunks = (self.writer).store_chunks(ChunkKind::ManifestCopy, content, io_class);
         let [chunk]: [PendingChunk; 1] =
             (chunks.await?.try_into()).expect("`content` fits in a chunk");

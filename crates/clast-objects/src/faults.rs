@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::ObjectError;
+use crate::ObjectError;
 
 static ABSENT_KEYS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// With the fault `bug_stale_not_found`, keeps reporting a `key` as absent once it has been.
-pub(super) fn cache_absence<T>(key: &str, manifest: Option<T>) -> Option<T> {
+pub(crate) fn cache_absence<T>(key: &str, manifest: Option<T>) -> Option<T> {
     if manifest.is_none() && clast_faults::is_fault_set("bug_stale_not_found") {
         ABSENT_KEYS.lock().insert(key.to_owned());
     }
@@ -19,7 +19,7 @@ pub(super) fn cache_absence<T>(key: &str, manifest: Option<T>) -> Option<T> {
 }
 
 /// Fails while the fault `name` is set.
-pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
+pub(crate) fn check_fault(name: &str) -> Result<(), ObjectError> {
     if clast_faults::is_fault_set(name) {
         return Err(ObjectError::Unavailable(format!("injected fault {name}")));
     }
@@ -27,7 +27,7 @@ pub(super) fn check_fault(name: &str) -> Result<(), ObjectError> {
 }
 
 /// Returns once the fault `name` is not set. Records the event `name` if it has to wait.
-pub(crate) async fn wait_while_set(name: &str) {
+pub async fn wait_while_set(name: &str) {
     if clast_faults::is_fault_set(name) {
         clast_faults::record_event(name, &());
     }

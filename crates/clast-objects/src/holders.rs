@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::ObjectError;
+use crate::ObjectError;
 
 /// Twice the time that the failure detector needs for a hung node, and below the 30 s after which
 /// some clients give up.
@@ -36,7 +36,7 @@ const MIN_REQUEST_COST: u64 = 512 << 10;
 
 /// Keeps checks waiting in the gateway, where they have no timeout, instead of in a disk's queue.
 #[derive(Default)]
-pub(super) struct CheckLimits(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+pub(crate) struct CheckLimits(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
 
 impl CheckLimits {
     fn get_semaphore(&self, node: NodeId) -> Arc<Semaphore> {
@@ -48,7 +48,7 @@ impl CheckLimits {
 /// A holder that is listed as up neither confirmed nor denied that it has its records.
 #[derive(Debug, thiserror::Error)]
 #[error("the redundancy of the stored chunks is unknown, because {node} did not answer: {cause}")]
-pub(super) struct UnknownRedundancy {
+pub(crate) struct UnknownRedundancy {
     node: String,
     cause: CallError<SlotError>,
 }
@@ -108,7 +108,7 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
 }
 
 /// Returns the report of `node`, or `None` if it serves no slot.
-pub(super) async fn probe_holder(
+pub(crate) async fn probe_holder(
     cluster: &ClusterHandle,
     node: &Node,
 ) -> Result<Option<NodeReport>, UnknownRedundancy> {
@@ -123,7 +123,7 @@ pub(super) async fn probe_holder(
 ///
 /// The holder reads the records and verifies their checksums. As with an append, the gateway accepts
 /// its answer: a proof would be larger than a short run, and the scrub detects a lie.
-pub(super) async fn find_valid_records(
+pub(crate) async fn find_valid_records(
     cluster: &ClusterHandle,
     damage_reporter: &DamageReporter,
     limits: &CheckLimits,

@@ -13,10 +13,10 @@ use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_stripes::pending::PendingChunk;
 use serde::{Deserialize, Serialize};
 
-use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
-use super::redundancy::Evidence;
-use super::relocation::has_same_chunks;
-use super::{ObjectError, Objects};
+use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use crate::redundancy::Evidence;
+use crate::relocation::has_same_chunks;
+use crate::{ObjectError, Objects};
 
 /// Bounds the duration of one request: 4 GiB in the default profile. Each page may cost a revision.
 const PAGE_CHUNK_COUNT: usize = 1024;
@@ -44,10 +44,10 @@ pub struct RestorationReport {
 }
 
 /// A write of the bytes that its key already has.
-pub(super) struct RepeatedWrite<'a> {
-    pub(super) proposal: &'a mut Proposal,
+pub(crate) struct RepeatedWrite<'a> {
+    pub(crate) proposal: &'a mut Proposal,
     /// The start of the last check of the chunks of `proposal`.
-    pub(super) check_time: Instant,
+    pub(crate) check_time: Instant,
 }
 
 impl RepeatedWrite<'_> {
@@ -90,7 +90,7 @@ impl RepeatedWrite<'_> {
 
 impl Objects {
     /// Applies [`Self::ensure_durability`] to the key `name`, whose chunks must be readable.
-    pub(crate) async fn restore_key(&self, name: &FileName) -> Result<(), ObjectError> {
+    pub async fn restore_key(&self, name: &FileName) -> Result<(), ObjectError> {
         let state = self.load_state(name).await?;
         self.ensure_durability(state, Evidence::None, None).await?;
         Ok(())
@@ -122,7 +122,7 @@ impl Objects {
     /// nor its copy is degraded.
     ///
     /// `evidence` is about the chunks of `state`. `source` has the same bytes in other chunks.
-    pub(super) async fn ensure_durability(
+    pub(crate) async fn ensure_durability(
         &self,
         state: KeyState,
         evidence: Evidence<'_>,

@@ -4,7 +4,7 @@ use clast_metadata::{MetadataError, Rejection};
 use clast_stripes::read::ReadError;
 use clast_stripes::write::{IndexTooLarge, WriteError};
 
-use super::{MAX_KEY_LENGTH, MAX_PART_NUMBER, MIN_PART_SIZE};
+use crate::{MAX_KEY_LENGTH, MAX_PART_NUMBER, MIN_PART_SIZE};
 
 /// Why an object operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

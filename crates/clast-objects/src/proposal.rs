@@ -3,21 +3,21 @@
 use clast_metadata::{Manifest, SecondaryRow};
 use clast_stripes::pending::PendingChunk;
 
-use super::error::ObjectError;
+use crate::error::ObjectError;
 
 /// Holders can fail and other requests can change the key during a step, which is then repeated.
-pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 5;
 
-pub(super) fn describe_exhausted_attempts() -> ObjectError {
+pub(crate) fn describe_exhausted_attempts() -> ObjectError {
     ObjectError::Unavailable(format!(
         "holders failed or another request changed the key during each of {MAX_ATTEMPT_COUNT} attempts"
     ))
 }
 
 /// A manifest that the catalog has not accepted yet.
-pub(super) struct Proposal {
-    pub(super) manifest: Manifest,
+pub(crate) struct Proposal {
+    pub(crate) manifest: Manifest,
     /// The chunks that the current request wrote. Dropping them releases their space.
-    pub(super) owned_chunks: Vec<PendingChunk>,
-    pub(super) secondary_rows: Vec<SecondaryRow>,
+    pub(crate) owned_chunks: Vec<PendingChunk>,
+    pub(crate) secondary_rows: Vec<SecondaryRow>,
 }

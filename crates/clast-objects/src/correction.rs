@@ -17,8 +17,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
-use super::{ObjectError, Objects};
+use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use crate::{ObjectError, Objects};
 
 const MAX_REASON_LENGTH: usize = 1000;
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,7 +74,7 @@ pub enum CorrectionError {
 }
 
 /// Tells the `cluster` group whenever the view of the gateway `name` has a new withdrawal.
-pub(super) async fn acknowledge_withdrawals(
+pub(crate) async fn acknowledge_withdrawals(
     metadata: MetadataClient,
     cluster: ClusterWatcher,
     name: String,

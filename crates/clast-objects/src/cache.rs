@@ -44,7 +44,7 @@ impl Equivalent<(String, String)> for BorrowedName<'_> {
 }
 
 /// Creates a cache for entries that are usually small but can take megabytes.
-pub(crate) fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+pub fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
     capacity_bytes: u64,
     weighter: W,
 ) -> Cache<K, V, W> {
@@ -63,18 +63,18 @@ pub(crate) fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
 }
 
 /// Manifests by bucket and key.
-pub(super) struct ManifestCache(Cache<(String, String), Arc<Manifest>, ManifestWeighter>);
+pub(crate) struct ManifestCache(Cache<(String, String), Arc<Manifest>, ManifestWeighter>);
 
 impl ManifestCache {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(create_cache(CAPACITY_BYTES, ManifestWeighter))
     }
 
-    pub(super) fn get(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {
+    pub(crate) fn get(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {
         self.0.get(&BorrowedName(bucket, key))
     }
 
-    pub(super) fn insert(&self, manifest: Manifest) -> Arc<Manifest> {
+    pub(crate) fn insert(&self, manifest: Manifest) -> Arc<Manifest> {
         let name = (manifest.bucket.clone(), manifest.key.clone());
         let manifest = Arc::new(manifest);
         self.0.insert(name, Arc::clone(&manifest));

@@ -16,11 +16,11 @@ use clast_runtime::compute::start_detached_task;
 use clast_stripes::pending::PendingChunk;
 use clast_stripes::write::{Content, StoredIndex};
 
-use super::indexer::Indexer;
-use super::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
-use super::redundancy::Evidence;
-use super::restoration::RepeatedWrite;
-use super::{ObjectError, Objects, mac, validate_key};
+use crate::indexer::Indexer;
+use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use crate::redundancy::Evidence;
+use crate::restoration::RepeatedWrite;
+use crate::{ObjectError, Objects, mac, validate_key};
 
 /// An object that may be acknowledged.
 #[derive(Debug)]
@@ -32,25 +32,25 @@ pub struct Committed {
 }
 
 /// An object whose chunks are committed.
-pub(super) struct Draft<'name> {
-    pub(super) bucket: &'name str,
-    pub(super) key: &'name str,
-    pub(super) stripes: StripeList,
-    pub(super) content_hash: Hash,
+pub(crate) struct Draft<'name> {
+    pub(crate) bucket: &'name str,
+    pub(crate) key: &'name str,
+    pub(crate) stripes: StripeList,
+    pub(crate) content_hash: Hash,
     /// The chunks of `stripes` that the current request wrote.
-    pub(super) pending_chunks: Vec<PendingChunk>,
-    pub(super) part_sizes: Vec<u64>,
-    pub(super) crc64: u64,
-    pub(super) etag: String,
-    pub(super) attributes: ObjectAttributes,
-    pub(super) index: StoredIndex,
+    pub(crate) pending_chunks: Vec<PendingChunk>,
+    pub(crate) part_sizes: Vec<u64>,
+    pub(crate) crc64: u64,
+    pub(crate) etag: String,
+    pub(crate) attributes: ObjectAttributes,
+    pub(crate) index: StoredIndex,
 }
 
 /// The upload that a successful commit closes.
-pub(super) struct CompletionRequest {
-    pub(super) completed: CompletedParts,
+pub(crate) struct CompletionRequest {
+    pub(crate) completed: CompletedParts,
     /// Whether an existing key is a conflict even if it has the same bytes.
-    pub(super) requires_absent_key: bool,
+    pub(crate) requires_absent_key: bool,
 }
 
 impl Objects {
@@ -80,7 +80,7 @@ impl Objects {
     }
 
     /// The pending chunks of `draft` were written after `start_time`.
-    pub(super) async fn commit_draft(
+    pub(crate) async fn commit_draft(
         &self,
         draft: Draft<'_>,
         start_time: Instant,
@@ -121,7 +121,7 @@ impl Objects {
     ) -> Result<Committed, ObjectError> {
         self.history.confirm_history().await?;
         #[cfg(feature = "fault-injection")]
-        super::faults::wait_while_set("pause_reservation").await;
+        crate::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();
         let completed = completion.as_ref().map(|completion| &completion.completed);
         let state = self.reserve_key(&mut proposal, completed).await?;
@@ -218,7 +218,7 @@ impl Objects {
     }
 
     /// Signs `proposal` and takes its chunks. The catalog then decides which of them are released.
-    pub(super) fn build_insert(&self, proposal: &mut Proposal) -> ManifestInsert {
+    pub(crate) fn build_insert(&self, proposal: &mut Proposal) -> ManifestInsert {
         mac::sign_manifest(&self.cluster.keys.manifest_mac, &mut proposal.manifest);
         let owned_chunks = proposal.owned_chunks.drain(..);
         ManifestInsert {

@@ -10,16 +10,16 @@ use clast_metadata::{
     Attachment, Checksum, ChunkRef, Manifest, ObjectAttributes, Part, StripeList, UploadRef,
 };
 
-use super::ObjectError;
+use crate::ObjectError;
 
 type MacKey = [u8; 32];
 
-pub(super) fn sign_manifest(mac_key: &MacKey, manifest: &mut Manifest) {
+pub(crate) fn sign_manifest(mac_key: &MacKey, manifest: &mut Manifest) {
     manifest.mac = compute_manifest_mac(mac_key, manifest).into();
 }
 
 /// Checks that a gateway wrote `manifest` for `bucket` and `key`.
-pub(super) fn verify_manifest(
+pub(crate) fn verify_manifest(
     mac_key: &MacKey,
     bucket: &str,
     key: &str,
@@ -34,12 +34,12 @@ pub(super) fn verify_manifest(
     Ok(())
 }
 
-pub(super) fn sign_part(mac_key: &MacKey, upload: &UploadRef, part: &mut Part) {
+pub(crate) fn sign_part(mac_key: &MacKey, upload: &UploadRef, part: &mut Part) {
     part.mac = compute_part_mac(mac_key, upload, part).into();
 }
 
 /// Checks that a gateway wrote `part` for `upload`.
-pub(super) fn verify_part(
+pub(crate) fn verify_part(
     mac_key: &MacKey,
     upload: &UploadRef,
     part: &Part,

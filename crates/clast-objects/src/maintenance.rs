@@ -12,15 +12,15 @@ use clast_runtime::worker::TaskGroup;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::correction::acknowledge_withdrawals;
-use super::redundancy::Evidence;
-use super::{ObjectError, Objects};
+use crate::correction::acknowledge_withdrawals;
+use crate::redundancy::Evidence;
+use crate::{ObjectError, Objects};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
 
 impl Objects {
-    pub(super) fn spawn_maintenance(&self, tasks: &TaskGroup) {
+    pub(crate) fn spawn_maintenance(&self, tasks: &TaskGroup) {
         let (cluster, backfill_lock) = (&self.cluster, Arc::default());
         let name = cluster.bundle.identity().name.clone();
         tasks.spawn(acknowledge_withdrawals(
@@ -67,12 +67,12 @@ impl Objects {
         }
     }
 
-    pub(super) fn maintains_shard(&self, shard: u32) -> bool {
+    pub(crate) fn maintains_shard(&self, shard: u32) -> bool {
         let view = self.cluster.get_view();
         self.check_format().is_ok() && is_assigned(&self.cluster, &view, shard.into())
     }
 
-    pub(super) async fn wait_for_sweep(&self, shard: u32) {
+    pub(crate) async fn wait_for_sweep(&self, shard: u32) {
         sleep(SWEEP_INTERVAL).await;
         while !self.maintains_shard(shard) {
             sleep(SWEEP_INTERVAL).await;

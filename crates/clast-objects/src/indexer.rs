@@ -6,10 +6,10 @@ use clast_codec::Profile;
 use clast_metadata::{FileName, KeyState, Manifest, Part, SecondaryRow, StripeList};
 use clast_stripes::write::{EncodedIndex, IndexBuilder};
 
-use super::Objects;
-use super::error::ObjectError;
-use super::proposal::Proposal;
-use super::redundancy::Evidence;
+use crate::Objects;
+use crate::error::ObjectError;
+use crate::proposal::Proposal;
+use crate::redundancy::Evidence;
 
 /// Builds and reads the index that a manifest carries as an attachment.
 #[async_trait]

@@ -12,13 +12,13 @@ use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 
-use super::{ObjectError, Objects};
+use crate::{ObjectError, Objects};
 
 /// What identifies the bytes of a write.
-pub(super) struct Fingerprint {
-    pub(super) content_hash: Hash,
-    pub(super) part_sizes: Vec<u64>,
-    pub(super) crc64: u64,
+pub(crate) struct Fingerprint {
+    pub(crate) content_hash: Hash,
+    pub(crate) part_sizes: Vec<u64>,
+    pub(crate) crc64: u64,
 }
 
 impl From<&Manifest> for Fingerprint {
@@ -47,7 +47,7 @@ impl Fingerprint {
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if the manifest of `key` alone shows that a write of
     /// `proposed` will be refused. It reads no fragments.
-    pub(super) async fn check_destination(
+    pub(crate) async fn check_destination(
         &self,
         bucket: &str,
         key: &str,
@@ -65,7 +65,7 @@ impl Objects {
     }
 
     /// Returns whether `manifest` has the bytes that `expected` describes.
-    pub(super) async fn has_same_content(
+    pub(crate) async fn has_same_content(
         &self,
         manifest: &Manifest,
         expected: &Fingerprint,

@@ -21,8 +21,8 @@ use futures::future::{join, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::holders::{UnknownRedundancy, find_valid_records, probe_holder};
-use super::{ObjectError, Objects};
+use crate::holders::{UnknownRedundancy, find_valid_records, probe_holder};
+use crate::{ObjectError, Objects};
 
 /// Holders that confirmed their records this recently are not probed.
 const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ const MAX_CONCURRENT_RUNS: usize = 16;
 
 /// What is already known about a set of chunks.
 #[derive(Clone, Copy)]
-pub(super) enum Evidence<'chunks> {
+pub(crate) enum Evidence<'chunks> {
     /// Nothing, so each holder must read and verify its records.
     None,
     /// Since this time in the current request, each holder has stored or verified its records. It
@@ -50,7 +50,7 @@ impl Objects {
     /// Returns the addresses of the degraded ones among `chunks`. All others are complete.
     ///
     /// Fails if the result for any chunk stays unknown.
-    pub(super) async fn find_degraded_chunks(
+    pub(crate) async fn find_degraded_chunks(
         &self,
         chunks: Vec<ChunkRef>,
         evidence: Evidence<'_>,
@@ -187,7 +187,7 @@ impl Objects {
     }
 
     /// Returns whether so many slots are known to lack `chunk` that the others cannot decode it.
-    pub(super) async fn is_undecodable(&self, chunk: ChunkRef) -> Result<bool, ObjectError> {
+    pub(crate) async fn is_undecodable(&self, chunk: ChunkRef) -> Result<bool, ObjectError> {
         let (cluster, profile) = (&*self.cluster, self.cluster.profile);
         let view = cluster.refresh_view().await?;
         let volume = (view.get_volume(chunk.address.volume))

@@ -13,7 +13,7 @@ use clast_runtime::compute::run_job;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{ObjectError, Objects};
+use crate::{ObjectError, Objects};
 
 /// Version 1 is the segment of a single copy.
 const FORMAT_VERSION: u32 = 2;
@@ -23,13 +23,13 @@ const HEADER_LENGTH: usize = 32;
 
 /// The content of a chunk of kind `ManifestCopy` for several keys.
 #[derive(Serialize, Deserialize)]
-pub(super) struct SharedCopies {
+pub(crate) struct SharedCopies {
     version: u32,
     pub copies: Vec<CopyEntry>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct CopyEntry {
+pub(crate) struct CopyEntry {
     /// The encoded manifest.
     pub bytes: Bytes,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -45,7 +45,7 @@ impl SharedCopies {
 impl Objects {
     /// Stores and records a copy of each of the published `states` of `shard`, in as few chunks as
     /// their order allows.
-    pub(super) async fn store_shared_copies(
+    pub(crate) async fn store_shared_copies(
         &self,
         shard: u32,
         states: Vec<KeyState>,
@@ -85,7 +85,7 @@ impl Objects {
     ///
     /// The new chunk has the hash of the old one unless a key has left it, which tells a recovery that
     /// the old one is no loss.
-    pub(crate) async fn replace_copy_chunk(
+    pub async fn replace_copy_chunk(
         &self,
         shard: u32,
         names: Vec<FileName>,
@@ -132,7 +132,7 @@ fn group_entries(entries: impl Iterator<Item = CopyEntry>, chunk_size: usize) ->
 }
 
 /// Returns the encoded manifest of `state`, and its exclusion if that has ever been changed.
-pub(super) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
+pub(crate) fn encode_state(state: &KeyState) -> (Bytes, Option<Exclusion>) {
     let exclusion = (state.exclusion != Exclusion::default()).then(|| state.exclusion.clone());
     (encode(&state.manifest).into(), exclusion)
 }

@@ -11,8 +11,8 @@ use clast_stripes::read::ReadError;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::redundancy::Evidence;
-use super::{ObjectError, Objects};
+use crate::redundancy::Evidence;
+use crate::{ObjectError, Objects};
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
 const PAGE_CHUNK_COUNT: usize = 256;
@@ -154,7 +154,7 @@ impl Objects {
     /// one of `stripes` are read together.
     ///
     /// A read also fails on busy disks. That is an error, because it says nothing about the chunk.
-    pub(super) async fn find_read_error(
+    pub(crate) async fn find_read_error(
         &self,
         chunks: Vec<ChunkRef>,
         stripes: &StripeList,

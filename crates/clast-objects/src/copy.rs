@@ -15,9 +15,9 @@ use clast_stripes::write::{
 };
 use futures::TryStreamExt;
 
-use super::commit::Draft;
-use super::redundancy::Evidence;
-use super::{Committed, ObjectError, Objects, validate_key};
+use crate::commit::Draft;
+use crate::redundancy::Evidence;
+use crate::{Committed, ObjectError, Objects, validate_key};
 
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if `key` exists and either `requires_absent_key` is set or

@@ -17,10 +17,10 @@ use clast_runtime::compute::run_job;
 use clast_stripes::write::Content;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
-use super::commit::{CompletionRequest, Draft};
-use super::comparison::Fingerprint;
-use super::redundancy::Evidence;
-use super::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
+use crate::commit::{CompletionRequest, Draft};
+use crate::comparison::Fingerprint;
+use crate::redundancy::Evidence;
+use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
 
 /// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
 pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {
@@ -325,10 +325,10 @@ fn combine_crcs(parts: &[Part]) -> u64 {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    pub(in crate::object) fn build_part(number: u32, size: u64) -> Part {
+    pub(crate) fn build_part(number: u32, size: u64) -> Part {
         Part {
             number,
             id: UniqueId::generate(),
