@@ -9,6 +9,7 @@ use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
 use clast_stripes::read::Reader;
+use clast_waveform::Waveforms;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -24,7 +25,6 @@ use crate::security::{CredentialCommands, KeyStore};
 use crate::session_lock::SessionLock;
 use crate::status::{DiskCommands, StatusReporter};
 use crate::usage::Accounting;
-use crate::waveform::Waveforms;
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -24,7 +24,6 @@ pub mod security;
 mod session_lock;
 pub mod status;
 pub mod usage;
-pub mod waveform;
 mod wiring;
 
 pub use access_keys::AccessKeyError;

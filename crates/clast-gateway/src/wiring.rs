@@ -12,6 +12,7 @@ use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::{TaskGroup, Worker};
 use clast_stripes::read::Reader;
 use clast_stripes::write::{Opener, Writer};
+use clast_waveform::{WaveformIndexer, Waveforms};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -32,7 +33,6 @@ use crate::status::{
     ActivityLog, DiskCommands, StatusReporter, TrafficLog, TrafficSampler, measure_node_latencies,
 };
 use crate::usage::Accounting;
-use crate::waveform::{WaveformIndexer, Waveforms};
 use crate::{health, integrity, membership, release, repair};
 
 /// Starts every subsystem and worker of a gateway whose session is registered.

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use clast_client::{Client, ClientError};
-use clast_gateway::waveform::{IndexReport, MarkReport, format_base_path};
 use clast_metadata::WaveformMark;
+use clast_waveform::{IndexReport, MarkReport, format_base_path};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
-use clast_gateway::waveform::RecordSource;
+use clast_waveform::RecordSource;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Serialize, Serializer};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_gateway::usage::{Accounting, RateLimiter};
-use clast_gateway::waveform::RecordSource;
 use clast_metadata::{AccessKey, UsageCounts, UsageKey};
+use clast_waveform::RecordSource;
 use http::header::{CONTENT_LENGTH, RANGE, USER_AGENT};
 use http::{HeaderName, Method, StatusCode};
 use s3s::{HttpRequest, HttpResponse};

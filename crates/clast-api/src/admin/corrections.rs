@@ -1,8 +1,8 @@
 //! Exclusion, supersession and withdrawal of objects.
 
-use clast_gateway::waveform::ExclusionCommand;
 use clast_metadata::{CorrectionAction, Permission};
 use clast_objects::{CorrectionError, SupersessionCommand, WithdrawalCommand};
+use clast_waveform::ExclusionCommand;
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};

@@ -1,7 +1,7 @@
 //! Time queries for clients that sign their requests, the marks of buckets, and index reports.
 
-use clast_gateway::waveform::{MarkCommand, MarkReport};
 use clast_metadata::{FileName, Permission};
+use clast_waveform::{MarkCommand, MarkReport};
 use s3s::{HttpResponse, S3Result};
 
 use super::objects::find_manifest;

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_gateway::waveform::{AvailableSpan, Search};
 use clast_mseed::{Channel, Interval, join_spans, merge_spans};
+use clast_waveform::{AvailableSpan, Search};
 use s3s::HttpResponse;
 
 use super::create_response;

@@ -2,9 +2,9 @@
 
 use std::pin::pin;
 
-use clast_gateway::waveform::BUCKET_PATH_PREFIX;
 use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::{AccessKey, Bucket, Permission};
+use clast_waveform::BUCKET_PATH_PREFIX;
 use futures::future::{Either, select};
 use http::StatusCode;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_gateway::waveform::{RecordOptions, RecordSource, RecordStream, Search};
+use clast_waveform::{RecordOptions, RecordSource, RecordStream, Search};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::Version;
 use http_body::Frame;

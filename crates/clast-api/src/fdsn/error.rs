@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
-use clast_gateway::waveform::WaveformError;
 use clast_planner::Timestamp;
+use clast_waveform::WaveformError;
 use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::HttpResponse;

@@ -14,8 +14,8 @@ mod table;
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_gateway::waveform::Search;
 use clast_metadata::AccessKey;
+use clast_waveform::Search;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::{Body, HttpRequest, HttpResponse};

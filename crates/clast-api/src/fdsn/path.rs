@@ -1,6 +1,6 @@
 //! Splits a request path into the base path of a bucket and the path of a service.
 
-use clast_gateway::waveform::{BUCKET_PATH_PREFIX, format_base_path};
+use clast_waveform::{BUCKET_PATH_PREFIX, format_base_path};
 
 use super::PATH_PREFIX;
 use super::service::Service;

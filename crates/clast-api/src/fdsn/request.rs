@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_gateway::waveform::{QueryPermit, Search, Selector};
 use clast_mseed::{Interval, Time};
 use clast_planner::Timestamp;
+use clast_waveform::{QueryPermit, Search, Selector};
 use http::{Method, StatusCode};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use s3s::HttpRequest;

@@ -8,9 +8,9 @@ use clast_mseed::{FileIndex, Interval};
 use clast_planner::repair::find_unrepairable_ranges;
 use clast_planner::{RangeSet, VolumeId};
 use clast_stripes::read::get_record_range;
+use clast_waveform::ChannelReport;
 
 use super::VolumeLoss;
-use crate::waveform::ChannelReport;
 
 /// Returns whether the `losses` of a file include its `chunk`.
 pub(super) fn is_lost(

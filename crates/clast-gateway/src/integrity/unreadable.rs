@@ -9,6 +9,8 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, FileName, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::VolumeId;
 use clast_runtime::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
+use clast_waveform::ChannelReport;
+use clast_waveform::ingest::load_index;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,8 +20,6 @@ use tokio::time::{Instant, timeout};
 use super::IntegrityCommands;
 use super::acknowledgement::{VolumeLoss, find_file_losses, find_manifest};
 use super::lost_ranges::{LostSymbols, find_time_ranges, is_lost};
-use crate::waveform::ChannelReport;
-use crate::waveform::ingest::load_index;
 
 /// A page ends early after a file that takes it beyond this many ranges, or beyond this duration.
 const MAX_PAGE_RANGE_COUNT: usize = 50_000;

@@ -15,12 +15,12 @@ use clast_objects::{InvalidManifestCopy, ManifestCopy};
 use clast_protocol::record::ChunkIdentity;
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
+use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
 use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
 use super::objects::{get_record_range, is_readable};
 use super::retry_request;
-use crate::waveform::{derive_rows, read_directory};
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
 const CHUNK_BYTES_PER_PERMIT: usize = 4096;

@@ -52,6 +52,7 @@ use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::read::{ReadConfig, Reader};
+use clast_waveform::marks::list_undecided_marks;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,7 +64,6 @@ use self::rollback::SlotFileSurvey;
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
 pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
-use crate::waveform::marks::list_undecided_marks;
 
 /// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(180);

@@ -1,6 +1,7 @@
 //! Advice for the operator that does not change the verdict.
 
 use clast_metadata::ClusterView;
+use clast_waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 use serde::{Deserialize, Serialize};
 
 use super::StatusReporter;
@@ -9,7 +10,6 @@ use crate::activation::describe_pending_activation;
 use crate::membership::describe_maintenance;
 use crate::recovery::describe_unreconciled_volumes;
 use crate::release::describe_marked_volumes;
-use crate::waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&StatusReporter, &ClusterView) -> Option<String>;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use clap::Args;
 use clast_gateway::status::StatReport;
-use clast_gateway::waveform::IndexReport;
+use clast_waveform::IndexReport;
 use serde::Serialize;
 
 use super::ObjectUrl;

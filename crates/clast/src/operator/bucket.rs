@@ -9,7 +9,7 @@ use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Subcommand};
 use clast_client::{BucketEntry, Client};
 use clast_gateway::SetAnonymousRead;
-use clast_gateway::waveform::{MarkCommand, MarkReport};
+use clast_waveform::{MarkCommand, MarkReport};
 use serde::Serialize;
 
 use crate::connection::ConnectionArguments;

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use clast_client::Client;
-use clast_gateway::waveform::ReindexOutcome;
+use clast_waveform::ReindexOutcome;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{ObjectUrl, create_temporary_file};

@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use clast_client::Request;
-use clast_gateway::waveform::{ExclusionCommand, IndexReport};
 use clast_metadata::CorrectionAction;
+use clast_waveform::{ExclusionCommand, IndexReport};
 use http::Method;
 use serde::Serialize;
 

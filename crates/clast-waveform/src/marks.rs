@@ -7,7 +7,7 @@ use clast_metadata::{ClusterView, MetadataError, WaveformMark};
 use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
-use super::Waveforms;
+use crate::Waveforms;
 
 /// The start of every bucket's base path. No bucket can be called `fdsnws`, so this hides no key.
 pub const BUCKET_PATH_PREFIX: &str = "/fdsnws/buckets/";
@@ -69,7 +69,7 @@ pub fn format_base_path(bucket: &str) -> String {
 }
 
 /// Returns the buckets whose marks a recovery left to an administrator.
-pub(crate) fn list_undecided_marks(view: &ClusterView) -> BTreeMap<String, WaveformMark> {
+pub fn list_undecided_marks(view: &ClusterView) -> BTreeMap<String, WaveformMark> {
     view.buckets()
         .filter(|bucket| bucket.waveform_mark.is_undecided())
         .map(|bucket| (bucket.name.clone(), bucket.waveform_mark))
@@ -77,7 +77,7 @@ pub(crate) fn list_undecided_marks(view: &ClusterView) -> BTreeMap<String, Wavef
 }
 
 /// Asks for a review while several buckets are served, and one of them without a decision.
-pub(crate) fn describe_unreviewed_marks(view: &ClusterView) -> Option<String> {
+pub fn describe_unreviewed_marks(view: &ClusterView) -> Option<String> {
     let served = Vec::from_iter(
         view.buckets()
             .filter(|bucket| bucket.waveform_mark.is_served()),
@@ -96,7 +96,7 @@ pub(crate) fn describe_unreviewed_marks(view: &ClusterView) -> Option<String> {
 }
 
 /// Asks for a decision on each mark that a recovery left undecided.
-pub(crate) fn describe_undecided_marks(view: &ClusterView) -> Option<String> {
+pub fn describe_undecided_marks(view: &ClusterView) -> Option<String> {
     let names = format_names(list_undecided_marks(view).keys())?;
     Some(format!(
         "Since a recovery, /fdsnws/ does not serve {names}. Run \

@@ -8,9 +8,9 @@ use clast_metadata::{Stripe, StripeList};
 use clast_mseed::Channel;
 use clast_objects::ObjectError;
 
-use super::WaveformError;
+use crate::WaveformError;
 
-pub(super) struct PlannedFile {
+pub(crate) struct PlannedFile {
     pub bucket: String,
     pub key: String,
     /// By the offset of their end in the file.

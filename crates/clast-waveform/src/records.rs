@@ -11,17 +11,17 @@ use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
-use super::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
-use super::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
-use super::planned_file::PlannedFile;
-use super::read_queue::ReadMode;
-use super::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
+use crate::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
+use crate::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
+use crate::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
+use crate::planned_file::PlannedFile;
+use crate::read_queue::ReadMode;
+use crate::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
 
 /// The batches in progress for which a query reserves memory.
 const RESERVED_BATCH_COUNT: usize = 2;
 /// The further batches that the queries of a gateway may read ahead together.
-pub(super) const SHARED_BATCH_COUNT: usize = 64;
+pub(crate) const SHARED_BATCH_COUNT: usize = 64;
 const MAX_CONCURRENT_BATCHES: usize = 32;
 /// The reads of one batch.
 const MAX_CONCURRENT_READS: usize = 32;

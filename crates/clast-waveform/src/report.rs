@@ -5,8 +5,8 @@ use clast_mseed::{Directory, DirectoryEntry, FileIndex, IndexVersion, SkippedRan
 use clast_objects::ObjectError;
 use serde::{Deserialize, Serialize};
 
-use super::Waveforms;
-use super::attachment::{convert_format_error, read_directory};
+use crate::Waveforms;
+use crate::attachment::{convert_format_error, read_directory};
 
 /// The summary of a file's time index.
 #[derive(Clone, Debug, Serialize, Deserialize)]

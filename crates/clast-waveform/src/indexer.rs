@@ -10,8 +10,8 @@ use clast_runtime::compute::run_job;
 use clast_stripes::read::Reader;
 use clast_stripes::write::{EncodedIndex, IndexBuilder, IndexTooLarge};
 
-use super::attachment::{derive_rows, read_directory};
-use super::ingest::{
+use crate::attachment::{derive_rows, read_directory};
+use crate::ingest::{
     assemble_index, convert_limit_error, encode_attachment, get_index_version, index_range,
 };
 

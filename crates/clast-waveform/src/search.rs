@@ -11,14 +11,14 @@ use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::decode;
 
-use super::attachment::{RowFields, RowValue};
-use super::{QueryPermit, WaveformError, Waveforms};
+use crate::attachment::{RowFields, RowValue};
+use crate::{QueryPermit, WaveformError, Waveforms};
 
 const MAX_ROW_COUNT: usize = 200_000;
 /// The estimated memory of a row and its [`Source`].
 const ROW_BYTES: usize = 768;
 /// The most spans that one query may hold in memory.
-pub(super) const MAX_SPAN_COUNT: u64 = 1_000_000;
+pub(crate) const MAX_SPAN_COUNT: u64 = 1_000_000;
 /// A narrow search names at most this many stations, without wildcards.
 const MAX_NARROW_STATION_COUNT: usize = 16;
 
@@ -66,7 +66,7 @@ impl Search {
     }
 
     /// Returns whether the search probably finds few rows.
-    pub(super) fn is_narrow(&self) -> bool {
+    pub(crate) fn is_narrow(&self) -> bool {
         let stations = self
             .selectors
             .iter()
@@ -88,7 +88,7 @@ fn compute_memory_size(selectors: &[Selector]) -> usize {
 }
 
 /// One catalog row: a period of one series in one file.
-pub(super) struct Source {
+pub(crate) struct Source {
     pub bucket: String,
     pub key: String,
     pub created_at: Timestamp,
@@ -154,7 +154,7 @@ impl Source {
 
 /// The part of a query that concerns one channel.
 #[derive(Default)]
-pub(super) struct ChannelMatch {
+pub(crate) struct ChannelMatch {
     /// Ascending and disjoint.
     pub windows: Vec<Interval>,
     /// Distinct, and sorted by [`Source::get_series_key`].
@@ -171,7 +171,7 @@ impl ChannelMatch {
 }
 
 impl Waveforms {
-    pub(super) async fn find_channels(
+    pub(crate) async fn find_channels(
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {

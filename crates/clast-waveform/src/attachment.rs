@@ -12,17 +12,17 @@ use clast_runtime::compute::run_job;
 use clast_stripes::read::{ReadError, Reader};
 use serde::{Deserialize, Serialize};
 
-pub(super) const ATTACHMENT_NAME: &str = "time-index";
+pub(crate) const ATTACHMENT_NAME: &str = "time-index";
 
 /// The value of a catalog row. The variant is the [`IndexVersion`].
 #[derive(Serialize, Deserialize)]
-pub(super) enum RowValue {
+pub(crate) enum RowValue {
     V1(RowFields),
     V2(RowFields),
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct RowFields {
+pub(crate) struct RowFields {
     pub quality: Quality,
     /// The series' section of the stored index.
     pub section: Range<u64>,
@@ -30,17 +30,17 @@ pub(super) struct RowFields {
     pub sample_rate: Option<f64>,
 }
 
-pub(super) fn convert_format_error(error: FormatError) -> ObjectError {
+pub(crate) fn convert_format_error(error: FormatError) -> ObjectError {
     ObjectError::Unavailable(error.to_string())
 }
 
-pub(super) fn find_index(attachments: &[Attachment]) -> Option<&Attachment> {
+pub(crate) fn find_index(attachments: &[Attachment]) -> Option<&Attachment> {
     attachments
         .iter()
         .find(|attachment| attachment.name == ATTACHMENT_NAME)
 }
 
-pub(super) async fn read_attachment(
+pub(crate) async fn read_attachment(
     reader: &Reader,
     attachment: &Attachment,
     range: Range<u64>,
@@ -50,7 +50,7 @@ pub(super) async fn read_attachment(
     read_attachment_with(attachment, range, read_stripes).await
 }
 
-pub(super) async fn read_attachment_with<F: Future<Output = Result<Bytes, ReadError>>>(
+pub(crate) async fn read_attachment_with<F: Future<Output = Result<Bytes, ReadError>>>(
     attachment: &Attachment,
     range: Range<u64>,
     read_stripes: impl FnOnce(StripeList, Range<u64>) -> F,
@@ -68,7 +68,7 @@ pub(super) async fn read_attachment_with<F: Future<Output = Result<Bytes, ReadEr
 }
 
 /// Returns the preamble and directory of the time index of `manifest`, if it has one.
-pub(crate) async fn read_directory(
+pub async fn read_directory(
     reader: &Reader,
     manifest: &Manifest,
 ) -> Result<Option<Bytes>, ObjectError> {
@@ -82,9 +82,7 @@ pub(crate) async fn read_directory(
 }
 
 /// Returns the catalog rows of an object whose time index starts with `directory`.
-pub(crate) async fn derive_rows(
-    directory: Option<Bytes>,
-) -> Result<Vec<SecondaryRow>, ObjectError> {
+pub async fn derive_rows(directory: Option<Bytes>) -> Result<Vec<SecondaryRow>, ObjectError> {
     let Some(bytes) = directory else {
         return Ok(Vec::new());
     };

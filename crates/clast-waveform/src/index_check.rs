@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use clast_mseed::{Block, FileIndex, IndexVersion, SeriesId, split_block};
 
-pub(super) struct IndexCheck {
+pub(crate) struct IndexCheck {
     index: FileIndex,
     series_ids: Vec<SeriesId>,
     /// The unchecked blocks by descending end, each with its position in `series_ids`.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use clast_runtime::admission::{Admission, AdmissionLimits, Permit};
 use parking_lot::Mutex;
 
-use super::{WaveformError, Waveforms};
+use crate::{WaveformError, Waveforms};
 
 /// Shorter than ObsPy's timeout of 120 s.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
@@ -35,7 +35,7 @@ const MAX_SMALL_BYTES: usize = 8 << 20;
 const MIN_QUEUED_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
-pub(super) struct QueryAdmission {
+pub(crate) struct QueryAdmission {
     small_pool: Arc<Admission>,
     large_pool: Arc<Admission>,
 }
@@ -68,7 +68,7 @@ impl Waveforms {
 /// Counts as one query, with the memory that it has reserved, until it is dropped.
 pub struct QueryPermit {
     admission: QueryAdmission,
-    pub(super) access_key: Arc<str>,
+    pub(crate) access_key: Arc<str>,
     memory: Mutex<QueryMemory>,
 }
 
@@ -94,7 +94,7 @@ impl QueryMemory {
 
 impl QueryPermit {
     /// Accounts for a parsed request of `byte_count` bytes.
-    pub(super) fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
+    pub(crate) fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
         let permit = self
             .admission
             .small_pool
@@ -106,7 +106,7 @@ impl QueryPermit {
 
     /// Runs `plan_query`, and again after queueing whenever [`Self::reserve_memory`] fails in it.
     /// Unless the query `is_narrow`, it also queues before the first run.
-    pub(super) async fn run_with_memory<T, F: Future<Output = Result<T, WaveformError>>>(
+    pub(crate) async fn run_with_memory<T, F: Future<Output = Result<T, WaveformError>>>(
         &self,
         is_narrow: bool,
         plan_query: impl Fn() -> F,
@@ -133,7 +133,7 @@ impl QueryPermit {
     }
 
     /// Adds `byte_count` to the query's memory, unless it would have to wait.
-    pub(super) fn reserve_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
+    pub(crate) fn reserve_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
         let mut memory = self.memory.lock();
         memory.used_bytes += byte_count;
         if let Some(missing_bytes @ 1..) = memory.used_bytes.checked_sub(memory.get_capacity()) {
@@ -151,7 +151,7 @@ impl QueryPermit {
     }
 
     /// Sets the query's memory to `byte_count`, unless it would have to wait.
-    pub(super) fn resize_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
+    pub(crate) fn resize_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
         self.shrink_memory(byte_count);
         self.memory.lock().used_bytes = 0;
         self.reserve_memory(byte_count)

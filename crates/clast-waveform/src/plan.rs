@@ -6,11 +6,11 @@ use std::sync::Arc;
 use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, Span, merge_spans};
 use futures::TryStreamExt;
 
-use super::planned_file::PlannedFile;
-use super::read_queue::MAX_READ_GAP;
-use super::search::{ChannelMatch, MAX_SPAN_COUNT};
-use super::sections::{ChannelSource, LoadedSections};
-use super::{QueryPermit, Search, WaveformError, Waveforms};
+use crate::planned_file::PlannedFile;
+use crate::read_queue::MAX_READ_GAP;
+use crate::search::{ChannelMatch, MAX_SPAN_COUNT};
+use crate::sections::{ChannelSource, LoadedSections};
+use crate::{QueryPermit, Search, WaveformError, Waveforms};
 
 const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
@@ -28,7 +28,7 @@ pub struct RecordOptions {
     pub converts_to_version2: bool,
 }
 
-pub(super) struct PlannedBlock {
+pub(crate) struct PlannedBlock {
     /// A key of [`PlannedFiles`].
     pub file_index: usize,
     pub index_version: IndexVersion,
@@ -36,10 +36,10 @@ pub(super) struct PlannedBlock {
     pub block: Block,
 }
 
-pub(super) type PlannedFiles = BTreeMap<usize, PlannedFile>;
+pub(crate) type PlannedFiles = BTreeMap<usize, PlannedFile>;
 
 /// Decides which records of one channel are returned.
-pub(super) struct RecordFilter {
+pub(crate) struct RecordFilter {
     pub channel: Channel,
     /// The requested times, ascending and disjoint.
     pub windows: Vec<Interval>,
@@ -59,7 +59,7 @@ impl RecordFilter {
 }
 
 /// The reads for one channel.
-pub(super) struct ChannelPlan {
+pub(crate) struct ChannelPlan {
     pub filter: Arc<RecordFilter>,
     /// By ascending start time.
     pub blocks: Vec<PlannedBlock>,
@@ -138,7 +138,7 @@ impl Candidates {
 }
 
 impl Waveforms {
-    pub(super) async fn plan_reads(
+    pub(crate) async fn plan_reads(
         &self,
         search: &Search,
         options: RecordOptions,

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use clast_mseed::{Record, Time, convert_record};
 
-use super::plan::{PlannedFiles, RecordFilter};
-use super::{QueryPermit, RecordOptions, WaveformError};
+use crate::plan::{PlannedFiles, RecordFilter};
+use crate::{QueryPermit, RecordOptions, WaveformError};
 
 const MAX_PENDING_BYTES: u64 = 256 << 20;
 /// A refusal would abort the response, so only records far out of time order need a reservation.
@@ -38,7 +38,7 @@ pub struct RecordSource {
 }
 
 /// The selected records of one block.
-pub(super) struct BlockRecords {
+pub(crate) struct BlockRecords {
     /// The block's index in its batch.
     pub index: usize,
     pub records: Vec<SelectedRecord>,
@@ -48,7 +48,7 @@ pub(super) struct BlockRecords {
 }
 
 /// A record as it is sent. Records that differ only in their sequence number are equal.
-pub(super) struct SelectedRecord {
+pub(crate) struct SelectedRecord {
     start: Time,
     bytes: Vec<u8>,
 }
@@ -106,7 +106,7 @@ struct Arrival {
 }
 
 #[derive(Default)]
-pub(super) struct Merger {
+pub(crate) struct Merger {
     pending: BTreeMap<SelectedRecord, Arrival>,
     arrival_count: u64,
     pending_bytes: usize,

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use clast_mseed::Time;
 
-use super::plan::{ChannelPlan, PlannedBlock, RecordFilter};
-use super::read_queue::MAX_READ_GAP;
+use crate::plan::{ChannelPlan, PlannedBlock, RecordFilter};
+use crate::read_queue::MAX_READ_GAP;
 
 /// A batch ends once its blocks have this many bytes of their own records. From half of that, it
 /// ends with a station, whose channels may alternate in one file.
-pub(super) const MAX_BATCH_BYTES: usize = 4 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 4 << 20;
 const MAX_READ_LENGTH: u64 = 2 << 20;
 
-pub(super) struct BlockRead {
+pub(crate) struct BlockRead {
     pub filter: Arc<RecordFilter>,
     pub planned: PlannedBlock,
     /// No later block of the channel has a record that starts before this. `None` for the last.
@@ -30,7 +30,7 @@ impl BlockRead {
 }
 
 /// A byte range of one file.
-pub(super) struct RangeRead {
+pub(crate) struct RangeRead {
     pub file_index: usize,
     pub range: Range<u64>,
     /// The blocks within `range`, each with its index in the batch.
@@ -38,7 +38,7 @@ pub(super) struct RangeRead {
 }
 
 /// Returns the reads of each batch. Batches and their indices are in the order of the answer.
-pub(super) fn list_batches(plans: Vec<ChannelPlan>) -> impl Iterator<Item = Vec<RangeRead>> {
+pub(crate) fn list_batches(plans: Vec<ChannelPlan>) -> impl Iterator<Item = Vec<RangeRead>> {
     let mut blocks = plans.into_iter().flat_map(list_blocks).peekable();
     std::iter::from_fn(move || {
         let (mut batch, mut record_bytes) = (Vec::<(usize, BlockRead)>::new(), 0);

@@ -6,9 +6,9 @@ use clast_mseed::{Channel, Quality, Span};
 use clast_planner::Timestamp;
 use futures::TryStreamExt;
 
-use super::search::MAX_SPAN_COUNT;
-use super::sections::ChannelSource;
-use super::{Search, WaveformError, Waveforms};
+use crate::search::MAX_SPAN_COUNT;
+use crate::sections::ChannelSource;
+use crate::{Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
 const SPAN_BYTES: usize = 384;

@@ -13,10 +13,10 @@ use clast_metadata::StripeList;
 use clast_runtime::admission::{Admission, AdmissionLimits};
 use clast_stripes::read::ReadError;
 
-use super::Waveforms;
+use crate::Waveforms;
 
 /// Reading this many unselected bytes costs about as much as a further read.
-pub(super) const MAX_READ_GAP: u64 = 32 << 10;
+pub(crate) const MAX_READ_GAP: u64 = 32 << 10;
 
 /// A disk request counts as this many bytes, in addition to its own.
 const REQUEST_COST: usize = 256 << 10;
@@ -25,7 +25,7 @@ const MAX_TOTAL_COST: usize = 128 << 20;
 /// A read counts once more for each multiple of this by which requests to nodes are delayed.
 const CONGESTION_STEP: Duration = Duration::from_millis(25);
 
-pub(super) fn create_read_queue() -> Arc<Admission> {
+pub(crate) fn create_read_queue() -> Arc<Admission> {
     Arc::new(Admission::new(AdmissionLimits {
         total_bytes: MAX_TOTAL_COST,
         bytes_per_key: MAX_TOTAL_COST,
@@ -36,7 +36,7 @@ pub(super) fn create_read_queue() -> Arc<Admission> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ReadMode {
+pub(crate) enum ReadMode {
     /// Starts at once, and is queued only if the cluster is overloaded.
     Immediate,
     /// Waits in the queue, which is fair between access keys, and is never refused.
@@ -44,7 +44,7 @@ pub(super) enum ReadMode {
 }
 
 impl Waveforms {
-    pub(super) async fn read_for_query(
+    pub(crate) async fn read_for_query(
         &self,
         stripes: StripeList,
         range: Range<u64>,

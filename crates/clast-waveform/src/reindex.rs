@@ -9,10 +9,9 @@ use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::Waveforms;
-use super::index_check::IndexCheck;
-use super::ingest::{convert_limit_error, encode_attachment};
-use crate::waveform::ingest::load_index;
+use crate::Waveforms;
+use crate::index_check::IndexCheck;
+use crate::ingest::{convert_limit_error, encode_attachment, load_index};
 
 /// What [`Objects::rebuild_index`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,10 +12,10 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
-use super::attachment::{convert_format_error, find_index, read_attachment_with};
-use super::read_queue::{MAX_READ_GAP, ReadMode};
-use super::search::{ChannelMatch, Source};
-use super::{WaveformError, Waveforms};
+use crate::attachment::{convert_format_error, find_index, read_attachment_with};
+use crate::read_queue::{MAX_READ_GAP, ReadMode};
+use crate::search::{ChannelMatch, Source};
+use crate::{WaveformError, Waveforms};
 
 /// The sections of 9,000 files of 50 MB.
 const CACHE_CAPACITY_BYTES: u64 = 256 << 20;
@@ -40,7 +40,7 @@ impl Weighter<SectionKey, Arc<SeriesIndex>> for SectionWeighter {
     }
 }
 
-pub(super) struct SectionLoader {
+pub(crate) struct SectionLoader {
     /// Decoded sections, which are immutable.
     cache: Cache<SectionKey, Arc<SeriesIndex>, SectionWeighter>,
     lookup_permits: Semaphore,
@@ -57,7 +57,7 @@ impl SectionLoader {
 
 /// A row of a query, with its channel.
 #[derive(Clone, Copy)]
-pub(super) struct ChannelSource<'a> {
+pub(crate) struct ChannelSource<'a> {
     pub channel_index: usize,
     pub channel: &'a Channel,
     pub found: &'a ChannelMatch,
@@ -90,7 +90,7 @@ impl<'a> ChannelSource<'a> {
 }
 
 /// Some of the sections of one file.
-pub(super) struct LoadedSections<'a> {
+pub(crate) struct LoadedSections<'a> {
     /// The position of the file among those of the query, by bucket and key.
     pub file_index: usize,
     pub manifest: Arc<Manifest>,
@@ -115,7 +115,7 @@ fn group_sources(mut sources: Vec<ChannelSource<'_>>) -> Vec<(usize, Vec<Channel
 
 impl Waveforms {
     /// Yields the sections of `sources`, in any order.
-    pub(super) fn load_sections<'a>(
+    pub(crate) fn load_sections<'a>(
         &'a self,
         sources: Vec<ChannelSource<'a>>,
         access_key: &'a Arc<str>,

@@ -15,7 +15,7 @@ use clast_stripes::read::Reader;
 use clast_stripes::write::{EncodedIndex, IndexTooLarge};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
+use crate::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// An index that is not inline is padded to at most this fraction of its content.
@@ -31,14 +31,14 @@ pub(crate) fn get_index_version() -> IndexVersion {
 }
 
 /// Returns `None` for content of `size` bytes without a trace of miniSEED, which needs no index.
-pub(super) fn encode_attachment(index: &FileIndex, size: u64) -> Option<EncodedIndex> {
+pub(crate) fn encode_attachment(index: &FileIndex, size: u64) -> Option<EncodedIndex> {
     (index.summary != FileIndex::from_unrecognized(size).summary).then(|| EncodedIndex {
         attachment_name: ATTACHMENT_NAME,
         bytes: encode_index(index, size).into(),
     })
 }
 
-pub(super) fn convert_limit_error(error: IndexLimitError) -> IndexTooLarge {
+pub(crate) fn convert_limit_error(error: IndexLimitError) -> IndexTooLarge {
     IndexTooLarge(error.to_string())
 }
 
@@ -114,7 +114,7 @@ async fn load_part_index(
 }
 
 /// Returns the index among the `attachments` of `size` bytes of content.
-pub(crate) async fn load_index(
+pub async fn load_index(
     reader: &Reader,
     attachments: &[Attachment],
     size: u64,
