@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clast_maintenance::repair::RepairConfig;
 use clast_planner::repair::{RepairDelays, RepairMode};
 use clast_rpc::{Bundle, TransportConfig};
 use clast_stripes::read::{DiskCacheConfig, ReadConfig};
 use clast_stripes::write::WriteConfig;
 
-use crate::repair::RepairConfig;
 use crate::security::AccessKeyPair;
 
 /// The settings of a gateway. [`GatewayConfig::new`] gives the production defaults.

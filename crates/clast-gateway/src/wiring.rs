@@ -2,6 +2,10 @@
 
 use std::sync::Arc;
 
+use clast_maintenance::integrity::{FindingCounters, IntegrityCommands};
+use clast_maintenance::membership::MembershipCommands;
+use clast_maintenance::release::RangeReleaser;
+use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
 use clast_objects::Objects;
 use clast_runtime::certifier::Certifier;
@@ -22,18 +26,14 @@ use crate::buckets::Buckets;
 use crate::config::GatewayConfig;
 use crate::connections::maintain_connections;
 use crate::gateway::Gateway;
-use crate::integrity::{FindingCounters, IntegrityCommands};
 use crate::lease::LeaseKeeper;
-use crate::membership::MembershipCommands;
 use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
-use crate::release::RangeReleaser;
 use crate::security::{self, AccessClock, CredentialCommands};
 use crate::session_lock::SessionLock;
 use crate::status::{
     ActivityLog, DiskCommands, StatusReporter, TrafficLog, TrafficSampler, measure_node_latencies,
 };
 use crate::usage::Accounting;
-use crate::{health, integrity, membership, release, repair};
 
 /// Starts every subsystem and worker of a gateway whose session is registered.
 pub(crate) fn start_gateway(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use clast_gateway::membership::MembershipRequest;
+use clast_maintenance::membership::MembershipRequest;
 use clast_node::forgery::{Behavior, Forgery};
 use clast_planner::Membership;
 use rand::{random, random_range};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clast_gateway::Gateway;
-use clast_gateway::integrity::{ScrubReport, ScrubTarget};
 use clast_gateway::status::{Safety, StatusReport};
 use clast_harness::faults::{Violation, ViolationKind};
+use clast_maintenance::integrity::{ScrubReport, ScrubTarget};
 use clast_planner::VolumeId;
 use tokio::time::{Instant, sleep};
 

@@ -6,9 +6,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clast_client::Client;
 use clast_codec::Profile;
-use clast_gateway::membership::{SettingsReport, SettingsUpdate};
 use clast_gateway::status::{StatusReport, VolumeReport};
 use clast_load::Content;
+use clast_maintenance::membership::{SettingsReport, SettingsUpdate};
 use rustix::process::Signal;
 use tempfile::TempDir;
 

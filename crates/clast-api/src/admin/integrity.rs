@@ -1,6 +1,6 @@
 //! Scrub, findings, losses and quarantine.
 
-use clast_gateway::integrity::{
+use clast_maintenance::integrity::{
     AcknowledgementError, QuarantineRequest, ScrubError, ScrubTarget, UnreadableFileCursor,
 };
 use s3s::{HttpResponse, S3ErrorCode, S3Result};

@@ -1,6 +1,6 @@
 //! The list of nodes, maintenance, drain, removal, run-time settings, and the files of a volume.
 
-use clast_gateway::membership::{MembershipError, NodeRequestError};
+use clast_maintenance::membership::{MembershipError, NodeRequestError};
 use clast_metadata::{FileName, MetadataError, Rejection};
 use clast_planner::{Membership, VolumeId};
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};

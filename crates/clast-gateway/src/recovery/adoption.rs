@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use clast_maintenance::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 use clast_metadata::{
     ClusterView, FileName, MetadataError, OPEN_SHARD_EPOCH, Rejection, UpdateSecurity,
 };
@@ -26,7 +27,6 @@ use super::slot_files::{
 use super::volumes::{HoleTable, derive_entry, fence_holders};
 use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use super::{Losses, RecoveryReport};
-use crate::release::{find_unreferenced_ranges, mark_ranges, replace_manifest_copies};
 
 /// What the scan of a volume could not restore.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_maintenance::health::{commit_disks, iter_valid_directories};
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{Disk, DiskState, Membership, Node, Topology};
 use clast_protocol::{DirectoryReport, Probe, ReplaceDisk};
@@ -12,7 +13,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{REFRESH_TIMEOUT, get_site_name};
-use crate::health::{commit_disks, iter_valid_directories};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node reads the header of every slot file that the directory has.

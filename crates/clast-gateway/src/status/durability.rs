@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use clast_codec::Profile;
+use clast_maintenance::integrity::VolumeLoss;
 use clast_planner::{RangeSet, Slot, Topology, Volume};
 use serde::{Deserialize, Serialize};
-
-use crate::integrity::VolumeLoss;
 
 const MAX_LISTED_VOLUME_COUNT: usize = 10;
 

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_maintenance::health::iter_valid_directories;
 use clast_planner::{Membership, Timestamp};
 use clast_protocol::{
     ClassCounters, DirectoryReport, GetMetrics, NodeMetrics, NodeReport, NodeTimes,
@@ -17,7 +18,6 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::{DiskReport, RaftGroupReport, Safety, StatusReport, StatusReporter, get_site_name};
-use crate::health::iter_valid_directories;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -27,6 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_maintenance::integrity::{VolumeLoss, describe_findings, describe_scrub};
+use clast_maintenance::membership::{describe_stuck_volumes, format_maintenance_end};
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_objects::Objects;
 use clast_planner::placement::accepts_data;
@@ -62,8 +64,6 @@ pub use self::summary::{
 pub use self::traffic::TrafficReport;
 pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
 use self::volume::describe_volume;
-use crate::integrity::{VolumeLoss, describe_findings, describe_scrub};
-use crate::membership::{describe_stuck_volumes, format_maintenance_end};
 use crate::recovery::WaitReasons;
 use crate::security::AccessClock;
 use crate::usage::Accounting;

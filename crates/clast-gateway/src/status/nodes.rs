@@ -1,12 +1,12 @@
 //! The list of nodes, with the versions that they report.
 
+use clast_maintenance::membership::{NodeRequestError, list_members};
 use clast_rpc::FormatVersion;
 use clast_runtime::compute::run_blocking;
 use serde::{Deserialize, Serialize};
 
 use super::{NodeReport, StatusReporter, describe_nodes};
 use crate::activation::probe_formats;
-use crate::membership::{NodeRequestError, list_members};
 
 /// One row of `clast cluster nodes`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

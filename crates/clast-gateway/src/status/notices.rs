@@ -1,5 +1,7 @@
 //! Advice for the operator that does not change the verdict.
 
+use clast_maintenance::membership::describe_maintenance;
+use clast_maintenance::release::describe_marked_volumes;
 use clast_metadata::ClusterView;
 use clast_waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 use serde::{Deserialize, Serialize};
@@ -7,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::StatusReporter;
 use super::slow_nodes::describe_slow_nodes;
 use crate::activation::describe_pending_activation;
-use crate::membership::describe_maintenance;
 use crate::recovery::describe_unreconciled_volumes;
-use crate::release::describe_marked_volumes;
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&StatusReporter, &ClusterView) -> Option<String>;

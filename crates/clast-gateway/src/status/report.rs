@@ -5,6 +5,8 @@ use std::fmt;
 use std::ops::Range;
 
 use clast_codec::{Hash, Profile};
+use clast_maintenance::integrity::{FindingReport, RetainedFileReport, ScrubReport};
+use clast_maintenance::membership::{StuckVolumeReport, TransferReport};
 use clast_objects::BackfillReport;
 use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
@@ -13,8 +15,6 @@ use super::{
     DiskReport, DrainReport, DurabilityReport, LOST_HISTORY_KIND, Notice, RaftGroupReport,
     RepairProgress, SiteReport, TrafficReport, Verdict,
 };
-use crate::integrity::{FindingReport, RetainedFileReport, ScrubReport};
-use crate::membership::{StuckVolumeReport, TransferReport};
 use crate::usage::SpaceReport;
 
 /// The state of the whole cluster.

@@ -1,13 +1,13 @@
 //! The report on one volume.
 
 use clast_codec::Profile;
+use clast_maintenance::integrity::describe_retained_files;
+use clast_maintenance::membership::describe_transfers;
 use clast_metadata::ClusterView;
 use clast_planner::repair::{find_undecodable_ranges, list_active_transfers};
 use clast_planner::{Slot, SlotIndex, SlotState, Volume};
 
 use super::{SlotReport, SlotStatus, VolumeReport, get_site_name};
-use crate::integrity::describe_retained_files;
-use crate::membership::describe_transfers;
 
 pub(super) fn describe_volume(
     profile: Profile,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
-use clast_gateway::membership::{MembershipReport, MembershipRequest};
 use clast_gateway::status::{NodeReport, StatusReport};
+use clast_maintenance::membership::{MembershipReport, MembershipRequest};
 
 use crate::output::{Report, ReportArguments};
 

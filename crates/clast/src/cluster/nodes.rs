@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 
 use clap::{ArgGroup, Args};
-use clast_gateway::membership::{MaintenanceReport, MaintenanceRequest};
 use clast_gateway::status::NodeListEntry;
+use clast_maintenance::membership::{MaintenanceReport, MaintenanceRequest};
 
 use super::disks::format_usage;
 use crate::output::{Report, ReportArguments, escape_controls};

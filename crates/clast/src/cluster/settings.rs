@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use clap::Args;
 use clap::builder::BoolishValueParser;
-use clast_gateway::membership::{SettingsReport, SettingsUpdate};
+use clast_maintenance::membership::{SettingsReport, SettingsUpdate};
 use humantime::Duration;
 
 use crate::output::{Report, ReportArguments};

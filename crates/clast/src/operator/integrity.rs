@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use clast_client::Client;
-use clast_gateway::integrity::{
+use clast_maintenance::integrity::{
     AcknowledgementRequest, FindingsReport, QuarantineRequest, UnreadableFile,
     UnreadableFileCursor, UnreadableFilePage,
 };

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
-use clast_gateway::integrity::{ScrubReport, ScrubTarget};
+use clast_maintenance::integrity::{ScrubReport, ScrubTarget};
 use clast_metadata::FileName;
 use futures::TryStreamExt;
 

@@ -8,11 +8,11 @@ use std::process::Command;
 use std::time::Instant;
 
 use bytes::Bytes;
-use clast_gateway::membership::{MembershipReport, SettingsReport, TransferReport};
 use clast_gateway::status::{NodeReport, StatReport, StatusReport, VolumeReport};
 use clast_harness::process::Signal;
 use clast_harness::{TestCluster, wait_until};
 use clast_load::Content;
+use clast_maintenance::membership::{MembershipReport, SettingsReport, TransferReport};
 
 use crate::PROGRAM;
 

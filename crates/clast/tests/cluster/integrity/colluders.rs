@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use clast_gateway::integrity::FindingKind;
 use clast_gateway::status::{SlotReport, VolumeReport};
 use clast_harness::wait_until;
+use clast_maintenance::integrity::FindingKind;
 use clast_node::forgery::{Behavior, Forgery};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -7,10 +7,10 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use clast_codec::Profile;
-use clast_gateway::integrity::{FindingsReport, ScrubReport};
 use clast_gateway::status::{SlotReport, SlotStatus, StatusReport, VolumeReport};
 use clast_harness::{TestCluster, wait_until};
 use clast_load::Content;
+use clast_maintenance::integrity::{FindingsReport, ScrubReport};
 use clast_node::forgery::Forgery;
 use clast_protocol::record::{Record, parse_records};
 

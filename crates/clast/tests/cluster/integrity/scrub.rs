@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use clast_codec::RankTracker;
-use clast_gateway::integrity::FindingKind;
-use clast_gateway::integrity::ScrubReport;
 use clast_gateway::status::VolumeReport;
 use clast_harness::wait_until;
+use clast_maintenance::integrity::{FindingKind, ScrubReport};
 
 use super::fixture::Fixture;
 use crate::slot_files::overwrite_records;

@@ -5,9 +5,9 @@ use std::fs;
 
 use clast_client::Request;
 use clast_codec::RankTracker;
-use clast_gateway::integrity::UnreadableFile;
 use clast_gateway::status::{Loss, Safety, StatusReport, VolumeReport};
 use clast_harness::wait_until;
+use clast_maintenance::integrity::UnreadableFile;
 use clast_protocol::record::{ChunkKind, parse_records};
 use http::Method;
 

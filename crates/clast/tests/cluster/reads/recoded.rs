@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use clast_gateway::integrity::FindingsReport;
 use clast_harness::{TestCluster, wait_until};
+use clast_maintenance::integrity::FindingsReport;
 use clast_node::forgery::{Behavior, Forgery};
 
 use super::{BUCKET, Fixture, KEY, NO_CACHE, NO_REPAIR};

@@ -30,11 +30,12 @@ use clast_runtime::worker::Worker;
 use clast_stripes::read::Reader;
 use prometheus_client::registry::Registry;
 
-pub(crate) use self::acknowledgement::VolumeLoss;
+pub use self::acknowledgement::VolumeLoss;
 pub use self::acknowledgement::{AcknowledgementError, AcknowledgementRequest};
-pub(crate) use self::findings::{FindingCounters, ObservedSlot};
+pub use self::findings::FindingCounters;
+pub(crate) use self::findings::ObservedSlot;
 pub(crate) use self::inspection::inspect_file;
-pub(crate) use self::report::describe_retained_files;
+pub use self::report::describe_retained_files;
 pub use self::report::{
     FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,
     ScrubReport, ScrubTarget, describe_findings, describe_scrub,

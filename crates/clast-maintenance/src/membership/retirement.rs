@@ -14,10 +14,7 @@ use prometheus_client::registry::Registry;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) fn create_retirement_worker(
-    cluster: Arc<ClusterHandle>,
-    registry: &mut Registry,
-) -> Worker {
+pub fn create_retirement_worker(cluster: Arc<ClusterHandle>, registry: &mut Registry) -> Worker {
     let retirements: Counter = registry.add_metric(
         "retired_nodes",
         "Nodes that this gateway took out of the node table",

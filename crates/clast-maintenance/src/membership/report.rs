@@ -27,7 +27,7 @@ pub struct TransferReport {
 }
 
 /// Returns the number of stuck volumes, and those of them that the live gateways name.
-pub(crate) fn describe_stuck_volumes(view: &ClusterView) -> (usize, Vec<StuckVolumeReport>) {
+pub fn describe_stuck_volumes(view: &ClusterView) -> (usize, Vec<StuckVolumeReport>) {
     let (mut count, mut reports) = (0, Vec::new());
     for list in view
         .live_gateways()
@@ -43,7 +43,7 @@ pub(crate) fn describe_stuck_volumes(view: &ClusterView) -> (usize, Vec<StuckVol
     (count, reports)
 }
 
-pub(crate) fn describe_transfers(topology: &Topology, volume: &Volume) -> Vec<TransferReport> {
+pub fn describe_transfers(topology: &Topology, volume: &Volume) -> Vec<TransferReport> {
     let describe_transfer = |transfer: &Transfer| {
         Some(TransferReport {
             slot: transfer.slot.as_usize(),

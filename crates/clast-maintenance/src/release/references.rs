@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::expiry::list_open_uploads;
 
 /// Returns those of `ranges` to no part of which a key or an open upload refers.
-pub(crate) async fn find_unreferenced_ranges(
+pub async fn find_unreferenced_ranges(
     cluster: &ClusterHandle,
     volume: VolumeId,
     ranges: RangeSet,
@@ -76,7 +76,7 @@ async fn list_next_copies(
 }
 
 /// Stores the manifest copies that the catalog records in `ranges` again. A search ignores those.
-pub(crate) async fn replace_manifest_copies(
+pub async fn replace_manifest_copies(
     cluster: &ClusterHandle,
     objects: &Objects,
     volume: VolumeId,

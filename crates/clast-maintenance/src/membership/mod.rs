@@ -19,10 +19,10 @@ use clast_runtime::cluster::ClusterHandle;
 
 pub use self::drain::{MembershipError, MembershipReport, MembershipRequest, NodeEvacuation};
 pub use self::maintenance::{MaintenanceReport, MaintenanceRequest, NodeRequestError};
-pub(crate) use self::maintenance::{describe_maintenance, format_maintenance_end, list_members};
+pub use self::maintenance::{describe_maintenance, format_maintenance_end, list_members};
 pub use self::report::{StuckVolumeReport, TransferReport};
-pub(crate) use self::report::{describe_stuck_volumes, describe_transfers};
-pub(crate) use self::retirement::create_retirement_worker;
+pub use self::report::{describe_stuck_volumes, describe_transfers};
+pub use self::retirement::create_retirement_worker;
 pub use self::settings::{SettingsReport, SettingsUpdate};
 
 /// An operator's commands on nodes and settings.

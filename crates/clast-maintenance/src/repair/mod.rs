@@ -63,7 +63,7 @@ use self::concurrency::ChainWindow;
 use self::metrics::RepairMetrics;
 use self::planning::TargetPlanner;
 use self::throttle::Throttle;
-pub(crate) use self::undecodable::create_range_examiner;
+pub use self::undecodable::create_range_examiner;
 use crate::integrity::FindingCounters;
 
 /// Why the repair of a volume did not commit.

@@ -28,17 +28,16 @@ use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
-pub(crate) use self::marks::{describe_marked_volumes, mark_ranges};
-pub(crate) use self::references::{
-    ReferenceSearch, find_unreferenced_ranges, replace_manifest_copies,
-};
+pub use self::marks::{describe_marked_volumes, mark_ranges};
+pub(crate) use self::references::ReferenceSearch;
+pub use self::references::{find_unreferenced_ranges, replace_manifest_copies};
 pub use self::unreferenced::{RangeReleaser, ReleaseError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Returns the workers. `initial_view` precedes the registration of this gateway's session.
-pub(crate) fn create_workers(
+pub fn create_workers(
     cluster: &Arc<ClusterHandle>,
     initial_view: Arc<ClusterView>,
     upload_expiry: Duration,

@@ -17,7 +17,7 @@ use crate::pacing::get_sweep_pause;
 use crate::release::{ReferenceSearch, mark_ranges, replace_manifest_copies};
 
 /// Returns the worker that marks undecodable ranges.
-pub(crate) fn create_range_examiner(
+pub fn create_range_examiner(
     cluster: &Arc<ClusterHandle>,
     delays: RepairDelays,
     objects: Objects,

@@ -23,7 +23,7 @@ use crate::pacing::get_sweep_pause;
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_hours(24);
 
 /// Marks `ranges` of `volume`. Until the format has marks, they stay ordinary ranges.
-pub(crate) async fn mark_ranges(
+pub async fn mark_ranges(
     cluster: &ClusterHandle,
     volume: &Volume,
     ranges: RangeSet,
@@ -59,7 +59,7 @@ pub(super) async fn verify_marks(
 }
 
 /// Returns the status notice about marked ranges, if there are any.
-pub(crate) fn describe_marked_volumes(view: &ClusterView) -> Option<String> {
+pub fn describe_marked_volumes(view: &ClusterView) -> Option<String> {
     let volumes = (view.volumes()).filter(|volume| !volume.unreferenced.is_empty());
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(

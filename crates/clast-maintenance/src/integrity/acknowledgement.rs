@@ -47,7 +47,7 @@ pub enum AcknowledgementError {
 
 /// The ranges of one volume that its usable slots cannot decode.
 #[derive(Default)]
-pub(crate) struct VolumeLoss {
+pub struct VolumeLoss {
     pub undecodable: RangeSet,
     /// A subset of `undecodable`.
     pub acknowledged: RangeSet,

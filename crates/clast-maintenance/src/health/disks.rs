@@ -13,7 +13,7 @@ use clast_runtime::cluster::ClusterHandle;
 
 /// Commits the disks of `report` if they differ from those of `node`, which was read before the
 /// probe was sent.
-pub(crate) async fn commit_disks(
+pub async fn commit_disks(
     cluster: &ClusterHandle,
     node: &Node,
     report: &NodeReport,
@@ -33,9 +33,7 @@ pub(crate) async fn commit_disks(
 }
 
 /// Iterates over the directories of `report` that are distinct and within the limits.
-pub(crate) fn iter_valid_directories(
-    report: &NodeReport,
-) -> impl Iterator<Item = &DirectoryReport> {
+pub fn iter_valid_directories(report: &NodeReport) -> impl Iterator<Item = &DirectoryReport> {
     let mut paths = BTreeSet::new();
     (report.directories.iter().take(MAX_DISK_COUNT))
         .filter(move |entry| entry.disk.has_valid_lengths() && paths.insert(&entry.disk.directory))

@@ -100,7 +100,7 @@ impl MembershipCommands {
 }
 
 /// Lists the nodes that are not removed, in `site` or else in all sites.
-pub(crate) fn list_members<'a>(
+pub fn list_members<'a>(
     topology: &'a Topology,
     site: Option<&str>,
 ) -> Result<Vec<&'a Node>, NodeRequestError> {
@@ -115,7 +115,7 @@ pub(crate) fn list_members<'a>(
 }
 
 /// Returns the end of the maintenance of `node` in RFC 3339 format, unless it has passed.
-pub(crate) fn format_maintenance_end(node: &Node) -> Option<String> {
+pub fn format_maintenance_end(node: &Node) -> Option<String> {
     let end_time = node
         .maintenance_end
         .filter(|_| node.is_in_maintenance(Timestamp::now()));
@@ -123,7 +123,7 @@ pub(crate) fn format_maintenance_end(node: &Node) -> Option<String> {
 }
 
 /// Returns the status notice of the nodes in maintenance.
-pub(crate) fn describe_maintenance(view: &ClusterView) -> Option<String> {
+pub fn describe_maintenance(view: &ClusterView) -> Option<String> {
     let mut nodes = list_members(view.topology(), None).ok()?;
     nodes.retain(|node| node.is_in_maintenance(Timestamp::now()));
     let names = format_names(nodes.iter().map(|node| &node.name))?;

@@ -237,10 +237,7 @@ pub fn describe_findings(view: &ClusterView) -> FindingsReport {
     report
 }
 
-pub(crate) fn describe_retained_files(
-    view: &ClusterView,
-    volume: &Volume,
-) -> Vec<RetainedFileReport> {
+pub fn describe_retained_files(view: &ClusterView, volume: &Volume) -> Vec<RetainedFileReport> {
     let reports = volume.retained_files.iter().map(|file| RetainedFileReport {
         slot: file.slot.as_usize(),
         node: get_node_name(view, file.node),

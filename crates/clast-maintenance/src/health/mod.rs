@@ -16,7 +16,7 @@ use clast_runtime::damage::DamageReport;
 use clast_runtime::worker::{TaskGroup, Worker};
 use tokio::sync::mpsc;
 
-pub(crate) use self::disks::{commit_disks, iter_valid_directories};
+pub use self::disks::{commit_disks, iter_valid_directories};
 use crate::integrity::FindingCounters;
 
 /// Returns the workers that probe nodes and commit the reports of `damage_receiver`.
