@@ -12,7 +12,6 @@ mod connections;
 mod error;
 mod gateway;
 mod lease;
-pub mod recovery;
 mod registration;
 pub mod security;
 mod session_lock;

@@ -8,6 +8,7 @@ use clast_maintenance::release::RangeReleaser;
 use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
 use clast_objects::Objects;
+use clast_recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
@@ -27,7 +28,6 @@ use crate::config::GatewayConfig;
 use crate::connections::maintain_connections;
 use crate::gateway::Gateway;
 use crate::lease::LeaseKeeper;
-use crate::recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use crate::security::{self, AccessClock, CredentialCommands};
 use crate::session_lock::SessionLock;
 use crate::status::{

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clast_gateway::recovery::{
+use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
+use clast_recovery::{
     FinalizationRequest, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
 };
-use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
 use rand::{random, random_bool, random_range};
 use tokio::time::sleep;
 

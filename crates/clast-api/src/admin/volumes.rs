@@ -1,9 +1,9 @@
 //! Volume reports, the finalization of an unreconciled volume, and the release of marked ranges.
 
-use clast_gateway::recovery::FinalizationError;
 use clast_gateway::status::VolumeReport;
 use clast_maintenance::release::ReleaseError;
 use clast_planner::VolumeId;
+use clast_recovery::FinalizationError;
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};

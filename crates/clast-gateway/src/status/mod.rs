@@ -34,6 +34,7 @@ use clast_objects::Objects;
 use clast_planner::placement::accepts_data;
 use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
+use clast_recovery::WaitReasons;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::compute::run_blocking;
 use clast_runtime::history::HistoryGuard;
@@ -64,7 +65,6 @@ pub use self::summary::{
 pub use self::traffic::TrafficReport;
 pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
 use self::volume::describe_volume;
-use crate::recovery::WaitReasons;
 use crate::security::AccessClock;
 use crate::usage::Accounting;
 

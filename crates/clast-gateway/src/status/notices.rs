@@ -3,13 +3,13 @@
 use clast_maintenance::membership::describe_maintenance;
 use clast_maintenance::release::describe_marked_volumes;
 use clast_metadata::ClusterView;
+use clast_recovery::describe_unreconciled_volumes;
 use clast_waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 use serde::{Deserialize, Serialize};
 
 use super::StatusReporter;
 use super::slow_nodes::describe_slow_nodes;
 use crate::activation::describe_pending_activation;
-use crate::recovery::describe_unreconciled_volumes;
 
 /// Returns the message of a notice while it applies. Runs on a blocking thread.
 type DescribeNotice = fn(&StatusReporter, &ClusterView) -> Option<String>;

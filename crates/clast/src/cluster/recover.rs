@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use clast_gateway::recovery::{
+use clast_recovery::{
     ObjectName, QuorumState, Recovery, RecoveryConfig, RecoveryOptions, RecoveryPlan,
     RecoveryReport,
 };

@@ -4,9 +4,9 @@ use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use clap::Subcommand;
-use clast_gateway::recovery::FinalizationRequest;
 use clast_gateway::status::{SlotStatus, VolumeReport};
 use clast_maintenance::membership::FileName;
+use clast_recovery::FinalizationRequest;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::output::{Report, ReportArguments, escape_controls};

@@ -6,9 +6,9 @@ use std::ops::Range;
 use clast_planner::{RangeSet, Volume, WriteEpoch};
 
 /// Consecutive records of one write epoch.
-pub(super) type Run = (WriteEpoch, Range<u64>);
+pub(crate) type Run = (WriteEpoch, Range<u64>);
 
-pub(super) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
+pub(crate) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
     let get_run =
         |&(epoch, _): &(WriteEpoch, u64)| Some((epoch, volume.get_committed_range(epoch)?));
     let runs = volume.write_epochs.iter().filter_map(get_run);
@@ -17,7 +17,7 @@ pub(super) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
 
 /// Returns the offsets at which each write epoch is final. A later epoch's first record shows a
 /// reopen at or before it, which discarded the tails of the earlier ones.
-pub(super) fn compute_epoch_extents<'a>(
+pub(crate) fn compute_epoch_extents<'a>(
     runs: impl Iterator<Item = &'a Run>,
 ) -> BTreeMap<WriteEpoch, Range<u64>> {
     let mut starts = BTreeMap::new();
@@ -35,7 +35,7 @@ pub(super) fn compute_epoch_extents<'a>(
     extents
 }
 
-pub(super) fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
+pub(crate) fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
     let mut ranges = RangeSet::default();
     for (epoch, range) in runs {
         if let Some(extent) = extents.get(epoch) {
@@ -46,7 +46,7 @@ pub(super) fn clip_runs(runs: &[Run], extents: &BTreeMap<WriteEpoch, Range<u64>>
 }
 
 /// Returns the records that are in both `left` and `right`.
-pub(super) fn intersect_runs(left: &[Run], right: &[Run]) -> Vec<Run> {
+pub(crate) fn intersect_runs(left: &[Run], right: &[Run]) -> Vec<Run> {
     let mut runs = Vec::new();
     for (epoch, range) in left {
         for (_, other) in right.iter().filter(|(other_epoch, _)| other_epoch == epoch) {

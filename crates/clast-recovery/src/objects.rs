@@ -9,17 +9,17 @@ use clast_planner::{ChunkAddress, VolumeId};
 use clast_protocol::record::get_record_length;
 use clast_runtime::cluster::ClusterHandle;
 
-use super::coverage::has_full_rank;
-use super::volumes::HoleTable;
-use super::{RecoveryReport, retry_request};
+use crate::coverage::has_full_rank;
+use crate::volumes::HoleTable;
+use crate::{RecoveryReport, retry_request};
 
-pub(super) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
+pub(crate) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
     address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
 }
 
 /// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
 /// and creates the buckets that are missing.
-pub(super) async fn check_objects(
+pub(crate) async fn check_objects(
     cluster: &ClusterHandle,
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
@@ -78,12 +78,12 @@ async fn check_page(
 }
 
 /// Returns whether the volume table shows every chunk of `manifest` as decodable.
-pub(super) fn is_readable(cluster: &ClusterHandle, manifest: &Manifest) -> bool {
+pub(crate) fn is_readable(cluster: &ClusterHandle, manifest: &Manifest) -> bool {
     are_decodable(cluster, manifest.iter_chunks())
 }
 
 /// Returns whether the volume table shows each of `chunks` as decodable.
-pub(super) fn are_decodable(
+pub(crate) fn are_decodable(
     cluster: &ClusterHandle,
     mut chunks: impl Iterator<Item = ChunkRef>,
 ) -> bool {

@@ -16,13 +16,13 @@ use clast_rpc::Payload;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 
-use super::coverage::has_full_rank;
+use crate::coverage::has_full_rank;
 
 /// Short, because one stalled holder delays the scan of each of its volumes by this much.
 const HOLE_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sorts `slots` by descending hole bytes, so that the first has applied the most releases.
-pub(super) async fn sort_by_hole_bytes(
+pub(crate) async fn sort_by_hole_bytes(
     cluster: &ClusterHandle,
     volume: &Volume,
     slots: &mut [SlotIndex],
@@ -53,7 +53,7 @@ pub(super) async fn sort_by_hole_bytes(
 
 /// What the audited slots of one volume have shown.
 #[derive(Default)]
-pub(super) struct ReleaseEvidence {
+pub(crate) struct ReleaseEvidence {
     /// The ranges in which each slot claims to have no valid record.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
     /// The records that one slot has proven and another lacks. Further slots are audited on these

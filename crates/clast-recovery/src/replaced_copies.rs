@@ -13,9 +13,9 @@ use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch, get_batch_l
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use super::catalog::Rebuild;
-use super::objects::get_record_range;
-use super::report::VolumeRange;
+use crate::catalog::Rebuild;
+use crate::objects::get_record_range;
+use crate::report::VolumeRange;
 
 /// The reported ranges of unreadable copies, by chunk hash.
 type UnreadableCopies = HashMap<Hash, Vec<VolumeRange>>;
@@ -25,7 +25,7 @@ impl Rebuild<'_> {
     ///
     /// This audits the volumes again if there are such copies, because the hashes of all copies
     /// would not fit in memory during the first scan.
-    pub(super) async fn resolve_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
+    pub(crate) async fn resolve_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
         let mut unreadable = UnreadableCopies::new();
         for ChunkRef { address, hash } in self.disputed_copies.lock().drain(..) {
             let range = self.get_volume_range(address);

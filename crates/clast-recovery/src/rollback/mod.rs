@@ -39,7 +39,7 @@ pub struct HistoryChecker {
 impl HistoryChecker {
     /// Checks the files of all nodes at the start, and again whenever a node that was missing answers.
     /// Only that node lists all its files. The others list the volumes in which some file was ahead.
-    pub(crate) async fn monitor_history(self) {
+    pub async fn monitor_history(self) {
         let (profile, deadline) = (self.cluster.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
         let (mut listed_nodes, mut volumes, mut has_failed) =
             (BTreeSet::new(), BTreeSet::new(), false);

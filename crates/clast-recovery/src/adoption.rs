@@ -17,20 +17,20 @@ use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_stripes::read::Reader;
 
-use super::catalog::Rebuild;
-use super::objects::are_decodable;
-use super::reconcile::{Evidence, Reconciled};
-use super::runs::list_committed_runs;
-use super::slot_files::{
+use crate::catalog::Rebuild;
+use crate::objects::are_decodable;
+use crate::reconcile::{Evidence, Reconciled};
+use crate::runs::list_committed_runs;
+use crate::slot_files::{
     Listing, audit_matching_files, collect_evidence, iter_live_nodes, list_slot_files,
 };
-use super::volumes::{HoleTable, derive_entry, fence_holders};
-use super::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
-use super::{Losses, RecoveryReport};
+use crate::volumes::{HoleTable, derive_entry, fence_holders};
+use crate::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
+use crate::{Losses, RecoveryReport};
 
 /// What the scan of a volume could not restore.
 #[derive(Default)]
-pub(super) struct Scan {
+pub(crate) struct Scan {
     losses: Losses,
     /// Whether a read failed outside the holes, where it may succeed next time.
     pub has_unread_range: bool,
@@ -40,7 +40,7 @@ pub(super) struct Scan {
 
 /// Makes the records in the listed files of volume `id` readable, with their keys. Returns why the
 /// volume stays unreconciled, if it does.
-pub(super) async fn adopt_files(
+pub(crate) async fn adopt_files(
     cluster: &ClusterHandle,
     certifier: &Certifier,
     reader: &Reader,
@@ -80,7 +80,7 @@ pub(super) async fn adopt_files(
 }
 
 /// Commits the entry that `evidence` gives, and restores its keys. Returns `None` if there is no entry.
-pub(super) async fn commit_and_scan(
+pub(crate) async fn commit_and_scan(
     cluster: &ClusterHandle,
     certifier: &Certifier,
     reader: &Reader,
@@ -257,7 +257,7 @@ fn has_same_content(left: &Volume, right: &Volume) -> bool {
 }
 
 /// Makes the volume that was `scanned` an ordinary one. Keeps what repairs have changed since.
-pub(super) async fn finish_reconciliation(
+pub(crate) async fn finish_reconciliation(
     cluster: &ClusterHandle,
     scanned: &Volume,
 ) -> Result<(), MetadataError> {

@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::recovery::wait_reasons::{WaitReason, find_awaited_files};
+use crate::wait_reasons::{WaitReason, find_awaited_files};
 
 const PROFILE: Profile = Profile::SMALL;
 

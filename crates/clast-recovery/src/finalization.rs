@@ -12,8 +12,8 @@ use clast_runtime::cluster::ClusterHandle;
 use clast_stripes::read::Reader;
 use serde::{Deserialize, Serialize};
 
-use super::adoption::{commit_and_scan, finish_reconciliation};
-use super::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
+use crate::adoption::{commit_and_scan, finish_reconciliation};
+use crate::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
 
 /// A request to make an unreconciled volume an ordinary one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,10 +19,10 @@ use clast_stripes::read::Reader;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::adoption::adopt_files;
-use super::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
-use super::volumes::MAX_CONCURRENT_VOLUME_COUNT;
-use super::wait_reasons::{WaitReason, WaitReasons};
+use crate::adoption::adopt_files;
+use crate::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
+use crate::volumes::MAX_CONCURRENT_VOLUME_COUNT;
+use crate::wait_reasons::{WaitReason, WaitReasons};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume is tried again although no file has returned, because an audit or a read may have
@@ -31,7 +31,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(7 * 24);
 
 /// Returns the worker that adopts returning slot files.
-pub(crate) fn create_reconciler(
+pub fn create_reconciler(
     cluster: &Arc<ClusterHandle>,
     reader: Reader,
     objects: Objects,

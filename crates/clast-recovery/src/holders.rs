@@ -9,7 +9,7 @@ use clast_rpc::FormatVersion;
 ///
 /// In format 1 the group may reuse a retired placeholder, which blocks the volume's repair, so such
 /// a slot is assigned to a registered node if one is spare. It has no file there.
-pub(super) fn replace_unknown_holders(
+pub(crate) fn replace_unknown_holders(
     profile: Profile,
     topology: &Topology,
     format: FormatVersion,

@@ -20,13 +20,13 @@ use clast_planner::{
 };
 use clast_rpc::FormatVersion;
 
-use super::coverage::{Coverage, SlotCoverage};
-use super::matrix::complete_matrix;
-use super::runs::{Run, clip_runs, compute_epoch_extents, list_committed_runs};
+use crate::coverage::{Coverage, SlotCoverage};
+use crate::matrix::complete_matrix;
+use crate::runs::{Run, clip_runs, compute_epoch_extents, list_committed_runs};
 
 /// The valid records of one slot file.
 #[derive(Clone, Debug)]
-pub(super) struct VerifiedFile {
+pub(crate) struct VerifiedFile {
     pub node: NodeId,
     pub id: SlotFileId,
     pub row: Vec<u8>,
@@ -40,7 +40,7 @@ pub(super) struct VerifiedFile {
 
 /// What is known about one volume.
 #[derive(Clone)]
-pub(super) struct Evidence {
+pub(crate) struct Evidence {
     pub profile: Profile,
     pub format: FormatVersion,
     pub id: VolumeId,
@@ -55,7 +55,7 @@ pub(super) struct Evidence {
     pub oldest_generations: Arc<BTreeMap<NodeId, Generation>>,
 }
 
-pub(super) struct Reconciled {
+pub(crate) struct Reconciled {
     pub volume: Volume,
     pub holes: Holes,
     /// The holes that no release explains, and the tail that may have been committed.
@@ -72,7 +72,7 @@ pub(super) struct Reconciled {
 
 /// The committed ranges of a volume that cannot be decoded.
 #[derive(Clone, Default)]
-pub(super) struct Holes {
+pub(crate) struct Holes {
     pub undecodable: RangeSet,
     /// Those that look like a release in the lost history, unless a manifest refers to them. They are
     /// marked and not released, because damage can look the same (I10).
@@ -89,7 +89,7 @@ struct Choice<'a> {
 
 impl Evidence {
     /// Returns `None` if there is no entry, and no record that was probably committed.
-    pub(super) fn reconcile_volume(&self) -> Option<Reconciled> {
+    pub(crate) fn reconcile_volume(&self) -> Option<Reconciled> {
         let entry_runs = self
             .entry
             .as_deref()
@@ -162,7 +162,7 @@ impl Evidence {
 
     /// Returns whether the volume has no entry and no decodable record, and one of its files is empty,
     /// as after an interrupted first append. Later losses of such files must not create an entry for it.
-    pub(super) fn is_uncommitted(&self, reconciled: &Reconciled) -> bool {
+    pub(crate) fn is_uncommitted(&self, reconciled: &Reconciled) -> bool {
         let is_empty = |file: &VerifiedFile| {
             file.witnessed_length == Some(0) && self.is_of_first_generations(file)
         };
@@ -390,7 +390,7 @@ impl Evidence {
 
 /// Returns the marked holes of `entry` that a recovery does not report again. An unreconciled volume
 /// has none, because its holes are still waiting for slot files.
-pub(super) fn find_known_holes(profile: Profile, entry: &Volume) -> RangeSet {
+pub(crate) fn find_known_holes(profile: Profile, entry: &Volume) -> RangeSet {
     match entry.is_unreconciled() {
         true => RangeSet::default(),
         false => find_unreferenced_holes(profile, entry),

@@ -11,7 +11,7 @@ const MAX_DRAW_COUNT: usize = 32;
 
 /// Returns a certified matrix with the known `rows`. It keeps the other rows of the certified
 /// matrix `base` if it can.
-pub(super) fn complete_matrix(
+pub(crate) fn complete_matrix(
     profile: Profile,
     base: Option<&Arc<Matrix>>,
     rows: &[Option<&[u8]>],

@@ -32,7 +32,7 @@ pub struct GroupPlan {
 }
 
 impl GroupPlan {
-    pub(super) fn needs_recovery(&self) -> bool {
+    pub(crate) fn needs_recovery(&self) -> bool {
         self.is_unfinished || self.assessment.quorum == QuorumState::Lost
     }
 }
@@ -93,7 +93,7 @@ impl Losses {
     }
 
     /// Lists a range, unless one that is listed covers it.
-    pub(super) fn add_range(&mut self, volume: VolumeId, Range { start, end }: Range<u64>) {
+    pub(crate) fn add_range(&mut self, volume: VolumeId, Range { start, end }: Range<u64>) {
         let bound = VolumeRange {
             volume,
             start,

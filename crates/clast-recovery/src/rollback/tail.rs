@@ -19,12 +19,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::recovery::objects::get_record_range;
+use crate::objects::get_record_range;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The part of a volume's files that follows its committed length.
-pub(in crate::recovery) struct Tail<'a> {
+pub(crate) struct Tail<'a> {
     pub volume: &'a Volume,
     /// The listed files that have such a part; at least as many as a chunk has symbols.
     pub files: Vec<(&'a Node, SlotHeader)>,

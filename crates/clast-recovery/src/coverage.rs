@@ -10,7 +10,7 @@ use clast_planner::RangeSet;
 
 /// What the reachable files of one slot show.
 #[derive(Clone, Default)]
-pub(super) struct SlotCoverage {
+pub(crate) struct SlotCoverage {
     /// The records of the file that becomes the slot, and of those that are retained with it.
     pub chosen: RangeSet,
     /// The records of any of its files.
@@ -30,7 +30,7 @@ pub(super) struct SlotCoverage {
 
 impl SlotCoverage {
     /// Returns whether an unreachable file may have records in `holes`, or beyond the known length.
-    pub(super) fn may_have_other_file(&self, holes: &RangeSet) -> bool {
+    pub(crate) fn may_have_other_file(&self, holes: &RangeSet) -> bool {
         let mut retained_ranges = self.retained.iter().chain(self.unlisted.iter());
         self.witnessed_length.is_none() || retained_ranges.any(|range| holes.overlaps(&range))
     }
@@ -38,7 +38,7 @@ impl SlotCoverage {
 
 /// The offsets of a volume, by what can be done with them.
 #[derive(Default)]
-pub(super) struct Coverage {
+pub(crate) struct Coverage {
     pub decodable: RangeSet,
     /// Undecodable, and missing from so few slots that no release explains it.
     pub unexplained: RangeSet,
@@ -56,19 +56,19 @@ pub(super) struct Coverage {
     pub possible_length: u64,
 }
 
-pub(super) fn has_full_rank<'a>(profile: Profile, rows: impl Iterator<Item = &'a [u8]>) -> bool {
+pub(crate) fn has_full_rank<'a>(profile: Profile, rows: impl Iterator<Item = &'a [u8]>) -> bool {
     let mut tracker = RankTracker::new(profile.symbol_count());
     rows.filter(|row| tracker.insert(row)).count() == profile.symbol_count()
 }
 
 /// Whether a record that `missing_count` of `file_count` files lack was probably committed. By I2,
 /// all of those files would have to be stale or forged.
-pub(super) fn may_be_committed(profile: Profile, missing_count: usize, file_count: usize) -> bool {
+pub(crate) fn may_be_committed(profile: Profile, missing_count: usize, file_count: usize) -> bool {
     missing_count <= profile.tolerance() && 2 * missing_count < file_count
 }
 
 impl Coverage {
-    pub(super) fn new(profile: Profile, matrix: &Matrix, slots: &[SlotCoverage]) -> Self {
+    pub(crate) fn new(profile: Profile, matrix: &Matrix, slots: &[SlotCoverage]) -> Self {
         let ranges = (slots.iter())
             .flat_map(|slot| [&slot.chosen, &slot.present, &slot.retained, &slot.unlisted])
             .flat_map(RangeSet::iter);

@@ -8,7 +8,7 @@ use clast_planner::{Membership, Node, Topology, VolumeId};
 use clast_runtime::names::format_names;
 use parking_lot::Mutex;
 
-use super::reconcile::{Evidence, Reconciled};
+use crate::reconcile::{Evidence, Reconciled};
 
 const MAX_EXPLAINED_VOLUME_COUNT: usize = 5;
 
@@ -29,13 +29,10 @@ pub(crate) enum WaitReason {
 
 /// The reasons of the volumes that this gateway reconciles.
 #[derive(Clone, Default)]
-pub struct WaitReasons(pub(super) Arc<Mutex<BTreeMap<VolumeId, WaitReason>>>);
+pub struct WaitReasons(pub(crate) Arc<Mutex<BTreeMap<VolumeId, WaitReason>>>);
 
 /// Returns the status notice about unreconciled volumes, if there are any.
-pub(crate) fn describe_unreconciled_volumes(
-    reasons: &WaitReasons,
-    view: &ClusterView,
-) -> Option<String> {
+pub fn describe_unreconciled_volumes(reasons: &WaitReasons, view: &ClusterView) -> Option<String> {
     let volumes = Vec::from_iter(view.volumes().filter(|volume| volume.is_unreconciled()));
     let ids = format_names(&Vec::from_iter(
         volumes.iter().map(|volume| volume.id.to_string()),
@@ -59,7 +56,7 @@ fn iter_members(topology: &Topology) -> impl Iterator<Item = &Node> {
 }
 
 /// Names the nodes that may have slot files which `evidence` lacks, if there are any.
-pub(super) fn find_absent_nodes(topology: &Topology, evidence: &Evidence) -> Option<WaitReason> {
+pub(crate) fn find_absent_nodes(topology: &Topology, evidence: &Evidence) -> Option<WaitReason> {
     let absent_nodes = iter_members(topology).filter(|node| {
         !evidence.listed_nodes.contains(&node.id)
             || (node.disks.entries.iter()).any(|disk| !disk.state.is_serving())
@@ -68,7 +65,7 @@ pub(super) fn find_absent_nodes(topology: &Topology, evidence: &Evidence) -> Opt
 }
 
 /// Returns `None` if no file can return that would make more of the volume decodable.
-pub(super) fn find_awaited_files(
+pub(crate) fn find_awaited_files(
     topology: &Topology,
     evidence: &Evidence,
     reconciled: &Reconciled,

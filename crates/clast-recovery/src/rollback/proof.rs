@@ -25,7 +25,7 @@ const MAX_CONCURRENT_TAIL_COUNT: usize = 32;
 /// Its methods need a view that was refreshed after the listing, so that it has every command that
 /// preceded a header.
 #[derive(Default)]
-pub(in crate::recovery) struct SlotFileSurvey {
+pub(crate) struct SlotFileSurvey {
     /// The nodes that answered.
     pub nodes: BTreeSet<NodeId>,
     headers: HashMap<(NodeId, SlotFileId), SlotHeader>,

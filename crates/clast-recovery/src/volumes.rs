@@ -14,19 +14,19 @@ use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::coverage::may_be_committed;
-use super::holders::replace_unknown_holders;
-use super::reconcile::{Evidence, Holes, Reconciled};
-use super::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
-use super::{RecoveryReport, retry_request};
+use crate::coverage::may_be_committed;
+use crate::holders::replace_unknown_holders;
+use crate::reconcile::{Evidence, Holes, Reconciled};
+use crate::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
+use crate::{RecoveryReport, retry_request};
 
-pub(super) const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
+pub(crate) const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
 
 /// The holes of each volume that was reconciled.
-pub(super) type HoleTable = BTreeMap<VolumeId, Holes>;
+pub(crate) type HoleTable = BTreeMap<VolumeId, Holes>;
 
 /// Commits a sealed entry for every volume that the table or any node knows of. Changes no file.
-pub(super) async fn restore_volumes(
+pub(crate) async fn restore_volumes(
     cluster: &ClusterHandle,
     certifier: &Certifier,
     recovery_epoch: u32,
@@ -84,7 +84,7 @@ pub(super) async fn restore_volumes(
 }
 
 /// Reconciles `evidence`, with holders that are in `view` or unknown.
-pub(super) async fn derive_entry(
+pub(crate) async fn derive_entry(
     cluster: &ClusterHandle,
     certifier: &Certifier,
     view: &ClusterView,
@@ -203,7 +203,7 @@ fn record_outcome(
 
 /// Commits what the scan and the check found, and fences the writers of the lost history on the
 /// holders (I9). Neither an unreconciled volume nor a staging volume is truncated.
-pub(super) async fn finalize_volumes(
+pub(crate) async fn finalize_volumes(
     cluster: &ClusterHandle,
     recovery_epoch: u32,
     holes: &HoleTable,
@@ -262,7 +262,7 @@ fn mark_damaged_ranges(volume: &mut Volume, holes: &Holes) {
 }
 
 /// An append needs every holder, so one that takes the new write epoch is enough.
-pub(super) async fn fence_holders(cluster: &ClusterHandle, topology: &Topology, volume: &Volume) {
+pub(crate) async fn fence_holders(cluster: &ClusterHandle, topology: &Topology, volume: &Volume) {
     let slots = (volume.iter_slots()).filter(|(_, slot)| {
         slot.is_available(topology) && volume.get_referenced_damage(slot).is_empty()
     });

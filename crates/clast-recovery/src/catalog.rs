@@ -22,19 +22,19 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::objects::get_record_range;
-use super::reconcile::find_known_holes;
-use super::releases::{ReleaseEvidence, sort_by_hole_bytes};
-use super::volumes::HoleTable;
-use super::{RecoveryReport, retry_request};
+use crate::objects::get_record_range;
+use crate::reconcile::find_known_holes;
+use crate::releases::{ReleaseEvidence, sort_by_hole_bytes};
+use crate::volumes::HoleTable;
+use crate::{RecoveryReport, retry_request};
 
 const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 /// The scan of a volume keeps one disk busy, so a larger cluster scans more of them at once.
 const NODES_PER_CONCURRENT_VOLUME: usize = 4;
-pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
+pub(crate) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
 /// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
-pub(super) async fn scan_volumes(
+pub(crate) async fn scan_volumes(
     cluster: &ClusterHandle,
     reader: Reader,
     epochs: &BTreeMap<GroupId, u32>,
@@ -61,7 +61,7 @@ pub(super) async fn scan_volumes(
     rebuild.retry_unindexed_manifests().await
 }
 
-pub(super) struct Rebuild<'a> {
+pub(crate) struct Rebuild<'a> {
     pub cluster: &'a ClusterHandle,
     pub epochs: &'a BTreeMap<GroupId, u32>,
     pub holes: Mutex<&'a mut HoleTable>,
@@ -77,7 +77,7 @@ pub(super) struct Rebuild<'a> {
 }
 
 impl<'a> Rebuild<'a> {
-    pub(super) fn new(
+    pub(crate) fn new(
         cluster: &'a ClusterHandle,
         reader: Reader,
         epochs: &'a BTreeMap<GroupId, u32>,
@@ -103,7 +103,7 @@ impl<'a> Rebuild<'a> {
     }
 
     /// Scans one slot, and further slots for the ranges that any could not prove.
-    pub(super) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
+    pub(crate) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = find_known_holes(self.cluster.profile, volume);
         let mut evidence = ReleaseEvidence::default();
@@ -230,4 +230,4 @@ impl<'a> Rebuild<'a> {
 }
 
 /// The manifests whose time index could not be read, by MAC. Only those that are kept are losses.
-pub(super) type UnindexedManifests = HashMap<[u8; 32], Manifest>;
+pub(crate) type UnindexedManifests = HashMap<[u8; 32], Manifest>;

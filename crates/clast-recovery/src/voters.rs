@@ -3,10 +3,10 @@
 use clast_raft::GroupId;
 use tokio::time::{Instant, sleep};
 
-use super::{GROUP_TIMEOUT, RETRY_DELAY, RecoveryError};
+use crate::{GROUP_TIMEOUT, RETRY_DELAY, RecoveryError};
 
 #[derive(Clone, Copy)]
-pub(super) enum VoterProgress {
+pub(crate) enum VoterProgress {
     /// The group has a leader and all its voters.
     Complete,
     /// The group has a leader and a reachable learner. A large snapshot can take hours.
@@ -15,7 +15,7 @@ pub(super) enum VoterProgress {
 }
 
 /// Fails only if `assess_voters` reports `group` as stalled for `GROUP_TIMEOUT` without interruption.
-pub(super) async fn wait_for_voters<F: Future<Output = VoterProgress>>(
+pub(crate) async fn wait_for_voters<F: Future<Output = VoterProgress>>(
     group: GroupId,
     assess_voters: impl Fn() -> F,
 ) -> Result<(), RecoveryError> {

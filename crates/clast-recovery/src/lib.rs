@@ -57,13 +57,13 @@ use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
-pub(crate) use self::reconciler::create_reconciler;
+pub use self::reconciler::create_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
-pub(crate) use self::rollback::HistoryChecker;
+pub use self::rollback::HistoryChecker;
 use self::rollback::SlotFileSurvey;
 use self::slot_files::iter_live_nodes;
 use self::voters::{VoterProgress, wait_for_voters};
-pub(crate) use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
+pub use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
 
 /// How long a group may lack a leader, or lack voters without having a learner, before the recovery fails.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(180);

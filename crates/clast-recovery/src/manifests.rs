@@ -18,16 +18,16 @@ use clast_rpc::FormatVersion;
 use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
-use super::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
-use super::objects::{get_record_range, is_readable};
-use super::retry_request;
+use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
+use crate::objects::{get_record_range, is_readable};
+use crate::retry_request;
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
 const CHUNK_BYTES_PER_PERMIT: usize = 4096;
 
 impl Rebuild<'_> {
     /// Restores the keys whose copies `record` contains or completes.
-    pub(super) async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
+    pub(crate) async fn restore_copy(&self, record: &ChunkIdentity) -> Result<(), MetadataError> {
         let (address, hash) = (record.address, record.chunk_hash);
         let permit_count = (address.length as usize / CHUNK_BYTES_PER_PERMIT)
             .clamp(1, MAX_CONCURRENT_COPY_COUNT / 4);
@@ -121,7 +121,7 @@ impl Rebuild<'_> {
         self.epochs.get(&GroupId::Catalog(shard)).copied()
     }
 
-    pub(super) async fn restore_manifest(
+    pub(crate) async fn restore_manifest(
         &self,
         epoch: u32,
         manifest: Manifest,
@@ -221,7 +221,7 @@ impl Rebuild<'_> {
 
     /// Reads the unreadable time indices once more, now that all replacement chunks are known, and
     /// reports those that fail again.
-    pub(super) async fn retry_unindexed_manifests(&self) -> Result<(), MetadataError> {
+    pub(crate) async fn retry_unindexed_manifests(&self) -> Result<(), MetadataError> {
         let manifests = std::mem::take(&mut *self.unindexed.lock());
         let retry_manifest = |manifest| async {
             match self.find_epoch(&manifest) {
@@ -243,7 +243,7 @@ impl Rebuild<'_> {
 }
 
 /// Copies the withdrawals that the shards know to a restored `cluster` group.
-pub(super) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
+pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
     let first = FileName::default();
     for key in retry_request(|| metadata.list_corrected_keys(&first, None)).await? {
         if let Some(withdrawal) = key.withdrawal {

@@ -22,17 +22,17 @@ use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::RETRY_DELAY;
-use super::reconcile::{Evidence, VerifiedFile};
-use super::runs::{intersect_runs, list_committed_runs};
+use crate::RETRY_DELAY;
+use crate::reconcile::{Evidence, VerifiedFile};
+use crate::runs::{intersect_runs, list_committed_runs};
 
-pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the requests that a node can cause by claiming a long file.
 const MAX_SLOT_LENGTH: u64 = 1 << 42;
 
 /// The slot files that the live nodes claim to have.
 #[derive(Default)]
-pub(super) struct Listing<'a> {
+pub(crate) struct Listing<'a> {
     pub headers: BTreeMap<VolumeId, Vec<(&'a Node, SlotHeader)>>,
     /// The nodes that answered.
     pub nodes: Arc<BTreeSet<NodeId>>,
@@ -41,17 +41,17 @@ pub(super) struct Listing<'a> {
 }
 
 impl<'a> Listing<'a> {
-    pub(super) fn get_headers(&self, id: VolumeId) -> &[(&'a Node, SlotHeader)] {
+    pub(crate) fn get_headers(&self, id: VolumeId) -> &[(&'a Node, SlotHeader)] {
         self.headers.get(&id).map_or(&[], Vec::as_slice)
     }
 }
 
-pub(super) fn iter_live_nodes(topology: &Topology) -> impl Iterator<Item = &Node> {
+pub(crate) fn iter_live_nodes(topology: &Topology) -> impl Iterator<Item = &Node> {
     (topology.nodes()).filter(|node| node.is_up() && node.membership != Membership::Removed)
 }
 
 /// Lists the files of `nodes` that belong to a volume which `is_selected`.
-pub(super) async fn list_slot_files<'a>(
+pub(crate) async fn list_slot_files<'a>(
     cluster: &ClusterHandle,
     nodes: Vec<&'a Node>,
     is_selected: &(dyn Fn(VolumeId) -> bool + Sync),
@@ -96,7 +96,7 @@ async fn list_headers(cluster: &ClusterHandle, node: &Node) -> Option<Vec<SlotHe
 }
 
 /// Returns the entry of volume `id`, and its files in `listing` that match it or pass an audit.
-pub(super) async fn collect_evidence(
+pub(crate) async fn collect_evidence(
     cluster: &ClusterHandle,
     view: &ClusterView,
     id: VolumeId,
@@ -128,7 +128,7 @@ pub(super) async fn collect_evidence(
 }
 
 /// Audits the files that `evidence` took from the entry, which finds the holes that it does not list.
-pub(super) async fn audit_matching_files(
+pub(crate) async fn audit_matching_files(
     cluster: &ClusterHandle,
     listing: &Listing<'_>,
     evidence: &mut Evidence,
@@ -149,7 +149,7 @@ pub(super) async fn audit_matching_files(
     join_all(audits).await;
 }
 
-pub(super) fn get_witnessed_length(header: &SlotHeader) -> Option<u64> {
+pub(crate) fn get_witnessed_length(header: &SlotHeader) -> Option<u64> {
     (!header.write_epoch.is_reserved() && header.write_epoch != WriteEpoch::UNFINISHED)
         .then_some(header.length)
 }
