@@ -12,7 +12,7 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, FileIndex, Interval, SeriesId, SeriesIndex, Span, Summary};
+use crate::{Block, FileIndex, Interval, SeriesId, SeriesIndex, Summary, TimeSpan};
 
 /// The rules by which the records of an index were parsed. All versions have the same layout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -193,7 +193,7 @@ impl SeriesIndex {
 }
 
 /// Splits `spans`, which are sorted by start, at up to `max_split_count` of their longest gaps.
-fn compute_extents(spans: &[Span], max_split_count: usize) -> Vec<Extent> {
+fn compute_extents(spans: &[TimeSpan], max_split_count: usize) -> Vec<Extent> {
     let mut gaps = Vec::new();
     let mut covered_end = None;
     for (index, span) in spans.iter().enumerate() {

@@ -6,7 +6,7 @@ use chrono::NaiveDate;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::find_codes;
-use crate::{IndexVersion, Interval, Span, Time, blockette, legacy};
+use crate::{IndexVersion, Interval, Time, TimeSpan, blockette, legacy};
 
 /// The length of the longest record that is indexed.
 pub const MAX_RECORD_LENGTH: usize = 1 << 20;
@@ -67,7 +67,7 @@ pub struct Header<'a> {
 
 impl Header<'_> {
     /// Returns the times of the first and last sample, with the rate.
-    pub fn get_span(&self) -> Span {
+    pub fn get_span(&self) -> TimeSpan {
         let mut end = self.start;
         if self.sample_rate > 0.0 {
             let period_count = f64::from(self.sample_count.saturating_sub(1));
@@ -76,7 +76,7 @@ impl Header<'_> {
         if self.rules != IndexVersion::V1 {
             end = end.subtract_leap_seconds_since(self.start);
         }
-        Span {
+        TimeSpan {
             interval: Interval {
                 start: self.start,
                 end,

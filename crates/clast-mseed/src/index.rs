@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, IndexVersion, Interval, Quality, SkipReason, Span, Time, join_spans};
+use crate::{Channel, IndexVersion, Interval, Quality, SkipReason, Time, TimeSpan, join_spans};
 
 /// Keeps a file's catalog rows within one log entry.
 const MAX_SERIES_COUNT: usize = 20_000;
@@ -70,7 +70,7 @@ pub struct SeriesIndex {
     /// The locations of the records, by ascending offset.
     pub blocks: Vec<Block>,
     /// The times of the samples, by ascending start.
-    pub spans: Vec<Span>,
+    pub spans: Vec<TimeSpan>,
 }
 
 impl SeriesIndex {
@@ -78,7 +78,7 @@ impl SeriesIndex {
         self.blocks.len() + self.spans.len()
     }
 
-    pub(crate) fn append_span(&mut self, span: Span) {
+    pub(crate) fn append_span(&mut self, span: TimeSpan) {
         match self.spans.last_mut() {
             Some(last) if last.is_continued_by(&span) => last.interval.end = span.interval.end,
             _ => self.spans.push(span),

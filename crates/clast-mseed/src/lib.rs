@@ -27,6 +27,6 @@ pub use header::{Header, HeaderError, MAX_RECORD_LENGTH, Quality, parse_header};
 pub use index::{Block, FileIndex, IndexLimitError, SeriesId, SeriesIndex, SkippedRange, Summary};
 pub use indexer::{Indexer, index_bytes};
 pub use scanner::{Record, SkipReason, iter_records, split_block};
-pub use span::{Span, join_spans, merge_spans};
+pub use span::{TimeSpan, join_spans, merge_spans};
 pub use time::{Interval, InvalidTime, Time};
 pub use trim::trim_record;

@@ -14,14 +14,14 @@ const MAX_JOIN_CANDIDATES: usize = 16;
 
 /// Samples without a gap.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Span {
+pub struct TimeSpan {
     /// The times of the first and last sample.
     pub interval: Interval,
     /// Samples per second, or 0 if there is no rate.
     pub sample_rate: f64,
 }
 
-impl Span {
+impl TimeSpan {
     /// Returns whether the rates of both spans are equal within the tolerance.
     pub fn has_same_rate(&self, other: &Self) -> bool {
         (self.sample_rate - other.sample_rate).abs() <= self.sample_rate * RATE_TOLERANCE
@@ -49,7 +49,7 @@ impl Span {
 
 /// Sorts `spans`, removes duplicates and joins those that continue each other. Overlapping spans
 /// stay separate. A result has the greatest tag of its inputs.
-pub fn join_spans<Tag: Copy + Ord>(mut spans: Vec<(Span, Tag)>) -> Vec<(Span, Tag)> {
+pub fn join_spans<Tag: Copy + Ord>(mut spans: Vec<(TimeSpan, Tag)>) -> Vec<(TimeSpan, Tag)> {
     spans.sort_by_key(|&(span, tag)| {
         (
             span.interval,
@@ -58,7 +58,7 @@ pub fn join_spans<Tag: Copy + Ord>(mut spans: Vec<(Span, Tag)>) -> Vec<(Span, Ta
         )
     });
     spans.dedup_by_key(|(span, _)| *span);
-    let mut joined: Vec<(Span, Tag)> = Vec::new();
+    let mut joined: Vec<(TimeSpan, Tag)> = Vec::new();
     // The time of the next expected sample, and the index, of each span in `joined`.
     let mut continuations = BTreeSet::<(Time, usize)>::new();
     for (span, tag) in spans {
@@ -87,7 +87,10 @@ pub fn join_spans<Tag: Copy + Ord>(mut spans: Vec<(Span, Tag)>) -> Vec<(Span, Ta
 
 /// Sorts `spans` and merges, whatever their rates, those that overlap, continue each other or are
 /// at most `max_gap` seconds apart. A result has the greatest tag of its inputs.
-pub fn merge_spans<Tag: Copy + Ord>(mut spans: Vec<(Span, Tag)>, max_gap: f64) -> Vec<(Span, Tag)> {
+pub fn merge_spans<Tag: Copy + Ord>(
+    mut spans: Vec<(TimeSpan, Tag)>,
+    max_gap: f64,
+) -> Vec<(TimeSpan, Tag)> {
     spans.sort_by_key(|(span, _)| span.interval);
     spans.dedup_by(|(next, next_tag), (span, tag)| {
         let latest_start = span

@@ -32,7 +32,7 @@ pub struct Committed {
 }
 
 /// An object whose chunks are committed.
-pub(crate) struct Draft<'name> {
+pub(crate) struct NewObject<'name> {
     pub(crate) bucket: &'name str,
     pub(crate) key: &'name str,
     pub(crate) stripes: StripeList,
@@ -64,7 +64,7 @@ impl Objects {
         attributes: ObjectAttributes,
     ) -> Result<Committed, ObjectError> {
         validate_key(key)?;
-        let draft = Draft {
+        let new_object = NewObject {
             bucket,
             key,
             stripes: content.stripes,
@@ -76,17 +76,18 @@ impl Objects {
             attributes,
             index: content.index,
         };
-        self.commit_draft(draft, content.started_at, None).await
+        self.commit_new_object(new_object, content.started_at, None)
+            .await
     }
 
-    /// The pending chunks of `draft` were written after `start_time`.
-    pub(crate) async fn commit_draft(
+    /// The pending chunks of `new_object` were written after `start_time`.
+    pub(crate) async fn commit_new_object(
         &self,
-        draft: Draft<'_>,
+        new_object: NewObject<'_>,
         start_time: Instant,
         completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
-        let mut proposal = draft.into_proposal(&*self.indexer).await?;
+        let mut proposal = new_object.into_proposal(&*self.indexer).await?;
         let written_chunks = HashSet::from_iter(
             proposal
                 .owned_chunks
@@ -229,7 +230,7 @@ impl Objects {
     }
 }
 
-impl Draft<'_> {
+impl NewObject<'_> {
     async fn into_proposal(mut self, indexer: &dyn Indexer) -> Result<Proposal, ObjectError> {
         let size = self.part_sizes.iter().sum();
         if self.stripes.count_chunks() > MAX_CHUNK_COUNT {

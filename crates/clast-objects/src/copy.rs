@@ -15,7 +15,7 @@ use clast_stripes::write::{
 };
 use futures::TryStreamExt;
 
-use crate::commit::Draft;
+use crate::commit::NewObject;
 use crate::redundancy::Evidence;
 use crate::{Committed, ObjectError, Objects, validate_key};
 
@@ -45,7 +45,7 @@ impl Objects {
     ) -> Result<Committed, ObjectError> {
         validate_key(key)?;
         let source = &self.refresh_manifest(source).await;
-        let draft = Draft {
+        let new_object = NewObject {
             bucket,
             key,
             stripes: source.stripes.clone(),
@@ -61,7 +61,8 @@ impl Objects {
             etag: source.etag.clone(),
             attributes,
         };
-        self.commit_draft(draft, Instant::now(), None).await
+        self.commit_new_object(new_object, Instant::now(), None)
+            .await
     }
 
     /// Shows the content of `source` to `observer`.

@@ -17,7 +17,7 @@ use clast_runtime::compute::run_job;
 use clast_stripes::write::Content;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
-use crate::commit::{CompletionRequest, Draft};
+use crate::commit::{CompletionRequest, NewObject};
 use crate::comparison::Fingerprint;
 use crate::redundancy::Evidence;
 use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
@@ -192,7 +192,7 @@ impl Objects {
             Ok(joined) => joined,
             Err(error) => return self.resolve_failed_completion(upload, &etag, error).await,
         };
-        let draft = Draft {
+        let new_object = NewObject {
             bucket: &upload.bucket,
             key: &upload.key,
             stripes,
@@ -212,7 +212,8 @@ impl Objects {
             completed,
             requires_absent_key,
         };
-        self.commit_draft(draft, start_time, Some(completion)).await
+        self.commit_new_object(new_object, start_time, Some(completion))
+            .await
     }
 
     /// Returns `error` if `upload` is still open. Otherwise a concurrent request has closed it and

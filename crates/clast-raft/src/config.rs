@@ -9,7 +9,7 @@ use std::time::Duration;
 pub struct HostConfig {
     /// Holds the replicas and the peer cache. It is created if absent.
     pub directory: PathBuf,
-    /// Why `directory` must not be used. The host then refuses every seat, and only provides a client.
+    /// Why `directory` must not be used. The host then refuses every replica, and only provides a client.
     pub directory_error: Option<String>,
     /// The address at which other processes reach this node.
     pub advertised_address: SocketAddr,

@@ -1,6 +1,6 @@
 //! The group directory: the cluster group's record of the voters of every group.
 //!
-//! It lets any process find a catalog shard, lets leaders count each node's seats, and makes the
+//! It lets any process find a catalog shard, lets leaders count each node's replicas, and makes the
 //! creation of a shard happen exactly once.
 
 use clast_rpc::encoding::encode;

@@ -1,6 +1,6 @@
 //! Hosts Raft groups on storage nodes, and calls them from any process.
 //!
-//! Every node runs a [`RaftHost`]. It holds no replica until a leader enlists it, and it knows
+//! Every node runs a [`RaftHost`]. It holds no replica until a leader adds it as a learner, and it knows
 //! nothing about the data: that belongs to a [`StateMachine`]. A [`RaftClient`] finds the leader of
 //! a group from a few seed addresses. The layer also creates the cluster on first start, readmits
 //! restarted voters safely (invariant I7) and replaces dead ones; `docs/consensus.md` gives the

@@ -65,7 +65,7 @@ pub struct Candidate {
     pub address: SocketAddr,
     /// Whether the failure detector considers the node reachable.
     pub is_up: bool,
-    /// False for a draining, removed or quarantined node, which gives up its seats.
+    /// False for a draining, removed or quarantined node, which stops being a voter.
     pub is_eligible: bool,
 }
 

@@ -249,19 +249,19 @@ pub(crate) struct InstanceReport {
 
 /// Makes a node run a replica under a new ID, keeping whatever intact log and state it has.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Enlist {
+pub(crate) struct StartReplica {
     pub group: GroupId,
     pub fences: Vec<FenceTicket>,
     pub bootstrap_id: BootstrapId,
     /// Whether a damaged replica is kept too, because the caller cannot supply a better state.
     #[serde(default)]
     pub keeps_damaged_replica: bool,
-    /// The size of the group's state, if the node should refuse the seat unless it has room for it.
+    /// The size of the group's state, if the node should refuse the replica unless it has room for it.
     #[serde(default)]
     pub state_size: Option<u64>,
 }
 
-/// Writes the first log entry of a new group, if the replica was enlisted as one of `voters`.
+/// Writes the first log entry of a new group, if the replica was started as one of `voters`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Initialize {
     pub group: GroupId,
@@ -379,7 +379,7 @@ define_methods! {
     105, Control, VOTERS, Addressed<Campaign> => ();
     106, Control, VOTERS, Addressed<ComputeDigest> => Option<RangeDigest>;
     107, Control, VOTERS, Addressed<RangeVerdict> => ();
-    110, Control, VOTERS, Enlist => ReplicaId;
+    110, Control, VOTERS, StartReplica => ReplicaId;
     111, Control, VOTERS, Initialize => ();
     112, Control, VOTERS, Fence => ReplicaReport;
     113, Control, VOTERS, Resume => ();

@@ -187,8 +187,8 @@ impl Rebuild<'_> {
         {
             self.add_replacement_chunks(original).await?;
         }
-        let get_rank = |manifest| (is_readable(self.cluster, manifest), manifest.revision);
-        Ok(get_rank(copied) > get_rank(existing))
+        let get_precedence = |manifest| (is_readable(self.cluster, manifest), manifest.revision);
+        Ok(get_precedence(copied) > get_precedence(existing))
     }
 
     /// Returns whether `copied` may replace `existing`, which clients of an open shard may have seen
@@ -255,7 +255,7 @@ pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(),
 
 /// Returns whether `copied` replaces the manifest `existing` of its key.
 fn takes_precedence(copied: &Manifest, existing: &Manifest, existing_has_copy: bool) -> bool {
-    let get_rank = |manifest: &Manifest| {
+    let get_precedence = |manifest: &Manifest| {
         let write = (
             manifest.recovery_epoch,
             manifest.created_at,
@@ -264,5 +264,5 @@ fn takes_precedence(copied: &Manifest, existing: &Manifest, existing_has_copy: b
         (write, manifest.revision, manifest.mac)
     };
     let is_confirmed = existing_has_copy || existing.write_id == copied.write_id;
-    !is_confirmed || get_rank(copied) > get_rank(existing)
+    !is_confirmed || get_precedence(copied) > get_precedence(existing)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use clast_mseed::{Channel, Quality, Span};
+use clast_mseed::{Channel, Quality, TimeSpan};
 use clast_planner::Timestamp;
 use futures::TryStreamExt;
 
@@ -17,7 +17,7 @@ const SPAN_BYTES: usize = 384;
 #[derive(Clone, Copy, Debug)]
 pub struct AvailableSpan {
     /// The times and the sample rate.
-    pub span: Span,
+    pub span: TimeSpan,
     /// The quality of the records.
     pub quality: Quality,
     /// When the file was stored.
@@ -44,7 +44,7 @@ impl Waveforms {
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
         let channels = self.find_channels(search).await?;
         let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        let mut add_spans = |entry: ChannelSource<'_>, spans: &[Span]| {
+        let mut add_spans = |entry: ChannelSource<'_>, spans: &[TimeSpan]| {
             let ChannelSource {
                 channel,
                 found,
@@ -76,7 +76,7 @@ impl Waveforms {
             match entry.source.sample_rate {
                 Some(sample_rate) => add_spans(
                     entry,
-                    &[Span {
+                    &[TimeSpan {
                         interval,
                         sample_rate,
                     }],

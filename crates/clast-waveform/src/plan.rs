@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, Span, merge_spans};
+use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, TimeSpan, merge_spans};
 use futures::TryStreamExt;
 
 use crate::planned_file::PlannedFile;
@@ -82,7 +82,7 @@ impl ChannelPlan {
 #[derive(Default)]
 struct Candidates {
     blocks: Vec<PlannedBlock>,
-    spans: Vec<(Quality, Span)>,
+    spans: Vec<(Quality, TimeSpan)>,
 }
 
 impl Candidates {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use clast_metadata::{ObjectRow, RowSelector};
-use clast_mseed::{Channel, IndexVersion, Interval, Quality, Span, Time};
+use clast_mseed::{Channel, IndexVersion, Interval, Quality, Time, TimeSpan};
 use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
@@ -163,10 +163,10 @@ pub(crate) struct ChannelMatch {
 
 impl ChannelMatch {
     /// Returns the parts of `span` that are in the windows.
-    pub fn clip_span(&self, span: Span) -> impl Iterator<Item = Span> {
+    pub fn clip_span(&self, span: TimeSpan) -> impl Iterator<Item = TimeSpan> {
         span.interval
             .intersect_all(&self.windows)
-            .map(move |interval| Span { interval, ..span })
+            .map(move |interval| TimeSpan { interval, ..span })
     }
 }
 

@@ -18,7 +18,7 @@ use clast_runtime::audit::{AUDIT_TIMEOUT, get_batch_length, verify_proof};
 use futures::future::try_join_all;
 
 use super::failures::Suspect;
-use super::span::{Span, SpanFailure};
+use super::span::{RepairSpan, SpanFailure};
 use super::stalls::HOP_TIMEOUT;
 use crate::integrity::ObservedSlot;
 
@@ -40,7 +40,7 @@ pub(super) enum Diagnosis {
     Unknown,
 }
 
-impl Span<'_> {
+impl RepairSpan<'_> {
     /// The start of the span must be a verified record boundary.
     pub async fn diagnose_failure(
         &self,

@@ -1,11 +1,11 @@
-//! Turns the diagnosed failures of one repair into exclusions for the planner.
+//! Turns the diagnosed failures of one repair into constraints for the planner.
 //!
 //! Every excluded edge has a faulty end, so a node with more than `tolerance` of them is faulty
 //! itself. Each of `tolerance` colluders can therefore fail at most `tolerance + 1` traced runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use clast_planner::repair::{Exclusions, Newcomer};
+use clast_planner::repair::{ChainConstraints, Newcomer};
 use clast_planner::{NodeId, SlotIndex};
 use rand::seq::IndexedRandom;
 
@@ -30,17 +30,21 @@ impl Suspect {
     }
 }
 
-/// Adds `suspect` to `exclusions`, with any node that then has more than `tolerance` failed peers.
-pub(super) fn exclude_suspect(exclusions: &mut Exclusions, suspect: Suspect, tolerance: usize) {
+/// Adds `suspect` to `constraints`, with any node that then has more than `tolerance` failed peers.
+pub(super) fn exclude_suspect(
+    constraints: &mut ChainConstraints,
+    suspect: Suspect,
+    tolerance: usize,
+) {
     match suspect {
-        Suspect::Node(node) => drop(exclusions.helpers.insert(node)),
+        Suspect::Node(node) => drop(constraints.helpers.insert(node)),
         Suspect::Edge { sender, receiver } => {
-            exclusions
+            constraints
                 .edges
                 .extend([(sender, receiver), (receiver, sender)]);
             for node in [sender, receiver] {
-                if count_failed_peers(&exclusions.edges, node) > tolerance {
-                    exclusions.helpers.insert(node);
+                if count_failed_peers(&constraints.edges, node) > tolerance {
+                    constraints.helpers.insert(node);
                 }
             }
         }
@@ -104,15 +108,15 @@ mod tests {
 
     #[test]
     fn a_node_is_excluded_only_beyond_tolerance_distinct_peers() {
-        let (node, mut exclusions) = (NodeId(0), Exclusions::default());
+        let (node, mut constraints) = (NodeId(0), ChainConstraints::default());
         for peer in (0..=3).map(NodeId) {
             for (sender, receiver) in [(node, peer), (peer, node)] {
-                exclude_suspect(&mut exclusions, Suspect::Edge { sender, receiver }, 3);
+                exclude_suspect(&mut constraints, Suspect::Edge { sender, receiver }, 3);
             }
         }
-        assert!(exclusions.helpers.is_empty());
+        assert!(constraints.helpers.is_empty());
         let (sender, receiver) = (NodeId(4), node);
-        exclude_suspect(&mut exclusions, Suspect::Edge { sender, receiver }, 3);
-        assert_eq!(exclusions.helpers, [node].into());
+        exclude_suspect(&mut constraints, Suspect::Edge { sender, receiver }, 3);
+        assert_eq!(constraints.helpers, [node].into());
     }
 }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::placement::can_store;
 use clast_planner::repair::{
-    ChainPlanner, Exclusions, MovePlanner, Newcomer, Rebalancing, RepairMode, SpaceRequirements,
-    Target, apply_targets, check_repairable, draw_targets, find_ranges_beyond_tolerance,
-    find_unrepairable_ranges, list_draining_slots,
+    ChainConstraints, ChainPlanner, MovePlanner, Newcomer, Rebalancing, RepairMode,
+    SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,
+    find_ranges_beyond_tolerance, find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use clast_runtime::certifier::Certifier;
@@ -25,7 +25,7 @@ use super::{RepairError, may_omit_ranges};
 /// The number of rejected draws after which the rows are restored exactly.
 const MAX_DRAW_COUNT: u64 = 16;
 /// How long a node that failed as a newcomer is not the destination of a move.
-const NEWCOMER_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+const NEWCOMER_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 /// Added to the slot count of a silent node, which makes it the last choice of its site.
 const SILENT_NODE_PENALTY: usize = 1 << 24;
 /// After a volume is created, another is expected for this long.
@@ -71,7 +71,7 @@ impl TargetPlanner {
     /// Returns a planner that avoids the nodes that recently failed as newcomers.
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
         let mut failure_times = self.newcomer_failure_times.lock();
-        failure_times.retain(|_, time| time.elapsed() < NEWCOMER_EXCLUSION_DURATION);
+        failure_times.retain(|_, time| time.elapsed() < NEWCOMER_AVOIDANCE_DURATION);
         MovePlanner::new(
             self.cluster.profile,
             view.topology(),
@@ -142,7 +142,7 @@ impl TargetPlanner {
             profile,
             topology,
             volume: &cleared,
-            exclusions: &Exclusions::default(),
+            constraints: &ChainConstraints::default(),
         };
         let can_improve = |index: SlotIndex| {
             let (slot, row) = (

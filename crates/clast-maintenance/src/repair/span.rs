@@ -58,7 +58,7 @@ pub(super) struct StreamReport {
 }
 
 /// A prefix of `plan.range`. The helpers choose its end, because only they know record boundaries.
-pub(super) struct Span<'a> {
+pub(super) struct RepairSpan<'a> {
     pub coordinator: &'a Coordinator,
     pub view: Arc<ClusterView>,
     /// The volume with `substitutions` applied.
@@ -75,7 +75,7 @@ pub(super) struct Span<'a> {
     pub avoided_helpers: BTreeSet<NodeId>,
 }
 
-impl Span<'_> {
+impl RepairSpan<'_> {
     pub fn is_traced(&self) -> bool {
         !self.traces.is_empty()
     }
@@ -379,7 +379,7 @@ impl Span<'_> {
     }
 }
 
-impl Drop for Span<'_> {
+impl Drop for RepairSpan<'_> {
     /// Frees the traces. A hop that misses the request frees its trace after a timeout.
     fn drop(&mut self) {
         let cluster = &self.coordinator.cluster;

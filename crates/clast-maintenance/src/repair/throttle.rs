@@ -32,8 +32,8 @@ struct Buckets<K> {
     /// The tokens that each bucket has been given since this set was created.
     issued_tokens: f64,
     refill_time: Instant,
-    /// The value of `issued_tokens` at which a bucket is out of debt. A full bucket has no entry.
-    paid_at: BTreeMap<K, f64>,
+    /// The value of `issued_tokens` at which a bucket's reservations are covered. A full bucket has no entry.
+    reserved_until: BTreeMap<K, f64>,
 }
 
 impl<K: Copy + Ord> Buckets<K> {
@@ -42,7 +42,7 @@ impl<K: Copy + Ord> Buckets<K> {
             rate: 0.0,
             issued_tokens: 0.0,
             refill_time: Instant::now(),
-            paid_at: BTreeMap::new(),
+            reserved_until: BTreeMap::new(),
         }
     }
 
@@ -62,12 +62,13 @@ impl<K: Copy + Ord> Buckets<K> {
     /// Returns the value of `issued_tokens` at which the reservation may be used.
     fn reserve_tokens(&mut self, fragment_counts: &BTreeMap<K, usize>, length: u64) -> f64 {
         let full_level = self.issued_tokens - self.rate * BURST_SECONDS;
-        self.paid_at.retain(|_, paid_at| *paid_at > full_level);
+        self.reserved_until
+            .retain(|_, reserved_until| *reserved_until > full_level);
         let mut start = full_level;
         for (&key, &count) in fragment_counts {
-            let paid_at = self.paid_at.entry(key).or_insert(full_level);
-            start = start.max(*paid_at);
-            *paid_at += count as f64 * length as f64;
+            let reserved_until = self.reserved_until.entry(key).or_insert(full_level);
+            start = start.max(*reserved_until);
+            *reserved_until += count as f64 * length as f64;
         }
         start
     }
@@ -162,9 +163,9 @@ impl Throttle {
         let buckets = &mut self.state.lock().nodes;
         buckets.refill_tokens(buckets.rate);
         let threshold = buckets.issued_tokens - buckets.rate * BURST_SECONDS / 2.0;
-        (buckets.paid_at.iter())
-            .filter(|&(&(_, direction), &paid_at)| {
-                direction == Direction::Receive && paid_at > threshold
+        (buckets.reserved_until.iter())
+            .filter(|&(&(_, direction), &reserved_until)| {
+                direction == Direction::Receive && reserved_until > threshold
             })
             .map(|(&(node, _), _)| node)
             .collect()

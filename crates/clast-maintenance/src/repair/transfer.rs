@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{
-    Chain, ChainPlanner, Exclusions, PartialPlan, RangePlan, RepairPriority, Target,
+    Chain, ChainConstraints, ChainPlanner, PartialPlan, RangePlan, RepairPriority, Target,
     find_ranges_beyond_tolerance,
 };
 use clast_planner::{NodeId, Transfer, Volume};
@@ -29,13 +29,13 @@ use super::failures::{count_failed_peers, exclude_suspect};
 use super::omission::{Omissions, deallocate_omitted_ranges};
 use super::reverification::ReverifiedRanges;
 use super::silence::is_silent;
-use super::span::{Span, SpanFailure, StreamReport};
+use super::span::{RepairSpan, SpanFailure, StreamReport};
 use super::stalls::StallHistory;
 use super::{Coordinator, RepairError, may_omit_ranges};
 
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
 /// excluding a group neighbour replaces a chain within a site by one across all sites.
-const EXCLUSION_DURATION: Duration = Duration::from_secs(300);
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(300);
 /// How often the audited prefix is committed, which bounds the work that a takeover repeats.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -76,7 +76,7 @@ pub(super) async fn run_transfers(
             transfers,
             audited_length,
             checkpoint_time: Instant::now(),
-            exclusions: Exclusions::default(),
+            constraints: ChainConstraints::default(),
             trace_end: 0,
             failure_time: Instant::now(),
             failure_count: 0,
@@ -99,7 +99,7 @@ struct GroupTransfer<'a> {
     omitted: Omissions,
     checkpoint_time: Instant,
     /// What this transfer has learned. Bad edges that the cluster knows are added to each plan.
-    exclusions: Exclusions,
+    constraints: ChainConstraints,
     /// Spans that start before this offset are traced.
     trace_end: u64,
     failure_time: Instant,
@@ -110,7 +110,7 @@ struct GroupTransfer<'a> {
 impl<'a> GroupTransfer<'a> {
     async fn transfer_spans(mut self) -> Result<Omissions, RepairError> {
         let length = self.volume.committed_length;
-        let mut unaudited: Option<(Span, Vec<u64>)> = None;
+        let mut unaudited: Option<(RepairSpan, Vec<u64>)> = None;
         loop {
             let next_offset = match &unaudited {
                 // The next span could overwrite records for which a traced chain is answerable.
@@ -124,7 +124,7 @@ impl<'a> GroupTransfer<'a> {
             let audit = unaudited
                 .as_ref()
                 .map(|(span, ends)| span.audit_targets(ends));
-            let stream = next_span.as_ref().map(Span::stream_records);
+            let stream = next_span.as_ref().map(RepairSpan::stream_records);
             let (audit_result, stream_result) =
                 tokio::join!(OptionFuture::from(audit), OptionFuture::from(stream));
 
@@ -152,7 +152,7 @@ impl<'a> GroupTransfer<'a> {
         }
     }
 
-    fn record_rate(&mut self, span: &Span<'_>, report: &StreamReport) {
+    fn record_rate(&mut self, span: &RepairSpan<'_>, report: &StreamReport) {
         // A move gets little of a busy disk, and the hops of a traced span read one after another.
         if !self.is_move && !span.is_traced() {
             let chains = span.plan.chains.iter();
@@ -174,7 +174,7 @@ impl<'a> GroupTransfer<'a> {
 
     /// Plans the first unreleased span at or after `offset`. If there is none, the span is empty
     /// and only extends the staged files to the committed length.
-    fn plan_span(&self, offset: u64) -> Result<Span<'a>, RepairError> {
+    fn plan_span(&self, offset: u64) -> Result<RepairSpan<'a>, RepairError> {
         let view = self.coordinator.cluster.get_view();
         if self
             .find_newcomer(|node| view.topology().get_node(node).is_none())
@@ -216,7 +216,7 @@ impl<'a> GroupTransfer<'a> {
             substitution.apply_to(Arc::make_mut(&mut volume));
         }
         let traced_chains = plan.chains.iter().filter(|_| is_traced);
-        Ok(Span {
+        Ok(RepairSpan {
             coordinator: self.coordinator,
             traces: traced_chains.map(|_| TraceId(rand::random())).collect(),
             substitutions: partial.substitutions,
@@ -261,29 +261,29 @@ impl<'a> GroupTransfer<'a> {
     ) -> Result<PartialPlan, RepairError> {
         let volume = &*self.reverified.clear_marks(volume);
         let cluster = &self.coordinator.cluster;
-        let build_planner = |exclusions| ChainPlanner {
+        let build_planner = |constraints| ChainPlanner {
             profile: cluster.profile,
             topology: view.topology(),
             volume,
-            exclusions,
+            constraints,
         };
-        let mut exclusions = self.exclusions.clone();
-        exclusions.excludes_sources |= is_traced;
-        exclusions.busy_receivers = self.coordinator.throttle.list_busy_receivers();
+        let mut constraints = self.constraints.clone();
+        constraints.excludes_sources |= is_traced;
+        constraints.busy_receivers = self.coordinator.throttle.list_busy_receivers();
         for node in volume.iter_nodes() {
             let peers = view
                 .get_findings(node)
                 .into_iter()
                 .flat_map(|findings| &findings.bad_peers);
-            exclusions.edges.extend(peers.map(|&peer| (node, peer)));
+            constraints.edges.extend(peers.map(|&peer| (node, peer)));
         }
-        let mut preferred = exclusions.clone();
+        let mut preferred = constraints.clone();
         preferred.helpers.extend(avoided_helpers);
         // A slow helper, or an edge that failed in another transfer, is better than no repair.
-        let planner = build_planner(&self.exclusions);
+        let planner = build_planner(&self.constraints);
         build_planner(&preferred)
             .plan_range(targets, range.clone())
-            .or_else(|_| build_planner(&exclusions).plan_range(targets, range.clone()))
+            .or_else(|_| build_planner(&constraints).plan_range(targets, range.clone()))
             .or_else(|_| planner.plan_range(targets, range.clone()))
             .map(PartialPlan::from)
             .or_else(|error| {
@@ -294,7 +294,7 @@ impl<'a> GroupTransfer<'a> {
                 }
             })
             .map_err(|error| {
-                self.find_newcomer(|node| count_failed_peers(&self.exclusions.edges, node) > 0)
+                self.find_newcomer(|node| count_failed_peers(&self.constraints.edges, node) > 0)
                     .map_or(error.into(), |node| RepairError::NewcomerFailed { node })
             })
     }
@@ -306,7 +306,7 @@ impl<'a> GroupTransfer<'a> {
             .find(|&node| predicate(node))
     }
 
-    async fn record_progress(&mut self, span: &Span<'_>, audited_length: u64) {
+    async fn record_progress(&mut self, span: &RepairSpan<'_>, audited_length: u64) {
         for transfer in &self.transfers {
             if span.omitted_slots.contains(&transfer.slot) {
                 let ranges = self.omitted.entry(transfer.generation).or_default();
@@ -315,10 +315,10 @@ impl<'a> GroupTransfer<'a> {
         }
         self.audited_length = audited_length;
         self.failure_count = 0;
-        if self.failure_time.elapsed() > EXCLUSION_DURATION {
+        if self.failure_time.elapsed() > AVOIDANCE_DURATION {
             self.failure_time = Instant::now();
             self.stalls = StallHistory::default();
-            self.exclusions = Exclusions::default();
+            self.constraints = ChainConstraints::default();
         }
         if self.checkpoint_time.elapsed() < CHECKPOINT_INTERVAL {
             return;
@@ -354,10 +354,10 @@ impl<'a> GroupTransfer<'a> {
         Ok(self.omitted)
     }
 
-    /// Updates the exclusions for the next plan, or fails if these targets should be given up.
+    /// Updates the constraints for the next plan, or fails if these targets should be given up.
     async fn handle_failure(
         &mut self,
-        span: &Span<'_>,
+        span: &RepairSpan<'_>,
         failure: SpanFailure,
     ) -> Result<(), RepairError> {
         let (profile, offset) = (self.coordinator.cluster.profile, span.plan.range.start);
@@ -366,7 +366,7 @@ impl<'a> GroupTransfer<'a> {
         match diagnosis {
             Diagnosis::Damage(damage) => {
                 for (slot, range) in damage {
-                    self.exclusions
+                    self.constraints
                         .ranges
                         .entry(slot)
                         .or_default()
@@ -381,7 +381,7 @@ impl<'a> GroupTransfer<'a> {
                     self.stalls.avoided_helpers.extend(suspect.get_nodes());
                 }
                 if !(failure.is_stall && self.stalls.has_short_timeout()) {
-                    exclude_suspect(&mut self.exclusions, suspect, profile.tolerance());
+                    exclude_suspect(&mut self.constraints, suspect, profile.tolerance());
                 }
                 self.stalls.restore_timeout();
             }
@@ -393,10 +393,10 @@ impl<'a> GroupTransfer<'a> {
                     self.stalls.avoided_helpers.insert(hops[hop].node);
                 }
                 self.trace_end = offset + get_batch_length(profile);
-                self.exclusions.excludes_sources = true;
+                self.constraints.excludes_sources = true;
             }
         }
-        if let Some(node) = self.find_newcomer(|node| self.exclusions.helpers.contains(&node)) {
+        if let Some(node) = self.find_newcomer(|node| self.constraints.helpers.contains(&node)) {
             return Err(RepairError::NewcomerFailed { node });
         }
         self.failure_time = Instant::now();

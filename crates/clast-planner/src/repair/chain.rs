@@ -12,7 +12,7 @@ use clast_codec::{Profile, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
 use super::hops::{Hop, build_hops, rotate_sites};
-use super::{Exclusions, Target, get_site, is_usable};
+use super::{ChainConstraints, Target, get_site, is_usable};
 use crate::{NodeId, RangeSet, SlotIndex, Topology, Volume, VolumeId};
 
 /// Bounds the search for a set of helpers that can be ordered without an excluded edge.
@@ -96,7 +96,7 @@ pub struct ChainPlanner<'a> {
     /// The volume under repair. Only its committed slots are helpers, never its transfers (I5).
     pub volume: &'a Volume,
     /// What the chains must avoid.
-    pub exclusions: &'a Exclusions,
+    pub constraints: &'a ChainConstraints,
 }
 
 impl ChainPlanner<'_> {
@@ -141,7 +141,7 @@ impl ChainPlanner<'_> {
 
     fn iter_damage(&self, slot: SlotIndex) -> impl Iterator<Item = &RangeSet> {
         let committed = &self.volume.slots[slot.as_usize()].damaged;
-        std::iter::once(committed).chain(self.exclusions.ranges.get(&slot))
+        std::iter::once(committed).chain(self.constraints.ranges.get(&slot))
     }
 
     /// Returns the first edge of a damaged range after `range.start`, or `range.end`.
@@ -160,7 +160,7 @@ impl ChainPlanner<'_> {
             .iter_slots()
             .filter(|&(index, slot)| {
                 is_usable(self.topology, slot)
-                    && !self.exclusions.helpers.contains(&slot.node)
+                    && !self.constraints.helpers.contains(&slot.node)
                     && !self
                         .iter_damage(index)
                         .any(|damaged| damaged.overlaps(range))
@@ -183,7 +183,7 @@ impl ChainPlanner<'_> {
             .iter()
             .find(|helper| helper.slot == target.slot && !helper.is_quarantined)?;
         let is_same_row = self.volume.matrix.row(target.slot.as_usize()) == target.row;
-        (is_same_row && self.exclusions.allows_edge(holder.node, target.node)).then(|| Chain {
+        (is_same_row && self.constraints.allows_edge(holder.node, target.node)).then(|| Chain {
             hops: build_hops(&[*holder], &[vec![1]], 0),
             targets: vec![target.clone()],
         })
@@ -258,7 +258,7 @@ impl ChainPlanner<'_> {
                 .filter(|&index| weights.iter().any(|row| row[index] != 0))
                 .map(|index| candidates[index])
                 .collect();
-            if let Some(path) = find_path(self.topology, &helpers, targets, self.exclusions) {
+            if let Some(path) = find_path(self.topology, &helpers, targets, self.constraints) {
                 let build_chain = |path: &[Helper], max_input_count| {
                     Ok(Chain {
                         hops: build_hops(path, &solve_targets(path)?, max_input_count),
@@ -267,7 +267,7 @@ impl ChainPlanner<'_> {
                 };
                 // Sources give no hop more than half of the rows that decoding needs (I4).
                 let max_input_count = self.profile.symbol_count() / 2;
-                let rotated = rotate_sites(&path, range.start, &self.exclusions.busy_receivers);
+                let rotated = rotate_sites(&path, range.start, &self.constraints.busy_receivers);
                 let chain = build_chain(&rotated, max_input_count)?;
                 return if self.allows_sources(&chain) {
                     Ok(chain)
@@ -275,8 +275,8 @@ impl ChainPlanner<'_> {
                     build_chain(&path, 0)
                 };
             }
-            helpers.retain(|helper| self.exclusions.count_edges(helper.node) > 0);
-            helpers.sort_by_cached_key(|helper| self.exclusions.count_edges(helper.node));
+            helpers.retain(|helper| self.constraints.count_edges(helper.node) > 0);
+            helpers.sort_by_cached_key(|helper| self.constraints.count_edges(helper.node));
             candidate_sets.extend(helpers.iter().map(|omitted| {
                 candidates
                     .iter()
@@ -289,8 +289,8 @@ impl ChainPlanner<'_> {
     }
 
     fn allows_sources(&self, chain: &Chain) -> bool {
-        let is_allowed = |(sender, receiver, _)| self.exclusions.allows_edge(sender, receiver);
-        !self.exclusions.excludes_sources && chain.iter_edges().all(is_allowed)
+        let is_allowed = |(sender, receiver, _)| self.constraints.allows_edge(sender, receiver);
+        !self.constraints.excludes_sources && chain.iter_edges().all(is_allowed)
     }
 
     fn solve_row(

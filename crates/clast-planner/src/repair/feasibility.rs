@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use clast_codec::{Profile, RankTracker};
 
-use super::{ChainPlanner, Exclusions, UnrepairableRange};
+use super::{ChainConstraints, ChainPlanner, UnrepairableRange};
 use crate::{Membership, Node, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume};
 
 /// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
@@ -136,7 +136,7 @@ pub fn check_repairable(
         profile,
         topology,
         volume,
-        exclusions: &Exclusions::default(),
+        constraints: &ChainConstraints::default(),
     };
     planner.check_slot(slot)
 }

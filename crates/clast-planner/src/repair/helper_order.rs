@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use clast_codec::Profile;
 
-use super::{Exclusions, Target, get_site};
+use super::{ChainConstraints, Target, get_site};
 use crate::{NodeId, SiteId, SlotIndex, Topology};
 
 /// Bounds the search for a path that avoids the excluded edges.
@@ -61,7 +61,7 @@ pub(super) fn find_path(
     topology: &Topology,
     helpers: &[Helper],
     targets: &[&Target],
-    exclusions: &Exclusions,
+    constraints: &ChainConstraints,
 ) -> Option<Vec<Helper>> {
     let mut path = helpers.to_vec();
     path.sort_by_cached_key(|helper| {
@@ -72,7 +72,7 @@ pub(super) fn find_path(
     });
     let receivers: Vec<_> = targets.iter().map(|target| target.node).collect();
     let mut search = PathSearch {
-        exclusions,
+        constraints,
         remaining_step_count: MAX_SEARCH_STEP_COUNT,
     };
     search.order_senders(&mut path, &receivers).then(|| {
@@ -84,7 +84,7 @@ pub(super) fn find_path(
 /// A depth-first search from the targets upstream that departs from the preferred order only
 /// where an edge is excluded.
 struct PathSearch<'a> {
-    exclusions: &'a Exclusions,
+    constraints: &'a ChainConstraints,
     remaining_step_count: usize,
 }
 
@@ -96,7 +96,7 @@ impl PathSearch<'_> {
             let sender = senders[index].node;
             if !receivers
                 .iter()
-                .all(|&receiver| self.exclusions.allows_edge(sender, receiver))
+                .all(|&receiver| self.constraints.allows_edge(sender, receiver))
             {
                 continue;
             }

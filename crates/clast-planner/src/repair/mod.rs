@@ -11,8 +11,8 @@
 //! For a volume that has all its slots, [`MovePlanner`] replaces steps 1 and 2.
 
 mod chain;
+mod constraints;
 mod evacuation;
-mod exclusions;
 mod feasibility;
 mod helper_order;
 mod hops;
@@ -27,8 +27,8 @@ mod targets;
 mod tests;
 
 pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
+pub use constraints::ChainConstraints;
 pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
-pub use exclusions::Exclusions;
 pub use feasibility::{
     check_repairable, find_all_undecodable_ranges, find_ranges_beyond_tolerance,
     find_rank_deficient_ranges, find_undecodable_ranges, find_unreferenced_holes,

@@ -182,7 +182,7 @@ impl ChainPlanner<'_> {
             row: self.volume.matrix.row(file.slot.as_usize()).to_vec(),
         };
         (self.allows_substitution(&source, range)
-            && self.exclusions.allows_edge(file.node, target.node))
+            && self.constraints.allows_edge(file.node, target.node))
         .then_some(source)
     }
 
@@ -218,11 +218,11 @@ impl ChainPlanner<'_> {
     }
 
     fn allows_substitution(&self, source: &Substitution, range: &Range<u64>) -> bool {
-        let damaged = self.exclusions.ranges.get(&source.slot);
+        let damaged = self.constraints.ranges.get(&source.slot);
         is_usable(
             self.topology,
             &Slot::new(source.node, source.file.generation),
-        ) && !self.exclusions.helpers.contains(&source.node)
+        ) && !self.constraints.helpers.contains(&source.node)
             && !damaged.is_some_and(|damaged| damaged.overlaps(range))
     }
 }

@@ -34,7 +34,7 @@ struct Cluster {
     profile: Profile,
     topology: Topology,
     volume: Volume,
-    exclusions: Exclusions,
+    constraints: ChainConstraints,
     rng: ChaCha8Rng,
 }
 
@@ -56,7 +56,7 @@ impl Cluster {
             profile,
             topology: Topology::default(),
             volume,
-            exclusions: Exclusions::default(),
+            constraints: ChainConstraints::default(),
             rng: ChaCha8Rng::seed_from_u64(2),
         };
         for slot in 0..profile.slot_count() {
@@ -143,7 +143,7 @@ impl Cluster {
             profile: self.profile,
             topology: &self.topology,
             volume: &self.volume,
-            exclusions: &self.exclusions,
+            constraints: &self.constraints,
         }
     }
 
@@ -280,10 +280,10 @@ fn an_exclusion_of_sources_or_of_their_edge_makes_every_hop_combine() {
         .position(|pair| pair.iter().all(Hop::is_source));
     let (source, receiver, _) = chain.iter_edges().nth(index.unwrap()).unwrap();
     for (excludes_sources, edges) in [(true, [].into()), (false, [(source, receiver)].into())] {
-        cluster.exclusions = Exclusions {
+        cluster.constraints = ChainConstraints {
             excludes_sources,
             edges,
-            ..Exclusions::default()
+            ..ChainConstraints::default()
         };
         assert!(!cluster.plan_single_chain().hops.iter().any(Hop::is_source));
     }
@@ -398,7 +398,7 @@ fn an_excluded_edge_reorders_the_chain() {
             .collect()
     };
     let edges = list_edges(&cluster.plan_single_chain());
-    cluster.exclusions.edges.extend(&edges);
+    cluster.constraints.edges.extend(&edges);
     let chain = cluster.plan_single_chain();
     assert_eq!(chain.hops.len(), 7);
     assert!(list_edges(&chain).iter().all(|edge| !edges.contains(edge)));
@@ -407,17 +407,17 @@ fn an_excluded_edge_reorders_the_chain() {
 #[test]
 fn an_excluded_or_isolated_helper_is_replaced_from_other_sites() {
     let helper = NodeId(3);
-    let excluded = Exclusions {
+    let excluded = ChainConstraints {
         helpers: [helper].into(),
-        ..Exclusions::default()
+        ..ChainConstraints::default()
     };
-    let isolated = Exclusions {
+    let isolated = ChainConstraints {
         edges: (0..54).map(|id| (helper, NodeId(id))).collect(),
-        ..Exclusions::default()
+        ..ChainConstraints::default()
     };
-    for exclusions in [excluded, isolated] {
+    for constraints in [excluded, isolated] {
         let mut cluster = Cluster {
-            exclusions,
+            constraints,
             ..Cluster::new(1)
         };
         cluster.fail_holders([0]);

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::{LossClass, Traffic};
 use crate::repair::{
-    Chain, ChainPlanner, Exclusions, Newcomer, RepairMode, UnrepairableRange, apply_targets,
+    Chain, ChainConstraints, ChainPlanner, Newcomer, RepairMode, UnrepairableRange, apply_targets,
     draw_targets,
 };
 use crate::{NodeId, SiteId, Topology, Volume};
@@ -166,7 +166,7 @@ impl RepairTask<'_> {
             profile,
             topology,
             volume,
-            exclusions: &Exclusions::default(),
+            constraints: &ChainConstraints::default(),
         };
         for chain in planner.plan_range(&targets, 0..1)?.chains {
             for (target, row) in chain.targets.iter().zip(chain.compute_rows(&volume.matrix)) {

@@ -1,7 +1,7 @@
 //! Finds the groups that have lost their quorum, and restores one from its most advanced survivor.
 //!
 //! A restore fences the group on every reachable node, which makes their logs final, and then makes
-//! the node with the best log the only voter under a new recovery epoch. That leader enlists the
+//! the node with the best log the only voter under a new recovery epoch. That leader adds the
 //! other voters as it would after any loss.
 
 use std::collections::{BTreeMap, HashSet};
@@ -36,7 +36,7 @@ pub struct SurveyedNode {
     pub site: String,
     /// The node's advertised address.
     pub address: SocketAddr,
-    /// Whether the node accepts a seat.
+    /// Whether the node may become a voter.
     pub may_vote: bool,
 }
 

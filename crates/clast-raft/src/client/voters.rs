@@ -1,6 +1,6 @@
 //! Asks the voters of a group whether they would count in a quorum now.
 //!
-//! A node that is up is not enough: after a restart it has a seat, but no vote until it has rejoined.
+//! A node that is up is not enough: after a restart it is a member, but has no vote until it has rejoined.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub(super) type Answer = Result<NodeReport, String>;
 pub struct VoterSurvey {
     /// The leader and the voters.
     pub description: GroupDescription,
-    /// For each voter's name, whether it runs under its seat's ID and follows a leader. A change of
+    /// For each voter's name, whether it runs under its ID in the membership and follows a leader. A change of
     /// membership has two sets, and needs a majority of each. Without a leader, no voter counts.
     pub voter_sets: Vec<BTreeMap<String, bool>>,
     /// The voters that did not answer. Empty if the group has a leader.
@@ -208,11 +208,11 @@ fn collect_damage(reports: &BTreeMap<String, Answer>) -> BTreeMap<String, String
 }
 
 /// A damaged voter does not count, because its leader may rebuild it at any time.
-fn is_active(replica: &ReplicaReport, seat: ReplicaId, leader: &ReplicaReport) -> bool {
+fn is_active(replica: &ReplicaReport, member_state: ReplicaId, leader: &ReplicaReport) -> bool {
     let get_next_index = |report: &ReplicaReport| report.log.last_log_id.next_index();
     get_next_index(leader).saturating_sub(get_next_index(replica)) <= MAX_VOTER_LAG
         && !replica.is_damaged
         && replica.instance.as_ref().is_some_and(|instance| {
-            instance.id == seat && instance.leader.is_some() && !instance.is_behind
+            instance.id == member_state && instance.leader.is_some() && !instance.is_behind
         })
 }

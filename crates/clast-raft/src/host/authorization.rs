@@ -30,8 +30,8 @@ impl Host {
         Ok(())
     }
 
-    /// Checks that the node `name` may enlist this node in `group`.
-    pub(super) async fn authorize_enlistment(
+    /// Checks that the node `name` may start this node's replica of `group`.
+    pub(super) async fn authorize_replica_start(
         &self,
         group: GroupId,
         name: &str,

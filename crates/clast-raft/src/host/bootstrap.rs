@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
-use super::enlistment::{Enlister, initialize_group};
+use super::replica_starter::{ReplicaStarter, initialize_group};
 use crate::directory::CandidateTable;
 use crate::protocol::{Initialize, NodeReport};
 use crate::storage::{read_file, write_file};
@@ -81,7 +81,7 @@ fn has_lost_cluster(host: &Host) -> bool {
 /// Runs on the cluster group's leader.
 pub(super) async fn announce_to_seeds(host: &Host) {
     join_all(host.peers.list_seeds().into_iter().map(|seed| async move {
-        // A seed without a seat would otherwise have to find a voter among all its contacts.
+        // A seed without a replica would otherwise have to find a voter among all its contacts.
         while host.peers.announce_leadership(seed.clone()).await.is_none() {
             sleep(ANNOUNCEMENT_INTERVAL).await;
         }
@@ -120,7 +120,7 @@ async fn attempt_bootstrap(host: &Host) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Enlists the cluster group's first voters, if this node may create a cluster now.
+/// Starts the cluster group's first voters, if this node may create a cluster now.
 async fn plan_cluster(host: &Host) -> Option<Initialize> {
     // Only a seed is contacted by this many nodes.
     let contacts = host.peers.list_contacts();
@@ -144,15 +144,15 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
     if host.peers.has_seen_cluster() || candidates.len() < host.slot_count {
         return None;
     }
-    let enlister = Enlister::new(
+    let starter = ReplicaStarter::new(
         host,
         GroupId::Cluster,
         BootstrapId::from_origin(rand::random_range(
             BootstrapId::REBUILT_ORIGIN + 1..=u64::MAX,
         )),
     );
-    let voters = enlister
-        .enlist_first_voters(&CandidateTable {
+    let voters = starter
+        .start_first_voters(&CandidateTable {
             candidates,
             groups: Vec::new(),
         })

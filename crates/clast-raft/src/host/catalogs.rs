@@ -1,7 +1,7 @@
 //! Creates each catalog shard exactly once.
 //!
 //! The cluster group commits the IDs of a shard's first voters before any of them gets a log. Those
-//! IDs exist only on the enlisted disks, so no later leader can create the shard again.
+//! IDs exist only on the disks of those voters, so no later leader can create the shard again.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Host;
-use super::enlistment::{Enlister, initialize_group};
 use super::execute::commit_command;
+use super::replica_starter::{ReplicaStarter, initialize_group};
 use crate::GroupId;
 use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{Initialize, Operation};
@@ -70,7 +70,7 @@ pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_
         )
         .await;
 
-        // Waiting for registrations to pause avoids moving seats right after they are assigned.
+        // Waiting for registrations to pause avoids replacing voters right after they are chosen.
         let node_count = candidate_table.candidates.len();
         let is_stable = node_count >= host.slot_count && node_count == previous_node_count;
         previous_node_count = node_count;
@@ -88,7 +88,7 @@ pub(super) async fn create_catalogs(host: &Host, instance: &Instance, bootstrap_
     }
 }
 
-/// Enlists and proposes the first voters of `group`. An earlier leader's proposal may win, so the
+/// Starts and proposes the first voters of `group`. An earlier leader's proposal may win, so the
 /// caller initializes only what it reads back.
 async fn record_catalog(
     host: &Host,
@@ -97,8 +97,8 @@ async fn record_catalog(
     group: GroupId,
     candidate_table: &CandidateTable,
 ) -> Option<()> {
-    let voters = Enlister::new(host, group, bootstrap_id)
-        .enlist_first_voters(candidate_table)
+    let voters = ReplicaStarter::new(host, group, bootstrap_id)
+        .start_first_voters(candidate_table)
         .await?;
     let record = GroupRecord {
         group,

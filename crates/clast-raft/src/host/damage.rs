@@ -176,7 +176,7 @@ impl Host {
             let reason = format!(
                 "rebuilding the replica of group {group} needs {required_size} bytes, but only {free_size} are free"
             );
-            tracing::warn!(reason, "refusing a seat");
+            tracing::warn!(reason, "refusing a replica");
             return Err(Refusal::Rejected(reason));
         }
         Ok(())

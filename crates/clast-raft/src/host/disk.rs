@@ -27,7 +27,7 @@ pub(super) struct DiskState {
     pub closed_replicas: RwLock<BTreeMap<GroupId, String>>,
     /// The error that delays the replacement of each damaged replica.
     pub pending_replacements: RwLock<BTreeMap<GroupId, String>>,
-    /// Times enlistments, which may have no store yet.
+    /// Times the starts of replicas, which may have no store yet.
     pub activity: Activity,
     /// Wakes the measurements of a node that had no replica.
     pub replica_added: tokio::sync::Notify,
@@ -64,7 +64,7 @@ impl Host {
 
     /// Fails unless the node can run a replica of `group`, which is a new one of `new_size` bytes
     /// if that is set.
-    pub(super) async fn check_enlistment(
+    pub(super) async fn check_replica_start(
         &self,
         group: GroupId,
         new_size: Option<u64>,

@@ -67,7 +67,7 @@ pub(super) async fn execute_operation(
                 return Err(Refusal::from_transient("the command precedes a recovery"));
             }
             check_command_length(&body).map_err(Refusal::Rejected)?;
-            // The cluster group must still register the nodes that will take over the seats.
+            // The cluster group must still register the nodes that will replace its voters.
             if group != GroupId::Cluster && instance.needs_full_voter.load(Ordering::Relaxed) {
                 let cause = "the metadata disks of its voters are full; add nodes or free space";
                 return Err(host.build_storage_refusal(cause.to_owned()));

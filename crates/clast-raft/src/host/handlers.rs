@@ -13,8 +13,8 @@ use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
-    Addressed, DescribeHost, Enlist, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport,
-    Refusal, RequestVote, RestoreGroup, Resume,
+    Addressed, DescribeHost, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport, Refusal,
+    RequestVote, RestoreGroup, Resume, StartReplica,
 };
 use crate::replica::{Instance, Replica};
 use crate::storage::run_blocking;
@@ -40,8 +40,8 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     registry
         .add_message(|replica, _, message| async move { replica.record_verdict(message).await });
     registry.add_method(handle_inspect);
-    registry.add_method(|host, caller, request: Enlist| async move {
-        host.handle_enlist(&caller.name, request).await
+    registry.add_method(|host, caller, request: StartReplica| async move {
+        host.handle_start_replica(&caller.name, request).await
     });
     registry.add_method(|host, caller, request: Initialize| async move {
         let replica = authorize_caller(&host, &caller, request.group).await?;

@@ -15,12 +15,12 @@ use super::Host;
 use super::bootstrap::announce_to_seeds;
 use super::catalogs::{create_catalogs, fetch_candidate_table};
 use super::comparison::Comparison;
-use super::enlistment::Enlister;
 use super::execute::activate_format;
 use super::monitor::VoterMonitor;
+use super::replica_starter::ReplicaStarter;
 use crate::GroupId;
 use crate::directory::{CandidateTable, GroupRecord};
-use crate::plan::seats::{Health, Outage, Seat, SeatPlanner, Step, select_rebuild};
+use crate::plan::voters::{Health, MemberState, Outage, Step, VoterPlanner, select_rebuild};
 use crate::protocol::{Operation, Refusal};
 use crate::replica::Instance;
 use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
@@ -45,7 +45,7 @@ pub(super) async fn lead_group(
     host.peers.mark_cluster_seen();
     // Failures from an earlier term say nothing about how long a member has been unreachable.
     instance.failures.lock().clear();
-    let planner = Mutex::new(SeatPlanner::new(
+    let planner = Mutex::new(VoterPlanner::new(
         group,
         host.voter_count,
         &CandidateTable::default(),
@@ -56,7 +56,7 @@ pub(super) async fn lead_group(
         group,
         planner,
         monitor: VoterMonitor::new(&host, &instance, group),
-        settled_seats: Mutex::default(),
+        settled_membership: Mutex::default(),
         published_voters: Mutex::default(),
     };
     let comparison = Comparison {
@@ -78,7 +78,7 @@ pub(super) async fn lead_group(
         leader.monitor.monitor_voters(),
         comparison.compare_periodically(),
         leader.follow_active_format(),
-        leader.reconcile_membership(Enlister::new(&host, group, bootstrap_id)),
+        leader.reconcile_membership(ReplicaStarter::new(&host, group, bootstrap_id)),
         leader.publish_voters(bootstrap_id.recovery_epoch),
         manage_cluster
     );
@@ -90,9 +90,9 @@ struct Leader<'a> {
     group: GroupId,
     monitor: VoterMonitor<'a>,
     /// Built from the last candidate table, so that voters can rejoin while the cluster group is unavailable.
-    planner: Mutex<SeatPlanner>,
-    /// Seats for which `planner` has found no step. Planning ranks every node, so it is not repeated.
-    settled_seats: Mutex<Vec<Seat>>,
+    planner: Mutex<VoterPlanner>,
+    /// The membership for which `planner` has found no step. Planning sorts every node, so it is not repeated.
+    settled_membership: Mutex<Vec<MemberState>>,
     /// The voters in the group directory, which a recovery of the cluster group can revert.
     published_voters: Mutex<Members>,
 }
@@ -114,8 +114,8 @@ impl Leader<'_> {
         loop {
             if let Some(candidate_table) = fetch_candidate_table(self.host).await {
                 *self.planner.lock() =
-                    SeatPlanner::new(self.group, self.host.voter_count, &candidate_table);
-                self.settled_seats.lock().clear();
+                    VoterPlanner::new(self.group, self.host.voter_count, &candidate_table);
+                self.settled_membership.lock().clear();
                 *self.published_voters.lock() = candidate_table
                     .find_record(self.group)
                     .map(|record| record.voters.clone())
@@ -196,18 +196,18 @@ impl Leader<'_> {
         }
     }
 
-    async fn reconcile_membership(&self, mut enlister: Enlister<'_>) {
+    async fn reconcile_membership(&self, mut starter: ReplicaStarter<'_>) {
         loop {
             sleep(RECONCILE_INTERVAL).await;
-            if let Err(error) = self.change_membership(&mut enlister).await {
+            if let Err(error) = self.change_membership(&mut starter).await {
                 tracing::debug!(group = %self.group, %error, "membership change failed");
             }
         }
     }
 
-    async fn change_membership(&self, enlister: &mut Enlister<'_>) -> Result<(), Refusal> {
+    async fn change_membership(&self, starter: &mut ReplicaStarter<'_>) -> Result<(), Refusal> {
         let metrics = self.instance.get_metrics();
-        let Some(change) = self.prepare_change(&metrics, enlister).await? else {
+        let Some(change) = self.prepare_change(&metrics, starter).await? else {
             return Ok(());
         };
         let precondition = Precondition::LastMembershipLogId {
@@ -233,72 +233,86 @@ impl Leader<'_> {
     async fn prepare_change(
         &self,
         metrics: &RaftMetrics<TypeConfig>,
-        enlister: &mut Enlister<'_>,
+        starter: &mut ReplicaStarter<'_>,
     ) -> Result<Option<MembershipChange>, Refusal> {
         // An earlier leader may have stopped halfway through a change.
         if let [_, .., new_voters] = metrics.membership_config.get_joint_config().as_slice() {
             return Ok(Some(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
         }
-        let seats = self.list_seats(metrics, enlister);
-        enlister.allow_rebuilds(self.monitor.can_rebuild());
-        let step =
-            (self.plan_step(&seats, enlister)).or_else(|| self.plan_rebuild(&seats, enlister));
+        let member_states = self.list_member_states(metrics, starter);
+        starter.allow_rebuilds(self.monitor.can_rebuild());
+        let step = (self.plan_step(&member_states, starter))
+            .or_else(|| self.plan_rebuild(&member_states, starter));
         Ok(match step {
             Some(Step::RemoveLearners(ids)) => Some(ChangeMembers::RemoveNodes(ids)),
             Some(Step::ReplaceVoters(ids)) => Some(ChangeMembers::ReplaceAllVoters(ids)),
             Some(Step::AddLearners(members)) => {
-                // Enlisting restarts a node's replica, which a deposed leader must not do.
+                // This restarts a node's replica, which a deposed leader must not do.
                 self.instance.read_barrier.wait_until_current().await?;
                 let state_size = self.instance.store.get_table_size().await;
                 // A member rejoins, and an incomplete group grows, however little space is left.
                 let is_optional = |member: &Member| {
-                    seats.len() >= self.host.voter_count
-                        && seats.iter().all(|seat| seat.member.name != member.name)
+                    member_states.len() >= self.host.voter_count
+                        && member_states
+                            .iter()
+                            .all(|member_state| member_state.member.name != member.name)
                 };
                 let get_state_size = |member: &Member| is_optional(member).then_some(state_size);
-                let learners = enlister.enlist_members(members, get_state_size).await;
+                let learners = starter.start_replicas(members, get_state_size).await;
                 (!learners.is_empty()).then_some(ChangeMembers::AddNodes(learners))
             }
-            None => self.plan_address_change(seats),
+            None => self.plan_address_change(member_states),
         })
     }
 
-    fn plan_step(&self, seats: &[Seat], enlister: &Enlister<'_>) -> Option<Step> {
-        if *self.settled_seats.lock() == seats {
+    fn plan_step(
+        &self,
+        member_states: &[MemberState],
+        starter: &ReplicaStarter<'_>,
+    ) -> Option<Step> {
+        if *self.settled_membership.lock() == member_states {
             return None;
         }
-        let has_exclusions = enlister.has_exclusions();
-        // Retrying a node would make the learner that was enlisted instead of it obsolete.
-        let has_learner = seats.iter().any(|seat| !seat.is_voter);
+        let has_excluded_nodes = starter.has_excluded_nodes();
+        // Retrying a node would make the learner that was added instead of it obsolete.
+        let has_learner = member_states
+            .iter()
+            .any(|member_state| !member_state.is_voter);
         let is_excluded =
-            |name: &str| enlister.is_excluded(name) || (has_learner && enlister.has_failed(name));
-        let step = self.planner.lock().plan_step(seats, is_excluded);
-        if step.is_none() && !has_exclusions {
-            *self.settled_seats.lock() = seats.to_vec();
+            |name: &str| starter.is_excluded(name) || (has_learner && starter.has_failed(name));
+        let step = self.planner.lock().plan_step(member_states, is_excluded);
+        if step.is_none() && !has_excluded_nodes {
+            *self.settled_membership.lock() = member_states.to_vec();
         }
         step
     }
 
-    /// Enlisting a damaged voter again makes it start from an empty replica.
-    fn plan_rebuild(&self, seats: &[Seat], enlister: &Enlister<'_>) -> Option<Step> {
-        let is_damaged = |seat: &Seat| {
-            self.monitor.is_damaged(seat.id) && !enlister.is_excluded(&seat.member.name)
+    /// Adding a damaged voter as a learner again makes it start from an empty replica.
+    fn plan_rebuild(
+        &self,
+        member_states: &[MemberState],
+        starter: &ReplicaStarter<'_>,
+    ) -> Option<Step> {
+        let is_damaged = |member_state: &MemberState| {
+            self.monitor.is_damaged(member_state.id)
+                && !starter.is_excluded(&member_state.member.name)
         };
-        let seat = select_rebuild(seats, is_damaged).filter(|_| self.monitor.can_rebuild())?;
-        Some(Step::AddLearners(vec![seat.member.clone()]))
+        let member_state =
+            select_rebuild(member_states, is_damaged).filter(|_| self.monitor.can_rebuild())?;
+        Some(Step::AddLearners(vec![member_state.member.clone()]))
     }
 
-    fn plan_address_change(&self, seats: Vec<Seat>) -> Option<MembershipChange> {
-        let moved_members: Members = seats
+    fn plan_address_change(&self, member_states: Vec<MemberState>) -> Option<MembershipChange> {
+        let moved_members: Members = member_states
             .into_iter()
-            .filter(|seat| seat.health == Health::Responsive)
-            .filter_map(|seat| {
-                let address = self.host.peers.get_changed_address(&seat.member)?;
+            .filter(|member_state| member_state.health == Health::Responsive)
+            .filter_map(|member_state| {
+                let address = self.host.peers.get_changed_address(&member_state.member)?;
                 Some((
-                    seat.id,
+                    member_state.id,
                     Member {
                         address,
-                        ..seat.member
+                        ..member_state.member
                     },
                 ))
             })
@@ -306,7 +320,11 @@ impl Leader<'_> {
         (!moved_members.is_empty()).then_some(ChangeMembers::SetNodes(moved_members))
     }
 
-    fn list_seats(&self, metrics: &RaftMetrics<TypeConfig>, enlister: &Enlister<'_>) -> Vec<Seat> {
+    fn list_member_states(
+        &self,
+        metrics: &RaftMetrics<TypeConfig>,
+        starter: &ReplicaStarter<'_>,
+    ) -> Vec<MemberState> {
         let membership = &metrics.membership_config;
         let mut failures = self.instance.failures.lock();
         failures.retain(|id, _| membership.get_node(id).is_some());
@@ -314,12 +332,12 @@ impl Leader<'_> {
             .last_log_index
             .map(|index| index.saturating_sub(MAX_PROMOTION_LAG));
         let has_learner = membership.nodes().count() > membership.voter_ids().count();
-        let build_seat = |(&id, member): (&ReplicaId, &Member)| {
+        let build_member_state = |(&id, member): (&ReplicaId, &Member)| {
             let matched_index = metrics
                 .replication
                 .as_ref()
                 .and_then(|matched| matched.get(&id)?.index());
-            Seat {
+            MemberState {
                 id,
                 member: member.clone(),
                 is_voter: membership
@@ -328,8 +346,9 @@ impl Leader<'_> {
                     .any(|voters| voters.contains(&id)),
                 health: failures.get(&id).map_or(Health::Responsive, |failure| {
                     Outage {
-                        can_enlist: failure.has_restarted && !enlister.is_excluded(&member.name),
-                        has_failed_enlistment: enlister.has_failed(&member.name),
+                        can_start_replica: failure.has_restarted
+                            && !starter.is_excluded(&member.name),
+                        has_failed_replica_start: starter.has_failed(&member.name),
                         exceeds_delay: failure.since.elapsed()
                             >= self.host.config.timing.voter_replacement_delay,
                     }
@@ -339,6 +358,6 @@ impl Leader<'_> {
                 is_caught_up: matched_index >= promotion_index.max(membership.log_id().index()),
             }
         };
-        membership.nodes().map(build_seat).collect()
+        membership.nodes().map(build_member_state).collect()
     }
 }

@@ -45,7 +45,7 @@ impl Successor<'_> {
         self.lag <= MAX_SUCCESSOR_LAG && self.report.disk.can_lead()
     }
 
-    /// A node of the previous release reports no count. It ranks last, since it will restart too.
+    /// A node of the previous release reports no count. It comes last, since it will restart too.
     fn get_led_group_count(&self) -> usize {
         (self.report.leadership).map_or(usize::MAX, |report| report.led_group_count)
     }

@@ -6,7 +6,6 @@ mod catalogs;
 mod comparison;
 mod damage;
 mod disk;
-mod enlistment;
 mod execute;
 mod handlers;
 mod history;
@@ -15,6 +14,7 @@ mod leadership;
 mod monitor;
 mod recovery;
 mod reopen;
+mod replica_starter;
 mod restore;
 mod scrub;
 mod startup;
@@ -35,7 +35,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::startup::is_host_directory;
 use crate::fences::Fences;
 use crate::peers::Peers;
-use crate::protocol::{Enlist, LogSummary, Refusal, Tombstone};
+use crate::protocol::{LogSummary, Refusal, StartReplica, Tombstone};
 use crate::replica::{Replica, ReplicaIdentity};
 use crate::storage::{OperationKind, REPLICAS_DIRECTORY, STALL_TIMEOUT, write_file};
 use crate::types::{LogId, Member, ReplicaId};
@@ -70,7 +70,7 @@ pub enum HostError {
     ReplicaFailed(String),
 }
 
-/// Hosts this node's replicas. Every node runs one; without a seat it opens no database.
+/// Hosts this node's replicas. Every node runs one; without a replica it opens no database.
 pub struct RaftHost(Arc<Host>);
 
 impl RaftHost {
@@ -227,12 +227,12 @@ impl Host {
         Ok(guard)
     }
 
-    async fn handle_enlist(
+    async fn handle_start_replica(
         self: &Arc<Self>,
         caller_name: &str,
-        request: Enlist,
+        request: StartReplica,
     ) -> Result<ReplicaId, Refusal> {
-        let Enlist {
+        let StartReplica {
             group,
             bootstrap_id,
             fences,
@@ -245,9 +245,9 @@ impl Host {
                 "a recovery has superseded the caller's replica of group {group}"
             )));
         }
-        self.authorize_enlistment(group, caller_name).await?;
+        self.authorize_replica_start(group, caller_name).await?;
         let _operation = self.disk.activity.begin_operation(OperationKind::Write);
-        self.check_enlistment(group, state_size).await?;
+        self.check_replica_start(group, state_size).await?;
         let _guard = self.lock_replica_set(group).await?;
         // An abandoned bootstrap attempt leaves empty replicas, and a recovery superseded ones.
         if let Some(replica) = self.get_stored_replica(group)
@@ -310,7 +310,7 @@ impl Host {
         leader_log_id: Option<LogId>,
     ) -> Result<(), Refusal> {
         let _guard = self.replica_set_lock.lock().await;
-        // A node that was just enlisted is not in the leader's membership yet.
+        // A replica that was just started is not in the leader's membership yet.
         if !replica.is_leaderless() {
             return Ok(());
         }
@@ -343,7 +343,7 @@ impl Host {
             .await?;
         if is_deleted {
             self.replicas.write().remove(&replica.group);
-            tracing::info!(group = %replica.group, "deleted a replica that has no seat");
+            tracing::info!(group = %replica.group, "deleted a replica that is not a member");
         }
         Ok(is_deleted)
     }

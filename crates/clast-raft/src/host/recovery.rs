@@ -1,7 +1,7 @@
 //! What a replica does while no leader contacts it.
 //!
-//! If the group has a leader, the replica waits to be enlisted, or deletes itself if it has lost its
-//! seat. Otherwise it surveys the voters, and coordinates a cold start when the rule in
+//! If the group has a leader, the replica waits to be restarted, or deletes itself if it is no longer a
+//! member. Otherwise it surveys the voters, and coordinates a cold start when the rule in
 //! [`crate::plan::cold_start`] allows one. Concurrent coordinators are safe, because a replica
 //! resumes only for the one that fenced it last.
 
@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
-use super::enlistment::{TRANSITION_TIMEOUT, request_campaign};
+use super::replica_starter::{TRANSITION_TIMEOUT, request_campaign};
 use super::survey::{Survey, survey_voters};
 use crate::plan::cold_start::{Reports, plan_cold_start};
 use crate::protocol::{Fence, Refusal, Resume, Tombstone};
@@ -143,7 +143,7 @@ impl Recovery<'_> {
         if (self.host.peers.fences).is_superseded(self.replica.group, leader.bootstrap_id) {
             return Ok(());
         }
-        let has_seat = leader
+        let is_group_member = leader
             .log
             .effective
             .nodes()
@@ -151,7 +151,7 @@ impl Recovery<'_> {
         // A superseded replica is a spare source until the restored group has replicated its own.
         let is_spare = self.host.is_superseded(self.replica)
             && leader.log.effective.voter_ids().count() <= self.host.voter_count / 2;
-        if leader.is_leader() && leader.log.preceding.is_none() && !has_seat && !is_spare {
+        if leader.is_leader() && leader.log.preceding.is_none() && !is_group_member && !is_spare {
             // The members in a superseded log know nothing of the restored group.
             if !self.host.is_superseded(self.replica) {
                 self.host

@@ -140,7 +140,7 @@ impl Survey<'_> {
     }
 
     /// Returns the node whose disk has run as `id`. A wiped disk, or a copy from before `id` was
-    /// enlisted, has not.
+    /// started, has not.
     fn find_holder(&self, id: ReplicaId) -> Option<(&String, &ReplicaReport)> {
         let name = &self.membership.get_node(&id)?.name;
         let report = self.reports.get(name)?.as_ref()?;

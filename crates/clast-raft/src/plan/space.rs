@@ -23,7 +23,7 @@ pub(crate) fn compute_opening_size(size: u64) -> u64 {
 pub(crate) enum SpaceLevel {
     #[default]
     Sufficient,
-    /// The node's seats go to nodes of its site that have more.
+    /// The node's replicas go to nodes of its site that have more.
     Low,
     /// The remaining space is kept for elections, membership changes and the cluster group.
     Full,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::cold_start::{Reports, plan_cold_start};
-use super::seats::{Health, Outage, Seat, SeatPlanner, Step, select_rebuild};
+use super::voters::{Health, MemberState, Outage, Step, VoterPlanner, select_rebuild};
 use crate::directory::{CandidateTable, GroupRecord};
 use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{
@@ -123,7 +123,7 @@ fn a_damaged_voter_is_rebuilt_only_alone_and_while_the_others_are_a_quorum() {
         (Health::Unreachable, 11, false),
         (Health::Restarted, 1, false),
     ] {
-        let build_seat = |index: u64| Seat {
+        let build_member_state = |index: u64| MemberState {
             id: index.into(),
             member: build_member(index),
             is_voter: true,
@@ -135,10 +135,10 @@ fn a_damaged_voter_is_rebuilt_only_alone_and_while_the_others_are_a_quorum() {
             is_caught_up: true,
             lacks_space: false,
         };
-        let seats = (0..23).map(build_seat).collect_vec();
-        let seat = select_rebuild(&seats, |_| true);
+        let member_states = (0..23).map(build_member_state).collect_vec();
+        let member_state = select_rebuild(&member_states, |_| true);
         assert_eq!(
-            seat.is_some(),
+            member_state.is_some(),
             expected,
             "{affected_count} voters are {health:?}"
         );
@@ -191,35 +191,41 @@ fn build_candidate_table(node_count: u64) -> CandidateTable {
 /// Applies steps until none is left, and records the voters in `candidate table`. Returns the step count.
 fn converge_group(
     group: GroupId,
-    seats: &mut Vec<Seat>,
+    member_states: &mut Vec<MemberState>,
     candidate_table: &mut CandidateTable,
 ) -> usize {
-    let planner = SeatPlanner::new(group, VOTER_COUNT, candidate_table);
+    let planner = VoterPlanner::new(group, VOTER_COUNT, candidate_table);
     let mut step_count = 0;
-    while let Some(step) = planner.plan_step(seats, |_| false) {
+    while let Some(step) = planner.plan_step(member_states, |_| false) {
         step_count += 1;
         assert!(step_count < 10, "the membership does not converge");
         match step {
-            Step::RemoveLearners(ids) => seats.retain(|seat| !ids.contains(&seat.id)),
-            Step::ReplaceVoters(ids) => {
-                seats.retain(|seat| !seat.is_voter || ids.contains(&seat.id));
-                seats
-                    .iter_mut()
-                    .for_each(|seat| seat.is_voter = ids.contains(&seat.id));
+            Step::RemoveLearners(ids) => {
+                member_states.retain(|member_state| !ids.contains(&member_state.id))
             }
-            Step::AddLearners(members) => seats.extend(members.into_iter().map(|member| Seat {
-                id: ReplicaId::generate(),
-                member,
-                is_voter: false,
-                health: Health::Responsive,
-                is_caught_up: true,
-                lacks_space: false,
-            })),
+            Step::ReplaceVoters(ids) => {
+                member_states.retain(|member_state| {
+                    !member_state.is_voter || ids.contains(&member_state.id)
+                });
+                member_states.iter_mut().for_each(|member_state| {
+                    member_state.is_voter = ids.contains(&member_state.id)
+                });
+            }
+            Step::AddLearners(members) => {
+                member_states.extend(members.into_iter().map(|member| MemberState {
+                    id: ReplicaId::generate(),
+                    member,
+                    is_voter: false,
+                    health: Health::Responsive,
+                    is_caught_up: true,
+                    lacks_space: false,
+                }))
+            }
         }
     }
-    let voters = seats
+    let voters = member_states
         .iter()
-        .map(|seat| (seat.id, seat.member.clone()))
+        .map(|member_state| (member_state.id, member_state.member.clone()))
         .collect();
     candidate_table
         .groups
@@ -233,11 +239,11 @@ fn converge_group(
     step_count
 }
 
-fn assert_balanced(seats: &[Seat]) {
-    let site_counts = seats
+fn assert_balanced(member_states: &[MemberState]) {
+    let site_counts = member_states
         .iter()
-        .filter(|seat| seat.is_voter)
-        .counts_by(|seat| &seat.member.site);
+        .filter(|member_state| member_state.is_voter)
+        .counts_by(|member_state| &member_state.member.site);
     assert_eq!(
         site_counts.into_values().sorted().collect_vec(),
         [3, 4, 4, 4, 4, 4]
@@ -245,75 +251,86 @@ fn assert_balanced(seats: &[Seat]) {
 }
 
 #[test]
-fn overloaded_nodes_keep_two_seats_when_the_cluster_grows() {
+fn overloaded_nodes_keep_two_replicas_when_the_cluster_grows() {
     let mut candidate_table = build_candidate_table(24);
     let mut groups = [GroupId::Cluster, GroupId::Catalog(0), GroupId::Catalog(1)]
         .map(|group| (group, Vec::new()));
     for (node_count, expected_max) in [(24, 3), (60, 2)] {
         candidate_table.candidates = build_candidate_table(node_count).candidates;
-        for (group, seats) in &mut groups {
-            converge_group(*group, seats, &mut candidate_table);
-            assert_balanced(seats);
+        for (group, member_states) in &mut groups {
+            converge_group(*group, member_states, &mut candidate_table);
+            assert_balanced(member_states);
         }
-        let seat_counts = groups
+        let replica_counts = groups
             .iter()
-            .flat_map(|(_, seats)| seats)
-            .counts_by(|seat| &seat.member.name);
-        assert_eq!(seat_counts.values().max(), Some(&expected_max));
-        assert!(seat_counts.len() <= 2 * VOTER_COUNT);
+            .flat_map(|(_, member_states)| member_states)
+            .counts_by(|member_state| &member_state.member.name);
+        assert_eq!(replica_counts.values().max(), Some(&expected_max));
+        assert!(replica_counts.len() <= 2 * VOTER_COUNT);
     }
 }
 
 #[test]
 fn dead_and_restarted_voters_are_replaced_together() {
-    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(60));
-    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
-    seats[..5]
+    let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+    converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);
+    member_states[..5]
         .iter_mut()
-        .for_each(|seat| seat.health = Health::Dead);
-    seats[5..10]
+        .for_each(|member_state| member_state.health = Health::Dead);
+    member_states[5..10]
         .iter_mut()
-        .for_each(|seat| seat.health = Health::Restarted);
-    let list_names = |seats: &[Seat]| -> BTreeSet<_> {
-        seats.iter().map(|seat| seat.member.name.clone()).collect()
+        .for_each(|member_state| member_state.health = Health::Restarted);
+    let list_names = |member_states: &[MemberState]| -> BTreeSet<_> {
+        member_states
+            .iter()
+            .map(|member_state| member_state.member.name.clone())
+            .collect()
     };
-    let (dead_names, live_names) = (list_names(&seats[..5]), list_names(&seats[5..]));
+    let (dead_names, live_names) = (
+        list_names(&member_states[..5]),
+        list_names(&member_states[5..]),
+    );
 
     assert_eq!(
-        converge_group(GroupId::Cluster, &mut seats, &mut candidate_table),
+        converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table),
         2
     );
-    assert_balanced(&seats);
-    assert!(seats.iter().all(|seat| seat.health == Health::Responsive));
+    assert_balanced(&member_states);
     assert!(
-        list_names(&seats).is_superset(&live_names) && list_names(&seats).is_disjoint(&dead_names)
+        member_states
+            .iter()
+            .all(|member_state| member_state.health == Health::Responsive)
+    );
+    assert!(
+        list_names(&member_states).is_superset(&live_names)
+            && list_names(&member_states).is_disjoint(&dead_names)
     );
 }
 
 #[test]
-fn voters_without_a_replacement_keep_their_seats() {
-    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(23));
-    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
-    seats[0].health = Health::Dead;
+fn voters_without_a_replacement_stay_in_the_group() {
+    let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(23));
+    converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);
+    member_states[0].health = Health::Dead;
     candidate_table.candidates[..3]
         .iter_mut()
         .for_each(|node| node.is_eligible = false);
     assert_eq!(
-        converge_group(GroupId::Cluster, &mut seats, &mut candidate_table),
+        converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table),
         0
     );
 }
 
 #[test]
-fn a_voter_that_cannot_be_enlisted_does_not_displace_its_replacement() {
-    let (mut seats, mut candidate_table) = (Vec::new(), build_candidate_table(60));
-    converge_group(GroupId::Cluster, &mut seats, &mut candidate_table);
-    let planner = SeatPlanner::new(GroupId::Cluster, VOTER_COUNT, &candidate_table);
-    seats[0].health = Health::Dead;
-    let Some(Step::AddLearners(mut members)) = planner.plan_step(&seats, |_| false) else {
+fn a_voter_that_cannot_be_restarted_does_not_displace_its_replacement() {
+    let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+    converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);
+    let planner = VoterPlanner::new(GroupId::Cluster, VOTER_COUNT, &candidate_table);
+    member_states[0].health = Health::Dead;
+    let Some(Step::AddLearners(mut members)) = planner.plan_step(&member_states, |_| false) else {
         panic!("the dead voter is not replaced");
     };
-    seats.push(Seat {
+    member_states.push(MemberState {
         id: ReplicaId::generate(),
         member: members.remove(0),
         is_voter: false,
@@ -321,37 +338,39 @@ fn a_voter_that_cannot_be_enlisted_does_not_displace_its_replacement() {
         is_caught_up: false,
         lacks_space: false,
     });
-    // The exclusion after the failed enlistment has ended.
+    // The exclusion after the failed start has ended.
     let outage = Outage {
-        can_enlist: true,
-        has_failed_enlistment: true,
+        can_start_replica: true,
+        has_failed_replica_start: true,
         exceeds_delay: true,
     };
-    seats[0].health = outage.assess_health(true);
-    assert_eq!(planner.plan_step(&seats, |_| false), None);
+    member_states[0].health = outage.assess_health(true);
+    assert_eq!(planner.plan_step(&member_states, |_| false), None);
 
-    seats[0].health = outage.assess_health(false);
-    let learner = seats[VOTER_COUNT].id;
+    member_states[0].health = outage.assess_health(false);
+    let learner = member_states[VOTER_COUNT].id;
     assert_eq!(
-        planner.plan_step(&seats, |_| false),
+        planner.plan_step(&member_states, |_| false),
         Some(Step::RemoveLearners([learner].into()))
     );
 }
 
 #[test]
-fn a_voter_without_space_hands_its_seat_only_to_a_node_of_its_site() {
-    let (mut seats, mut table) = (Vec::new(), build_candidate_table(23));
-    converge_group(GroupId::Cluster, &mut seats, &mut table);
-    seats.iter_mut().for_each(|seat| seat.lacks_space = true);
+fn a_voter_without_space_is_replaced_only_by_a_node_of_its_site() {
+    let (mut member_states, mut table) = (Vec::new(), build_candidate_table(23));
+    converge_group(GroupId::Cluster, &mut member_states, &mut table);
+    member_states
+        .iter_mut()
+        .for_each(|member_state| member_state.lacks_space = true);
     let newcomers = (24..84).step_by(6).map(build_member);
     table
         .candidates
         .extend(newcomers.map(Candidate::from_live_member));
-    converge_group(GroupId::Cluster, &mut seats, &mut table);
-    assert_eq!(seats.len(), VOTER_COUNT);
+    converge_group(GroupId::Cluster, &mut member_states, &mut table);
+    assert_eq!(member_states.len(), VOTER_COUNT);
     assert!(
-        seats
+        member_states
             .iter()
-            .all(|seat| seat.lacks_space != (seat.member.site == "site-0"))
+            .all(|member_state| member_state.lacks_space != (member_state.member.site == "site-0"))
     );
 }

@@ -18,9 +18,10 @@ pub(crate) struct ReplicaIdentity {
     pub(super) bootstrap_id: BootstrapId,
     /// The IDs under which this disk has run, oldest first.
     pub(super) incarnations: Vec<ReplicaId>,
-    /// The node that last enlisted the replica.
+    /// The node that last started the replica.
     #[serde(default)]
-    pub(super) enlisted_by: Option<String>,
+    #[serde(rename = "enlisted_by")]
+    pub(super) started_by: Option<String>,
     /// Set if the replica replaces a damaged one under the same IDs, which acknowledged no later entry.
     #[serde(default)]
     pub(super) lost_log_id: Option<LogId>,
@@ -44,7 +45,7 @@ impl ReplicaIdentity {
             group,
             bootstrap_id,
             incarnations: Vec::new(),
-            enlisted_by: None,
+            started_by: None,
             lost_log_id: None,
             comparison: ComparisonResult::Pending,
         }

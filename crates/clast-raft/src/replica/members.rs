@@ -54,7 +54,7 @@ impl Replica {
         let own_log = self.summarize_log().await?;
         // The creator of a group need not be among its voters.
         if own_log.last_log_id.index() <= Some(0)
-            && lifecycle.identity.enlisted_by.as_deref() == Some(name)
+            && lifecycle.identity.started_by.as_deref() == Some(name)
         {
             return Ok(true);
         }

@@ -1,7 +1,7 @@
 //! One node's copy of one group.
 //!
 //! A replica that is opened from disk runs no Raft instance, so it neither votes nor answers: the
-//! disk may be an old copy. It starts again under a new ID when a leader enlists it, or under an
+//! disk may be an old copy. It starts again under a new ID when a leader adds it as a learner, or under an
 //! earlier ID after a cold start has fenced it.
 
 mod append_stream;
@@ -49,7 +49,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The state that transitions change. Its lock serializes them.
 struct Lifecycle {
     identity: ReplicaIdentity,
-    /// The term of the last fence in this process, unless the replica has been enlisted since.
+    /// The term of the last fence in this process, unless the replica has been restarted since.
     fenced_term: Option<u64>,
     /// The rows before this key have been compared with those of the other replicas.
     compared_end_key: Bytes,
@@ -230,7 +230,7 @@ impl Replica {
         }
     }
 
-    /// Stops `failed`, unless a transition has already replaced it. The leader will enlist the replica again.
+    /// Stops `failed`, unless a transition has already replaced it. The leader will start the replica again.
     pub(crate) async fn discard_instance(&self, failed: &Arc<Instance>) {
         let _lifecycle = self.lifecycle.lock().await;
         if self

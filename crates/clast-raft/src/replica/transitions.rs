@@ -12,11 +12,11 @@ const MAX_INCARNATION_COUNT: usize = 32;
 
 impl Replica {
     /// Runs the replica under a new ID, which no membership lists yet.
-    pub(crate) async fn start_incarnation(&self, enlisted_by: &str) -> Result<ReplicaId, Refusal> {
+    pub(crate) async fn start_incarnation(&self, started_by: &str) -> Result<ReplicaId, Refusal> {
         let mut lifecycle = self.lock_lifecycle().await?;
         let id = ReplicaId::generate();
         let mut identity = lifecycle.identity.clone();
-        identity.enlisted_by = Some(enlisted_by.to_owned());
+        identity.started_by = Some(started_by.to_owned());
         identity.incarnations.push(id);
         identity.incarnations.drain(
             ..identity
@@ -38,7 +38,7 @@ impl Replica {
 
     /// Writes the group's first entry, which is the same on all `voters`, if the log is empty.
     ///
-    /// Only a disk that was enlisted as one of `voters` accepts it, so a repeated request can never
+    /// Only a replica that was started as one of `voters` accepts it, so a repeated request can never
     /// create an empty copy of the group on wiped or damaged nodes.
     pub(crate) async fn initialize_log(&self, voters: Members) -> Result<(), Refusal> {
         let lifecycle = self.lock_lifecycle().await?;
@@ -133,7 +133,7 @@ impl Replica {
         if !is_obsolete(&self.summarize_log().await?) {
             return Ok(false);
         }
-        // If an entry arrives in between, the replica stays stopped until its leader enlists it again.
+        // If an entry arrives in between, the replica stays stopped until its leader starts it again.
         self.stop_instance().await;
         if !is_obsolete(&self.summarize_log().await?) {
             return Ok(false);

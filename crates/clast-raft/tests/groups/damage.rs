@@ -119,7 +119,7 @@ async fn damaged_files_are_kept_until_the_group_is_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_without_space_for_a_second_copy_gives_up_its_seat() {
+async fn a_node_without_space_for_a_second_copy_stops_voting() {
     let mut cluster = Cluster::new(12);
     cluster.timing.voter_replacement_delay = std::time::Duration::from_secs(5);
     cluster = cluster.bootstrap().await;

@@ -20,7 +20,7 @@ const TICKET_LIFETIME: Duration = Duration::from_mins(1);
 /// A combiner waits this much longer than twice the greatest queue delay of its sources. It then
 /// names a silent source before its own answer is overdue.
 const SOURCE_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
-const SOURCE_EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+const SOURCE_AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 const COMBINER_AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
 
 impl RecordSource<'_> {
@@ -98,7 +98,7 @@ impl Combiners for RecordSource<'_> {
             && range.end - range.start >= MIN_RUN_LENGTH
             && self.is_in_other_site(holder)
             && failures
-                .find_failure(holder.id, SOURCE_EXCLUSION_DURATION)
+                .find_failure(holder.id, SOURCE_AVOIDANCE_DURATION)
                 .is_none();
         may_recode.then_some(holder.site)
     }

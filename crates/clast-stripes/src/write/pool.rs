@@ -22,7 +22,7 @@ use super::committer::Committer;
 use super::opener::{OpenError, OpenRequest, Opener};
 use super::selector::VolumeSelector;
 use super::stripe::StripeData;
-use super::volume_task::{Receipt, VolumeError, VolumeHandle, VolumeTask};
+use super::volume_task::{CommitReceiver, VolumeError, VolumeHandle, VolumeTask};
 use crate::pending::AbandonedChunks;
 
 /// A single active volume has a successor, so that no stripe waits when it is sealed.
@@ -205,11 +205,11 @@ impl VolumePool {
         &self,
         kind: ChunkKind,
         data: &StripeData,
-    ) -> Result<Receipt, WriteError> {
+    ) -> Result<CommitReceiver, WriteError> {
         loop {
             let open_attempted = self.open_attempted.notified();
-            if let Some(receipt) = self.try_submit_stripe(kind, data)? {
-                return Ok(receipt);
+            if let Some(receiver) = self.try_submit_stripe(kind, data)? {
+                return Ok(receiver);
             }
             open_attempted.await;
         }
@@ -219,7 +219,7 @@ impl VolumePool {
         &self,
         kind: ChunkKind,
         data: &StripeData,
-    ) -> Result<Option<Receipt>, WriteError> {
+    ) -> Result<Option<CommitReceiver>, WriteError> {
         self.check_history()?;
         let mut state = self.lock_state();
         if state.volumes.is_empty() {
@@ -236,11 +236,11 @@ impl VolumePool {
         } else {
             0
         };
-        let receipt = state.volumes[index].submit_stripe(kind, data.clone());
+        let receiver = state.volumes[index].submit_stripe(kind, data.clone());
         state.submission_time = Some(Instant::now());
         state.submitted_bytes += data.geometry().length();
         self.remove_closed_volumes(&mut state);
-        Ok(Some(receipt))
+        Ok(Some(receiver))
     }
 
     /// Locks the state, in which every volume then accepts stripes.

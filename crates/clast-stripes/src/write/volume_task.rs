@@ -48,7 +48,7 @@ type Reply = oneshot::Sender<Result<Vec<PendingChunk>, WriteError>>;
 
 /// The outcome of a submitted stripe. A closed channel means that the volume failed, and that the
 /// stripe must be submitted to another one.
-pub(super) type Receipt = oneshot::Receiver<Result<Vec<PendingChunk>, WriteError>>;
+pub(super) type CommitReceiver = oneshot::Receiver<Result<Vec<PendingChunk>, WriteError>>;
 
 /// Why a volume stopped before it was full.
 #[derive(Debug, thiserror::Error)]
@@ -106,13 +106,13 @@ impl VolumeHandle {
         self.volume.iter_nodes().any(|node| nodes.contains(&node))
     }
 
-    pub(super) fn submit_stripe(&mut self, kind: ChunkKind, data: StripeData) -> Receipt {
+    pub(super) fn submit_stripe(&mut self, kind: ChunkKind, data: StripeData) -> CommitReceiver {
         let offset = self.next_offset;
         self.next_offset += get_slot_length(self.profile, &data);
-        let (reply, receipt) = oneshot::channel();
-        // A failed send drops `reply`, which closes `receipt`.
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which closes `receiver`.
         let _ = (self.queue).send((PositionedStripe { kind, offset, data }, reply));
-        receipt
+        receiver
     }
 }
 

@@ -74,19 +74,20 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
         };
         let slot_count: usize = nodes.iter().map(|node| node.slot_count).sum();
         let voters = status.raft_groups.iter().flat_map(|group| &group.voters);
-        let seat_count = voters.filter(|voter| names.contains(voter)).count();
+        let replica_count = voters.filter(|voter| names.contains(voter)).count();
         // The voters of a group without a leader may be unknown.
         let leaderless_count = status.iter_leaderless_groups().count();
         if status.is_current {
             if let Some(node) = find_node("active") {
                 anyhow::bail!("node {} was activated again", node.name);
             }
-            if slot_count + seat_count + leaderless_count == 0 && find_node("removing").is_none() {
+            if slot_count + replica_count + leaderless_count == 0 && find_node("removing").is_none()
+            {
                 return Ok(());
             }
         }
         let progress = format!(
-            "{slot_count} slots and {seat_count} Raft seats left; {} volumes stuck, {leaderless_count} groups without a leader",
+            "{slot_count} slots and {replica_count} Raft replicas left; {} volumes stuck, {leaderless_count} groups without a leader",
             status.stuck_volume_count
         );
         if progress != last_progress {

@@ -137,7 +137,7 @@ async fn revoked_processes_are_excluded_until_their_bundles_are_renewed() {
         .unwrap();
     cluster.run_command(&["cluster", "revoke", &authority, voter]);
     wait_until(
-        "the running but revoked node is down and has lost its seat",
+        "the running but revoked node is down and no longer votes",
         async || {
             let status: Value = cluster.get_report("status", &[]).await;
             let voters = status["raft_groups"][0]["voters"].as_array().unwrap();

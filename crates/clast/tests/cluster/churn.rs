@@ -126,7 +126,7 @@ impl Scale {
 }
 
 /// Destroys as many nodes as the profile tolerates, the oldest for one half and random ones for the
-/// other, and waits until new nodes have their slots and Raft seats.
+/// other, and waits until new nodes have their slots and Raft replicas.
 async fn replace_nodes(cluster: &TestCluster, profile: Profile) {
     let mut nodes = cluster.load_cluster_file().nodes;
     nodes[profile.tolerance().div_ceil(2)..].shuffle(&mut rand::rng());
@@ -142,7 +142,7 @@ async fn replace_nodes(cluster: &TestCluster, profile: Profile) {
     }
     let names = list_node_names(cluster);
     wait_until(
-        "every slot and Raft seat is on a running node",
+        "every slot and Raft replica is on a running node",
         async || {
             let status: StatusReport = cluster.get_report("status", &[]).await;
             let up_nodes = status.nodes.iter().filter(|node| node.is_up);

@@ -106,7 +106,7 @@ async fn a_node_with_two_stores_names_both_and_starts_once_one_is_removed() {
 }
 
 #[tokio::test]
-async fn full_voters_refuse_writes_serve_reads_and_hand_their_seats_to_new_nodes() {
+async fn full_voters_refuse_writes_serve_reads_and_are_replaced_by_new_nodes() {
     let cluster = start_cluster();
     let client = cluster.create_client(0);
     let mut key_count = 0;

@@ -43,8 +43,8 @@ async fn assert_refused<M: Method<Error = Refusal>>(peers: &Peers, node: &Member
     );
 }
 
-fn build_enlistment(group: GroupId, bootstrap_id: BootstrapId) -> Enlist {
-    Enlist {
+fn build_replica_start(group: GroupId, bootstrap_id: BootstrapId) -> StartReplica {
+    StartReplica {
         group,
         bootstrap_id,
         fences: Vec::new(),
@@ -128,7 +128,7 @@ async fn assert_requests_refused(peers: &Peers, node: &Member, group: GroupId) {
         is_divergent: true,
     };
     assert_refused(peers, node, address_message(target, verdict)).await;
-    assert_refused(peers, node, build_enlistment(group, report.bootstrap_id)).await;
+    assert_refused(peers, node, build_replica_start(group, report.bootstrap_id)).await;
     assert_refused(
         peers,
         node,
@@ -200,8 +200,8 @@ async fn running_restarted_and_wiped_nodes_refuse_a_non_member() {
             .await
             .unwrap()
             .bootstrap_id;
-        assert_refused(peers, &wiped, build_enlistment(group, bootstrap_id)).await;
-        assert_refused(peers, &restarted, build_enlistment(group, bootstrap_id)).await;
+        assert_refused(peers, &wiped, build_replica_start(group, bootstrap_id)).await;
+        assert_refused(peers, &restarted, build_replica_start(group, bootstrap_id)).await;
         assert_refused(
             peers,
             &restarted,

@@ -10,8 +10,8 @@ use super::Host;
 use super::bootstrap::inspect_peers;
 use crate::GroupId;
 use crate::directory::CandidateTable;
-use crate::plan::seats::SeatPlanner;
-use crate::protocol::{Addressed, Campaign, Enlist, Initialize, Refusal};
+use crate::plan::voters::VoterPlanner;
+use crate::protocol::{Addressed, Campaign, Initialize, Refusal, StartReplica};
 use crate::types::{BootstrapId, Member, Members, ReplicaId};
 
 /// The timeout of a call that makes a node sync its disk and start or stop a Raft instance.
@@ -19,19 +19,19 @@ pub(super) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(10);
 const EXCLUSION_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const EXCLUSION_AFTER_REJECTION: Duration = Duration::from_secs(600);
 
-/// Enlists nodes in one group, and remembers which ones could not be enlisted.
-pub(super) struct Enlister<'a> {
+/// Starts replicas of one group on other nodes, and remembers where that failed.
+pub(super) struct ReplicaStarter<'a> {
     host: &'a Host,
-    request: Enlist,
+    request: StartReplica,
     /// The start and the duration of the last exclusion of each node.
     exclusions: HashMap<String, (Instant, Duration)>,
 }
 
-impl<'a> Enlister<'a> {
+impl<'a> ReplicaStarter<'a> {
     pub(super) fn new(host: &'a Host, group: GroupId, bootstrap_id: BootstrapId) -> Self {
         Self {
             host,
-            request: Enlist {
+            request: StartReplica {
                 group,
                 bootstrap_id,
                 fences: host.peers.fences.list_tickets(),
@@ -42,7 +42,7 @@ impl<'a> Enlister<'a> {
         }
     }
 
-    /// Sets whether enlisting a node replaces its replica if that is damaged.
+    /// Sets whether a start replaces the node's replica if that is damaged.
     pub(super) fn allow_rebuilds(&mut self, is_allowed: bool) {
         self.request.keeps_damaged_replica = !is_allowed;
     }
@@ -53,24 +53,24 @@ impl<'a> Enlister<'a> {
             .is_some_and(|(start, duration)| start.elapsed() < *duration)
     }
 
-    /// Whether the last attempt to enlist the node `name` failed.
+    /// Whether the last attempt to start a replica on the node `name` failed.
     pub(super) fn has_failed(&self, name: &str) -> bool {
         self.exclusions.contains_key(name)
     }
 
-    pub(super) fn has_exclusions(&self) -> bool {
+    pub(super) fn has_excluded_nodes(&self) -> bool {
         self.exclusions.keys().any(|name| self.is_excluded(name))
     }
 
     /// Returns the new IDs of those `members` that started a replica, and excludes the others.
-    pub(super) async fn enlist_members(
+    pub(super) async fn start_replicas(
         &mut self,
         members: Vec<Member>,
         get_state_size: impl Fn(&Member) -> Option<u64>,
     ) -> Members {
         let peers = &self.host.peers;
         let calls = Vec::from_iter(members.iter().map(|member| {
-            let request = Enlist {
+            let request = StartReplica {
                 state_size: get_state_size(member),
                 ..self.request.clone()
             };
@@ -81,15 +81,15 @@ impl<'a> Enlister<'a> {
             }
         }));
         let results = join_all(calls).await;
-        let mut enlisted = Members::new();
+        let mut started = Members::new();
         for (member, result) in members.into_iter().zip(results) {
             match result {
                 Ok(id) => {
                     self.exclusions.remove(&member.name);
-                    enlisted.insert(id, member);
+                    started.insert(id, member);
                 }
                 Err(error) => {
-                    tracing::debug!(group = %self.request.group, node = member.name, %error, "cannot enlist a node");
+                    tracing::debug!(group = %self.request.group, node = member.name, %error, "cannot start a replica on a node");
                     let duration = match error {
                         CallError::Remote(Refusal::Rejected(_)) => {
                             // The node may have a fence that supersedes this leader.
@@ -110,15 +110,15 @@ impl<'a> Enlister<'a> {
                 }
             }
         }
-        enlisted
+        started
     }
 
-    /// Enlists the voters of a new group, or returns `None` if too few nodes accept a seat.
-    pub(super) async fn enlist_first_voters(
+    /// Starts the voters of a new group, or returns `None` if too few nodes accept a replica.
+    pub(super) async fn start_first_voters(
         mut self,
         candidate_table: &CandidateTable,
     ) -> Option<Members> {
-        let planner = SeatPlanner::new(self.request.group, self.host.voter_count, candidate_table);
+        let planner = VoterPlanner::new(self.request.group, self.host.voter_count, candidate_table);
         let required_count = self.host.voter_count.min(self.host.slot_count);
         let mut voters = Members::new();
         loop {
@@ -133,12 +133,12 @@ impl<'a> Enlister<'a> {
             if missing.is_empty() {
                 return Some(voters);
             }
-            voters.extend(self.enlist_members(missing, |_| None).await);
+            voters.extend(self.start_replicas(missing, |_| None).await);
         }
     }
 }
 
-/// Gives the enlisted voters of a new group their first log entry, and starts an election.
+/// Gives the started voters of a new group their first log entry, and starts an election.
 /// Repeating this is harmless at any later time.
 pub(super) async fn initialize_group(host: &Host, request: &Initialize) {
     let calls = request

@@ -6,7 +6,7 @@ use crate::{NodeId, RangeSet, SlotIndex};
 
 /// Helpers, links and stored ranges that a chain must not use.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Exclusions {
+pub struct ChainConstraints {
     /// Nodes that must not be helpers.
     pub helpers: BTreeSet<NodeId>,
     /// `(sender, receiver)` pairs that must not be adjacent in a chain.
@@ -19,7 +19,7 @@ pub struct Exclusions {
     pub busy_receivers: BTreeSet<NodeId>,
 }
 
-impl Exclusions {
+impl ChainConstraints {
     pub(super) fn allows_edge(&self, sender: NodeId, receiver: NodeId) -> bool {
         !self.edges.contains(&(sender, receiver))
     }

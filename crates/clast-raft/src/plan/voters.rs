@@ -1,9 +1,9 @@
-//! Chooses the nodes that hold a group's seats, and the next membership change towards them.
+//! Chooses the nodes that vote in a group, and the next membership change towards them.
 //!
-//! Seats are assigned to the sites in rounds, so that they are as even as the candidates allow.
-//! Within a site, members keep their seats unless they lack space, and a node takes a second seat
+//! Voters are assigned to the sites in rounds, so that they are as even as the candidates allow.
+//! Within a site, members remain voters unless they lack space, and a node joins a second group
 //! before another node takes its first. A group never shrinks: without a replacement, even a dead
-//! voter keeps its seat.
+//! voter stays in the group.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -29,18 +29,18 @@ pub(crate) enum Health {
 #[derive(Clone, Copy)]
 pub(crate) struct Outage {
     /// Whether the node answers without running the member's ID, and is not excluded.
-    pub can_enlist: bool,
-    pub has_failed_enlistment: bool,
+    pub can_start_replica: bool,
+    pub has_failed_replica_start: bool,
     /// Whether the calls have failed for longer than the replacement delay.
     pub exceeds_delay: bool,
 }
 
 impl Outage {
-    /// A dead member whose enlistment failed is retried only while the group has no learner, because
+    /// A dead member whose replica failed to start is retried only while the group has no learner, because
     /// a retry makes the learner that replaces it obsolete.
     pub(crate) fn assess_health(self, has_learner: bool) -> Health {
-        let is_being_replaced = self.exceeds_delay && self.has_failed_enlistment && has_learner;
-        if self.can_enlist && !is_being_replaced {
+        let is_being_replaced = self.exceeds_delay && self.has_failed_replica_start && has_learner;
+        if self.can_start_replica && !is_being_replaced {
             Health::Restarted
         } else if self.exceeds_delay {
             Health::Dead
@@ -52,7 +52,7 @@ impl Outage {
 
 /// A voter or learner of the current membership.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Seat {
+pub(crate) struct MemberState {
     pub id: ReplicaId,
     pub member: Member,
     pub is_voter: bool,
@@ -70,33 +70,37 @@ pub(crate) enum Step {
 
 /// Returns the damaged voter to rebuild next. It votes until then, so only one is rebuilt at a time,
 /// and only if the others are a quorum.
-pub(crate) fn select_rebuild(seats: &[Seat], is_damaged: impl Fn(&Seat) -> bool) -> Option<&Seat> {
-    let is_settled = (seats.iter()).all(|seat| seat.is_voter && seat.health != Health::Restarted);
+pub(crate) fn select_rebuild(
+    member_states: &[MemberState],
+    is_damaged: impl Fn(&MemberState) -> bool,
+) -> Option<&MemberState> {
+    let is_settled = (member_states.iter())
+        .all(|member_state| member_state.is_voter && member_state.health != Health::Restarted);
     let responsive = || {
-        seats
+        member_states
             .iter()
-            .filter(|seat| seat.health == Health::Responsive)
+            .filter(|member_state| member_state.health == Health::Responsive)
     };
-    responsive().find(|seat| {
-        let others = responsive().filter(|other| other.id != seat.id && other.is_caught_up);
-        is_settled && is_damaged(seat) && others.count() > seats.len() / 2
+    responsive().find(|member_state| {
+        let others = responsive().filter(|other| other.id != member_state.id && other.is_caught_up);
+        is_settled && is_damaged(member_state) && others.count() > member_states.len() / 2
     })
 }
 
-/// A node's suitability for a seat; smaller is better.
+/// A node's suitability as a voter; smaller is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
+struct Suitability {
     lacks_space: bool,
-    /// The node's seats in other groups, or 1 if it has none.
+    /// The node's replicas in other groups, or 1 if it has none.
     load: usize,
     is_newcomer: bool,
     is_learner: bool,
     health: Health,
-    has_no_seat: bool,
+    has_no_replica: bool,
     hash: u64,
 }
 
-pub(crate) struct SeatPlanner {
+pub(crate) struct VoterPlanner {
     group: GroupId,
     voter_count: usize,
     /// Live, eligible nodes.
@@ -106,7 +110,7 @@ pub(crate) struct SeatPlanner {
     other_groups: HashMap<String, Vec<GroupId>>,
 }
 
-impl SeatPlanner {
+impl VoterPlanner {
     pub(crate) fn new(
         group: GroupId,
         voter_count: usize,
@@ -140,20 +144,28 @@ impl SeatPlanner {
         }
     }
 
-    /// Returns the nodes that should vote: members of `seats`, and candidates that are not excluded.
+    /// Returns the nodes that should vote: members of `member_states`, and candidates that are not excluded.
     pub(crate) fn select_members<'a>(
         &'a self,
-        seats: &'a [Seat],
+        member_states: &'a [MemberState],
         is_excluded: impl Fn(&str) -> bool,
     ) -> Vec<&'a Member> {
-        let (retained, departing): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(|seat| {
-            seat.health != Health::Dead && !self.ineligible_names.contains(&seat.member.name)
-        });
+        let (retained, departing): (Vec<&MemberState>, Vec<&MemberState>) =
+            member_states.iter().partition(|member_state| {
+                member_state.health != Health::Dead
+                    && !self.ineligible_names.contains(&member_state.member.name)
+            });
         // The node table may still list a dead member as up.
-        let is_dead = |member: &Member| departing.iter().any(|seat| seat.member == *member);
-        // Such a member would otherwise outrank its own seat as a newcomer.
+        let is_dead = |member: &Member| {
+            departing
+                .iter()
+                .any(|member_state| member_state.member == *member)
+        };
+        // Such a member would otherwise displace itself as a newcomer.
         let lacks_space = |member: &Member| {
-            (seats.iter()).any(|seat| seat.lacks_space && seat.member.name == member.name)
+            (member_states.iter()).any(|member_state| {
+                member_state.lacks_space && member_state.member.name == member.name
+            })
         };
         let newcomers = self.candidates.iter().filter(|member| {
             !is_excluded(&member.name) && !is_dead(member) && !lacks_space(member)
@@ -161,25 +173,30 @@ impl SeatPlanner {
         let mut site_counts = HashMap::new();
         let preferred = retained
             .into_iter()
-            .map(|seat| (self.rank_node(&seat.member, Some(seat)), &seat.member))
-            .chain(newcomers.map(|member| (self.rank_node(member, None), member)))
-            .sorted_by_key(|(rank, _)| *rank)
+            .map(|member_state| {
+                (
+                    self.assess_node(&member_state.member, Some(member_state)),
+                    &member_state.member,
+                )
+            })
+            .chain(newcomers.map(|member| (self.assess_node(member, None), member)))
+            .sorted_by_key(|(suitability, _)| *suitability)
             .unique_by(|(_, member)| &member.name)
-            .map(|(rank, member)| {
+            .map(|(suitability, member)| {
                 let round = site_counts
                     .entry(&member.site)
                     .and_modify(|count| *count += 1)
                     .or_insert(0);
-                ((*round, rank), member)
+                ((*round, suitability), member)
             })
             .sorted_by_key(|(order, _)| *order)
             .map(|(_, member)| member);
         let fallback = departing
             .into_iter()
-            .filter(|seat| seat.is_voter)
-            .sorted_by_key(|seat| seat.health);
+            .filter(|member_state| member_state.is_voter)
+            .sorted_by_key(|member_state| member_state.health);
         preferred
-            .chain(fallback.map(|seat| &seat.member))
+            .chain(fallback.map(|member_state| &member_state.member))
             .unique_by(|member| &member.name)
             .take(self.voter_count)
             .collect()
@@ -188,45 +205,45 @@ impl SeatPlanner {
     /// Returns the next change to a membership that is not joint, if it needs one.
     pub(crate) fn plan_step(
         &self,
-        seats: &[Seat],
+        member_states: &[MemberState],
         is_excluded: impl Fn(&str) -> bool,
     ) -> Option<Step> {
-        let selected = self.select_members(seats, is_excluded);
-        let is_obsolete = |seat: &&Seat| {
-            matches!(seat.health, Health::Restarted | Health::Dead)
+        let selected = self.select_members(member_states, is_excluded);
+        let is_obsolete = |member_state: &&MemberState| {
+            matches!(member_state.health, Health::Restarted | Health::Dead)
                 || !selected
                     .iter()
-                    .any(|member| member.name == seat.member.name)
+                    .any(|member| member.name == member_state.member.name)
         };
-        let obsolete_learners: BTreeSet<_> = seats
+        let obsolete_learners: BTreeSet<_> = member_states
             .iter()
             .filter(is_obsolete)
-            .filter(|seat| !seat.is_voter)
-            .map(|seat| seat.id)
+            .filter(|member_state| !member_state.is_voter)
+            .map(|member_state| member_state.id)
             .collect();
         if !obsolete_learners.is_empty() {
             return Some(Step::RemoveLearners(obsolete_learners));
         }
 
-        let voter_ids = self.select_ready_voters(seats);
+        let voter_ids = self.select_ready_voters(member_states);
         if voter_ids
-            != seats
+            != member_states
                 .iter()
-                .filter(|seat| seat.is_voter)
-                .map(|seat| seat.id)
+                .filter(|member_state| member_state.is_voter)
+                .map(|member_state| member_state.id)
                 .collect()
         {
             return Some(Step::ReplaceVoters(voter_ids));
         }
 
         let needs_replica = |member: &&Member| {
-            let seat = seats
+            let member_state = member_states
                 .iter()
-                .filter(|seat| seat.member.name == member.name)
-                .min_by_key(|seat| seat.is_voter);
-            seat.is_none_or(|seat| match seat.health {
+                .filter(|member_state| member_state.member.name == member.name)
+                .min_by_key(|member_state| member_state.is_voter);
+            member_state.is_none_or(|member_state| match member_state.health {
                 Health::Restarted => true,
-                Health::Dead => seat.member.address != member.address,
+                Health::Dead => member_state.member.address != member.address,
                 Health::Responsive | Health::Unreachable => false,
             })
         };
@@ -239,50 +256,51 @@ impl SeatPlanner {
     }
 
     /// Selects among the voters and the learners that have caught up. A learner on a voter's node is
-    /// that voter's new incarnation, and takes over its seat.
-    fn select_ready_voters(&self, seats: &[Seat]) -> BTreeSet<ReplicaId> {
+    /// that voter's new incarnation, and replaces it.
+    fn select_ready_voters(&self, member_states: &[MemberState]) -> BTreeSet<ReplicaId> {
         let has_vote = |name: &str| {
-            seats
+            member_states
                 .iter()
-                .any(|seat| seat.is_voter && seat.member.name == name)
+                .any(|member_state| member_state.is_voter && member_state.member.name == name)
         };
-        let ready_seats = seats
+        let ready_members = member_states
             .iter()
-            .filter(|seat| {
-                seat.is_voter || (seat.is_caught_up && seat.health == Health::Responsive)
+            .filter(|member_state| {
+                member_state.is_voter
+                    || (member_state.is_caught_up && member_state.health == Health::Responsive)
             })
-            .sorted_by_key(|seat| seat.is_voter)
-            .unique_by(|seat| &seat.member.name)
-            .map(|seat| Seat {
-                is_voter: has_vote(&seat.member.name),
-                ..seat.clone()
+            .sorted_by_key(|member_state| member_state.is_voter)
+            .unique_by(|member_state| &member_state.member.name)
+            .map(|member_state| MemberState {
+                is_voter: has_vote(&member_state.member.name),
+                ..member_state.clone()
             })
             .collect_vec();
-        let selected = self.select_members(&ready_seats, |_| true);
-        ready_seats
+        let selected = self.select_members(&ready_members, |_| true);
+        ready_members
             .iter()
-            .filter(|seat| selected.contains(&&seat.member))
-            .map(|seat| seat.id)
+            .filter(|member_state| selected.contains(&&member_state.member))
+            .map(|member_state| member_state.id)
             .collect()
     }
 
-    fn rank_node(&self, member: &Member, seat: Option<&Seat>) -> Rank {
+    fn assess_node(&self, member: &Member, member_state: Option<&MemberState>) -> Suitability {
         let groups = self
             .other_groups
             .get(&member.name)
             .map_or(&[][..], Vec::as_slice);
         // A member counts only earlier groups, so that an overloaded node's groups do not all leave.
-        let seat_count = groups
+        let replica_count = groups
             .iter()
-            .filter(|group| seat.is_none() || **group < self.group)
+            .filter(|group| member_state.is_none() || **group < self.group)
             .count();
-        Rank {
-            lacks_space: seat.is_some_and(|seat| seat.lacks_space),
-            load: seat_count.max(1),
-            is_newcomer: seat.is_none(),
-            is_learner: seat.is_some_and(|seat| !seat.is_voter),
-            health: seat.map_or(Health::Responsive, |seat| seat.health),
-            has_no_seat: groups.is_empty(),
+        Suitability {
+            lacks_space: member_state.is_some_and(|member_state| member_state.lacks_space),
+            load: replica_count.max(1),
+            is_newcomer: member_state.is_none(),
+            is_learner: member_state.is_some_and(|member_state| !member_state.is_voter),
+            health: member_state.map_or(Health::Responsive, |member_state| member_state.health),
+            has_no_replica: groups.is_empty(),
             hash: BuildHasherDefault::<DefaultHasher>::default()
                 .hash_one((self.group, &member.name)),
         }
