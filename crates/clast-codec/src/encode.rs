@@ -10,6 +10,7 @@ use bytes::Bytes;
 use clast_buffer::fill_buffers;
 
 use crate::kernel::Product;
+use crate::profile::extract_symbol;
 use crate::{Kernel, Matrix, Profile, solve_weights};
 
 /// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
@@ -21,19 +22,6 @@ pub fn split_chunk(profile: Profile, chunk: &Bytes) -> Vec<Bytes> {
             Cow::Owned(symbol) => symbol.into(),
         })
         .collect()
-}
-
-/// Returns the symbol at `index`, padded with zeros to `symbol_length`.
-pub(crate) fn extract_symbol(chunk: &[u8], symbol_length: usize, index: usize) -> Cow<'_, [u8]> {
-    let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
-    remainder
-        .get(..symbol_length)
-        .map(Cow::Borrowed)
-        .unwrap_or_else(|| {
-            let mut padded = vec![0; symbol_length];
-            padded[..remainder.len()].copy_from_slice(remainder);
-            Cow::Owned(padded)
-        })
 }
 
 /// Where a slot's fragment comes from, as an index into the list that the variant names.

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::Profile;
-use crate::encode::extract_symbol;
+use crate::profile::extract_symbol;
 
 const CHUNK_CONTEXT: &str = "clast v1 chunk hash";
 const FILE_CONTEXT: &str = "clast v1 file hash";

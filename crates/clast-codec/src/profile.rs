@@ -1,5 +1,6 @@
 //! The parameters of a code.
 
+use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
@@ -289,4 +290,17 @@ fn check_range(
             range,
         })
     }
+}
+
+/// Returns the symbol at `index`, padded with zeros to `symbol_length`.
+pub(crate) fn extract_symbol(chunk: &[u8], symbol_length: usize, index: usize) -> Cow<'_, [u8]> {
+    let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
+    remainder
+        .get(..symbol_length)
+        .map(Cow::Borrowed)
+        .unwrap_or_else(|| {
+            let mut padded = vec![0; symbol_length];
+            padded[..remainder.len()].copy_from_slice(remainder);
+            Cow::Owned(padded)
+        })
 }

@@ -12,22 +12,8 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::version::IndexVersion;
 use crate::{Block, FileIndex, Interval, SeriesId, SeriesIndex, Summary, TimeSpan};
-
-/// The rules by which the records of an index were parsed. All versions have the same layout.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum IndexVersion {
-    /// The rules of Clast 0.2, which differ from libmseed for some unusual records.
-    V1 = 1,
-    /// The rules of libmseed 3.
-    #[default]
-    V2 = 2,
-}
-
-impl IndexVersion {
-    /// The version of the functions that take none.
-    pub const LATEST: Self = Self::V2;
-}
 
 /// The length of the bytes that locate the directory.
 pub const PREAMBLE_LENGTH: usize = 5;

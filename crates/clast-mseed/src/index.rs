@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, IndexVersion, Interval, Quality, SkipReason, Time, TimeSpan, join_spans};
+use crate::{Channel, HeaderError, IndexVersion, Interval, Quality, Time, TimeSpan, join_spans};
 
 /// Keeps a file's catalog rows within one log entry.
 const MAX_SERIES_COUNT: usize = 20_000;
@@ -184,4 +184,27 @@ impl FileIndex {
             series,
         }
     }
+}
+
+/// Why bytes were not indexed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SkipReason {
+    /// The bytes have no known structure.
+    #[error("not miniSEED")]
+    Unrecognized,
+    /// The bytes belong to SEED but hold no samples.
+    #[error("SEED control headers or noise records")]
+    ControlRecords,
+    /// The input ends, or another record starts, inside a record.
+    #[error("truncated record")]
+    Truncated,
+    /// See [`HeaderError::InvalidField`].
+    #[error("invalid time, blockette or sample rate, or a record length above 1 MiB")]
+    InvalidHeader,
+    /// See [`HeaderError::UnsupportedIdentifier`].
+    #[error("{}", HeaderError::UnsupportedIdentifier)]
+    UnsupportedIdentifier,
+    /// A version 3 record fails its checksum.
+    #[error("CRC mismatch")]
+    ChecksumMismatch,
 }

@@ -13,20 +13,32 @@ mod header;
 mod index;
 mod indexer;
 mod legacy;
+mod parse;
 mod scanner;
 mod span;
 mod steim;
 mod time;
 mod trim;
+mod version;
+
+pub use index::{
+    Block, FileIndex, IndexLimitError, SeriesId, SeriesIndex, SkipReason, SkippedRange, Summary,
+};
+
+pub use scanner::{Record, iter_records, split_block};
+
+pub use parse::parse_header;
+
+pub use header::{Header, HeaderError, MAX_RECORD_LENGTH, Quality};
+
+pub use version::IndexVersion;
+
+pub use format::{Directory, DirectoryEntry, Extent, FormatError, PREAMBLE_LENGTH};
 
 pub use assembler::Assembler;
 pub use channel::Channel;
 pub use convert::{ConversionError, convert_record, convert_to_version2};
-pub use format::{Directory, DirectoryEntry, Extent, FormatError, IndexVersion, PREAMBLE_LENGTH};
-pub use header::{Header, HeaderError, MAX_RECORD_LENGTH, Quality, parse_header};
-pub use index::{Block, FileIndex, IndexLimitError, SeriesId, SeriesIndex, SkippedRange, Summary};
 pub use indexer::{Indexer, index_bytes};
-pub use scanner::{Record, SkipReason, iter_records, split_block};
 pub use span::{TimeSpan, join_spans, merge_spans};
 pub use time::{Interval, InvalidTime, Time};
 pub use trim::trim_record;

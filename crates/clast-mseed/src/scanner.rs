@@ -4,37 +4,15 @@
 //! handles control headers, noise records, damage, and parts that start inside a record.
 
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::{Deserialize, Serialize};
 
 use crate::blockette::{
     MAX_INFERRED_LENGTH, MIN_RECORD_LENGTH, find_next_record, is_control_record,
 };
-use crate::header::{Fields, SIGNATURE_LENGTH, Signature, complete_header};
+use crate::header::{Fields, SIGNATURE_LENGTH};
+use crate::index::SkipReason;
+use crate::parse::{Signature, complete_header};
 use crate::steim::Steim;
 use crate::{Block, Channel, Header, HeaderError, IndexVersion, Quality, legacy, parse_header};
-
-/// Why bytes were not indexed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum SkipReason {
-    /// The bytes have no known structure.
-    #[error("not miniSEED")]
-    Unrecognized,
-    /// The bytes belong to SEED but hold no samples.
-    #[error("SEED control headers or noise records")]
-    ControlRecords,
-    /// The input ends, or another record starts, inside a record.
-    #[error("truncated record")]
-    Truncated,
-    /// See [`HeaderError::InvalidField`].
-    #[error("invalid time, blockette or sample rate, or a record length above 1 MiB")]
-    InvalidHeader,
-    /// See [`HeaderError::UnsupportedIdentifier`].
-    #[error("{}", HeaderError::UnsupportedIdentifier)]
-    UnsupportedIdentifier,
-    /// A version 3 record fails its checksum.
-    #[error("CRC mismatch")]
-    ChecksumMismatch,
-}
 
 /// A complete record.
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 //! Every decision is a pure function of state, time and a seed, so a simulation runs the same
 //! planner as the cluster.
 
+pub mod capacity;
 mod disks;
 pub mod epochs;
 mod ids;
@@ -21,14 +22,14 @@ mod topology;
 mod volume;
 mod volume_class;
 
+pub use volume::{RetainedFile, SalvagedFile, Slot, SlotState, Transfer, Volume};
+
 pub use disks::{Disk, DiskIdentity, DiskState, MAX_DISK_COUNT, MAX_DISK_TEXT_LENGTH, NodeDisks};
 pub use ids::{
     ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
     VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
-pub use retained::{RetainedFile, SalvagedFile};
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
-pub use volume::{Slot, SlotState, Transfer, Volume};
 pub use volume_class::VolumeClass;

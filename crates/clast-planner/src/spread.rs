@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use clast_codec::{Matrix, Profile};
 use rustc_hash::FxHashMap;
 
-use crate::placement::{accepts_data, get_capacity};
+use crate::capacity::{accepts_data, get_capacity};
 use crate::{NodeId, Topology, Volume};
 
 /// Returns how many volumes a gateway can fill at once: as many as have room for disjoint unit rows,

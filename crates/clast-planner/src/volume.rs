@@ -7,8 +7,8 @@ use clast_codec::Matrix;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GatewaySession, Generation, NodeId, RangeSet, RetainedFile, SalvagedFile, SlotFileId,
-    SlotIndex, Topology, VolumeEpoch, VolumeId, WriteEpoch,
+    GatewaySession, Generation, NodeId, RangeSet, SlotFileId, SlotIndex, Topology, VolumeEpoch,
+    VolumeId, WriteEpoch,
 };
 
 /// Whether a slot's file exists. Independent of whether its node is reachable.
@@ -279,6 +279,44 @@ impl<M> Volume<M> {
             .iter()
             .all(|slot| slot.is_intact() && slot.is_available(topology))
     }
+}
+
+/// The last file of a slot to which some ranges were written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedFile {
+    /// The slot.
+    pub slot: SlotIndex,
+    /// The former holder, which may be down or retired. The default ID means that a recovery found no
+    /// file of the slot, so that none has this generation.
+    pub node: NodeId,
+    /// The version of the file.
+    pub generation: Generation,
+    /// A nonempty part of the slot's damaged ranges, disjoint from those of its other retained files.
+    pub ranges: RangeSet,
+}
+
+impl RetainedFile {
+    /// Names this file of `volume`.
+    pub fn get_id(&self, volume: VolumeId) -> SlotFileId {
+        SlotFileId {
+            volume,
+            slot: self.slot,
+            generation: self.generation,
+        }
+    }
+}
+
+/// A file that was superseded before a range became undecodable, and that adds to the rank there.
+/// The entry only tells repair where to look, and does not keep the file from being deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SalvagedFile {
+    /// The file.
+    pub id: SlotFileId,
+    /// The node that has it.
+    pub node: NodeId,
+    /// The row of its records, which its slot may no longer have.
+    #[serde(with = "serde_bytes")]
+    pub row: Vec<u8>,
 }
 
 #[cfg(test)]

@@ -10,9 +10,9 @@ use clast_recovery::{
 use rand::{random, random_bool, random_range};
 use tokio::time::sleep;
 
+use crate::faults::Schedule;
 use crate::network::{has_had_faults_since, wait_for_calls};
 use crate::random::{choose_item, choose_items, draw_duration};
-use crate::schedule::Schedule;
 use crate::slot_files::list_holders;
 use crate::system::get_time;
 

@@ -10,12 +10,12 @@ use rand::{random, random_range};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::get_data_directory;
+use crate::cluster::{Cluster, get_data_directory};
 use crate::network::{self, LinkFault};
 use crate::process::Process;
 use crate::random::{choose_item, choose_items, draw_duration};
-use crate::schedule::Schedule;
 use crate::slot_files::{corrupt_records, read_image, restore_image};
+use crate::workload::Workload;
 
 const BURST_OPERATION_COUNT: usize = 4;
 const BURST_PERIOD: Duration = Duration::from_millis(100);
@@ -331,4 +331,10 @@ fn lose_slot_files(name: &str) -> std::io::Result<()> {
         rand::random_ratio(2, 3)
     });
     restore_image(name, image)
+}
+
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub cluster: &'static Cluster,
+    pub workload: &'static Workload,
 }

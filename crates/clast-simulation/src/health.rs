@@ -12,9 +12,9 @@ use clast_planner::VolumeId;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::CHUNK_SIZE;
+use crate::faults::Schedule;
 use crate::invariants::check_invariants;
 use crate::requests;
-use crate::schedule::Schedule;
 
 /// Longer than any period for which a gateway avoids a node or defers a repair.
 const HEALING_TIMEOUT: Duration = Duration::from_mins(20);

@@ -13,7 +13,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::Arguments;
 use crate::cluster::{Cluster, Parameters};
-use crate::faults::FaultKind;
+use crate::faults::{FaultKind, Schedule};
 use crate::invariants::check_invariants;
 use crate::network::{SimulatedNetwork, get_trace_checksum};
 use crate::process::{Process, run_processes};
@@ -23,12 +23,6 @@ use crate::workload::Workload;
 const ROUND_COUNT: usize = 2;
 const MAX_CONCURRENT_FAULT_COUNT: usize = 4;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy)]
-pub struct Schedule {
-    pub cluster: &'static Cluster,
-    pub workload: &'static Workload,
-}
 
 /// Runs the schedule of `seed`, prints its outcome in one line, and exits. The thread must be new.
 pub fn run_schedule(seed: u64, arguments: &Arguments) -> ! {

@@ -9,10 +9,10 @@ use clast_harness::faults::ViolationKind::{NoRecovery, WrongReport};
 use clast_metadata::ChunkRef;
 use rand::random_range;
 
+use crate::faults::Schedule;
 use crate::invariants::load_keys;
 use crate::random::{choose_item, choose_items};
 use crate::requests::File;
-use crate::schedule::Schedule;
 use crate::slot_files::{
     flip_bit, get_record_range, get_slot_path, list_holders, parse_record, read_image,
 };

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::dev::{DevCluster, UpOptions};
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::repair_summary::measure_repair;
 
 const FILE_SIZE: ByteSize = ByteSize::mib(64);

@@ -8,6 +8,7 @@ mod dev;
 mod files;
 mod fragment;
 mod memory;
+mod object_url;
 mod operator;
 mod output;
 mod private_file;

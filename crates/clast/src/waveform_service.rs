@@ -10,7 +10,7 @@ use clast_waveform::{IndexReport, MarkReport, format_base_path};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::Report;
 
 /// The admin API resource that shows and sets the mark of a bucket.

@@ -1,5 +1,7 @@
 //! What is known about the current request of a connection.
 
+mod line;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -202,7 +204,7 @@ impl RequestRecord {
                 source.read_bytes > 0
             });
             if let Some(access_log) = &self.access_log {
-                access_log.append_line(&request, self);
+                access_log.append_line(|buffer| line::encode_line(&request, self, buffer));
             }
             self.count_usage(request.service);
         }

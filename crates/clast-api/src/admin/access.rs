@@ -5,8 +5,8 @@ use clast_gateway::{Gateway, SetAnonymousRead};
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};
-use crate::s3::bucket::{describe_missing_bucket, require_bucket};
 use crate::s3::error::{MapS3Error, ToErrorCode};
+use crate::s3::lookup::{describe_missing_bucket, require_bucket};
 
 pub(super) async fn get_anonymous_read(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     describe_anonymous_read(request.gateway, &request.get_parameter("bucket")?).await

@@ -7,9 +7,8 @@ use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};
 use crate::s3::auth::Requirement;
-use crate::s3::bucket::require_bucket;
 use crate::s3::error::MapS3Error;
-use crate::s3::get::{require_any_manifest, require_manifest};
+use crate::s3::lookup::{require_any_manifest, require_bucket, require_manifest};
 
 fn convert_result<T>(result: Result<T, CorrectionError>) -> S3Result<T> {
     match result {

@@ -12,7 +12,7 @@ use super::AdminRequest;
 use super::response::create_response;
 use crate::accounting::{Service, update_record};
 use crate::s3::error::MapS3Error;
-use crate::s3::get::require_manifest;
+use crate::s3::lookup::require_manifest;
 
 /// Returns the fragment file of one slot of one chunk of an object.
 pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

@@ -9,9 +9,8 @@ use s3s::{HttpResponse, S3Result};
 use super::fragments::parse_index;
 use super::{AdminRequest, encode_report};
 use crate::s3::auth::Requirement;
-use crate::s3::bucket::require_bucket;
 use crate::s3::error::MapS3Error;
-use crate::s3::get::{require_any_manifest, require_manifest};
+use crate::s3::lookup::{require_any_manifest, require_bucket, require_manifest};
 
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use super::PATH_PREFIX;
 use crate::query::find_parameter;
 use crate::s3::auth::{Requirement, authorize_request};
-use crate::s3::bucket::require_bucket;
+use crate::s3::lookup::require_bucket;
 
 const MAX_COMMAND_LENGTH: usize = 1 << 20;
 const COMMAND_READ_TIMEOUT: Duration = Duration::from_secs(30);

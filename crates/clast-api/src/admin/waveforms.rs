@@ -8,9 +8,8 @@ use super::objects::find_manifest;
 use super::{AdminRequest, encode_report};
 use crate::fdsn::FdsnServices;
 use crate::s3::auth::Requirement;
-use crate::s3::bucket::{describe_missing_bucket, require_bucket};
 use crate::s3::error::MapS3Error;
-use crate::s3::get::require_manifest;
+use crate::s3::lookup::{describe_missing_bucket, require_bucket, require_manifest};
 
 pub(super) async fn select_records(
     request: &AdminRequest<'_>,

@@ -10,8 +10,7 @@ use s3s::HttpResponse;
 
 use super::path::ServicePath;
 use super::service::Service;
-use super::table::format_timestamp;
-use super::{TEXT_TYPE, create_response};
+use super::{TEXT_TYPE, create_response, format_timestamp};
 use crate::request_id::RequestId;
 
 #[derive(Debug)]

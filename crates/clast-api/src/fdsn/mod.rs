@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use clast_gateway::Gateway;
 use clast_metadata::AccessKey;
+use clast_planner::Timestamp;
 use clast_waveform::Search;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
@@ -184,4 +185,8 @@ fn create_response(content_type: &'static str, body: impl Into<Body>) -> HttpRes
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
+}
+
+fn format_timestamp(timestamp: Timestamp) -> String {
+    humantime::format_rfc3339_seconds(timestamp.into()).to_string()
 }

@@ -4,8 +4,8 @@ use clast_mseed::{Channel, Interval};
 use clast_planner::Timestamp;
 use serde_json::{Map, Value, json};
 
-use super::TEXT_TYPE;
 use super::request::is_foreign_syntax;
+use super::{TEXT_TYPE, format_timestamp};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {
@@ -187,8 +187,4 @@ impl Layout {
         document["datasources"] = sources.collect();
         document.to_string()
     }
-}
-
-pub(super) fn format_timestamp(timestamp: Timestamp) -> String {
-    humantime::format_rfc3339_seconds(timestamp.into()).to_string()
 }

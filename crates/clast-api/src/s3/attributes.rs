@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderValue, Uri};
 use s3s::header::X_AMZ_MISSING_META;
 use s3s::{S3Result, dto, s3_error};
 
-use super::error_document::ErrorDetails;
+use super::error::ErrorDetails;
 use crate::query::find_parameter;
 
 pub(super) const STORED_HEADERS: [&str; 6] = [

@@ -11,8 +11,8 @@ use s3s::auth::{Credentials, S3Auth, SecretKey};
 use s3s::{S3Request, S3Result, dto, s3_error};
 
 use super::body::check_xml_length;
-use super::bucket::require_bucket;
 use super::error::MapS3Error;
+use super::lookup::require_bucket;
 use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
 use super::utf8_headers::find_forwarded_credentials;
 use crate::accounting::update_record;

@@ -4,25 +4,13 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_metadata::Permission;
-use s3s::{S3Error, S3Request, S3Result, dto, s3_error};
+use s3s::{S3Request, S3Result, dto};
 
 use super::auth::{Requirement, authorize_request};
 use super::error::MapS3Error;
-use super::error_document::ErrorDetails;
 use super::list::parse_page_size;
 
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
-
-pub(crate) async fn require_bucket(gateway: &Gateway, name: &str) -> S3Result<()> {
-    match gateway.buckets().find_bucket(name).await.map_s3_error()? {
-        Some(_) => Ok(()),
-        None => Err(describe_missing_bucket(name)),
-    }
-}
-
-pub(crate) fn describe_missing_bucket(name: &str) -> S3Error {
-    s3_error!(NoSuchBucket, "bucket {name:?} does not exist").with_field("BucketName", name)
-}
 
 pub(super) async fn create_bucket(
     gateway: &Gateway,

@@ -17,23 +17,16 @@ use super::addressing::Domains;
 use super::attributes::insert_header;
 use super::auth::{Requirement, authorize_request};
 use super::body::{check_xml_length, receive_document};
-use super::bucket::require_bucket;
-use super::checksum;
 use super::conditions::{check_commit, check_write_preconditions, requires_absent_key};
 use super::error::MapS3Error;
+use super::lookup::require_bucket;
 use super::multipart::parse_upload_ref;
 use super::unsupported::reject_unsupported_headers;
+use super::{ListedPart, checksum};
 use crate::accounting::update_record;
 use crate::query::find_parameter;
 
 const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
-
-/// An entry of the part list.
-pub(super) struct ListedPart {
-    number: u32,
-    etag: String,
-    pub(super) checksums: Vec<Checksum>,
-}
 
 pub(super) fn is_completion(method: &Method, uri: &Uri) -> bool {
     method == Method::POST && find_parameter(uri, "uploadId").is_some()

@@ -11,10 +11,9 @@ use http::{HeaderMap, HeaderName};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::attributes::get_modification_time;
-use super::error::MapS3Error;
-use super::error_document::ErrorDetails;
-use super::get::require_manifest;
+use super::error::{ErrorDetails, MapS3Error};
 use super::get_header;
+use super::lookup::require_manifest;
 use super::xml_text::check_new_key;
 
 /// Fails with 412 unless `If-Match` or, in its absence, `If-Unmodified-Since` holds.

@@ -13,14 +13,13 @@ use s3s::{S3Request, S3Result, dto, s3_error};
 
 use super::attributes::{get_modification_time, parse_attributes};
 use super::auth::{Requirement, authorize_request};
-use super::bucket::require_bucket;
 use super::checksum::{Algorithm, ChecksumVerifier, build_checksum_fields, get_object_checksum};
 use super::conditions::{
     check_commit, check_conflict, check_source_preconditions, check_write_preconditions,
     requires_absent_key,
 };
 use super::error::MapS3Error;
-use super::get::{check_version, require_manifest};
+use super::lookup::{check_version, require_bucket, require_manifest};
 use super::multipart::{PartTarget, parse_upload_ref};
 use super::tagging::parse_tags;
 use super::{get_access_key, get_header};

@@ -6,9 +6,8 @@ use http::HeaderValue;
 use http::header::ALLOW;
 use s3s::{S3Error, S3Result, dto, s3_error};
 
-use super::error::MapS3Error;
-use super::error_document::ErrorDetails;
-use super::get::check_version;
+use super::error::{ErrorDetails, MapS3Error};
+use super::lookup::check_version;
 
 /// The limit of AWS on one DeleteObjects request.
 const MAX_KEY_COUNT: usize = 1000;

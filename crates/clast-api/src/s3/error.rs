@@ -10,10 +10,12 @@ use clast_metadata::MetadataError;
 use clast_objects::{MIN_PART_SIZE, ObjectError};
 use clast_stripes::read::ReadError;
 use clast_stripes::write::{MAX_CONTENT_SIZE, ReceiveError, WriteError};
-use http::StatusCode;
+use http::header::IntoHeaderName;
+use http::{HeaderValue, StatusCode};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
-use super::error_document::ErrorDetails;
+/// Holds one form-encoded field of an error document. It is never sent.
+pub(super) const FIELD_HEADER: &str = "clast-error-field";
 
 /// S3 has no code for a write-once conflict.
 const OBJECT_ALREADY_EXISTS: &str = "ObjectAlreadyExists";
@@ -170,5 +172,27 @@ impl ToErrorCode for ObjectError {
             Self::ObjectTooLarge { size } => error.with_field("ProposedSize", size),
             _ => error,
         }
+    }
+}
+
+/// Adds details to the response of an [`S3Error`].
+pub(super) trait ErrorDetails {
+    /// Adds the element `name` to the error document.
+    fn with_field(self, name: &str, value: impl Display) -> Self;
+    fn with_header(self, name: impl IntoHeaderName, value: HeaderValue) -> Self;
+}
+
+impl ErrorDetails for S3Error {
+    fn with_field(self, name: &str, value: impl Display) -> Self {
+        let mut field = form_urlencoded::Serializer::new(String::new());
+        let field = field.append_pair(name, &value.to_string()).finish();
+        self.with_header(FIELD_HEADER, field.try_into().expect("the field is ASCII"))
+    }
+
+    fn with_header(mut self, name: impl IntoHeaderName, value: HeaderValue) -> Self {
+        let mut headers = self.headers().cloned().unwrap_or_default();
+        headers.append(name, value);
+        self.set_headers(headers);
+        self
     }
 }

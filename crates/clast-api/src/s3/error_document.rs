@@ -8,13 +8,14 @@ use std::time::SystemTime;
 
 use clast_gateway::check_bucket_name;
 use clast_objects::MAX_KEY_LENGTH;
-use http::header::{CONTENT_TYPE, HOST, IntoHeaderName, RANGE};
+use http::header::{CONTENT_TYPE, HOST, RANGE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use s3s::config::S3Config;
 use s3s::header::X_AMZ_DATE;
 use s3s::xml::{DeResult, Deserializer, SerResult, Serializer};
 use s3s::{HttpRequest, HttpResponse, S3Error, S3Result};
 
+use super::error::FIELD_HEADER;
 use super::guard::find_signed_headers;
 use super::xml_text::escape_document;
 use super::{Domains, get_header};
@@ -22,8 +23,6 @@ use crate::accounting::update_record;
 use crate::query::find_parameter;
 use crate::request_id::RequestId;
 
-/// Holds one form-encoded field of an error document. It is never sent.
-const FIELD_HEADER: &str = "clast-error-field";
 /// A default nginx refuses response headers of more than 4 KiB.
 const MAX_HEADER_MESSAGE_LENGTH: usize = 1024;
 /// The messages of s3s for which AWS has another code, with that code. Each has status 400.
@@ -38,28 +37,6 @@ const CORRECTED_CODES: [(&str, &str); 3] = [
         "AuthorizationQueryParametersError",
     ),
 ];
-
-/// Adds details to the response of an [`S3Error`].
-pub(super) trait ErrorDetails {
-    /// Adds the element `name` to the error document.
-    fn with_field(self, name: &str, value: impl Display) -> Self;
-    fn with_header(self, name: impl IntoHeaderName, value: HeaderValue) -> Self;
-}
-
-impl ErrorDetails for S3Error {
-    fn with_field(self, name: &str, value: impl Display) -> Self {
-        let mut field = form_urlencoded::Serializer::new(String::new());
-        let field = field.append_pair(name, &value.to_string()).finish();
-        self.with_header(FIELD_HEADER, field.try_into().expect("the field is ASCII"))
-    }
-
-    fn with_header(mut self, name: impl IntoHeaderName, value: HeaderValue) -> Self {
-        let mut headers = self.headers().cloned().unwrap_or_default();
-        headers.append(name, value);
-        self.set_headers(headers);
-        self
-    }
-}
 
 /// The parts of a request that an error document can quote.
 pub(crate) struct ErrorContext<'a> {

@@ -1,7 +1,6 @@
 //! GetObject and HeadObject.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use clast_gateway::Gateway;
 use clast_metadata::Manifest;
@@ -14,49 +13,12 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 use super::attributes::{build_object_headers, insert_header, select_user_metadata};
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
-use super::error::{MapS3Error, create_custom_error};
-use super::error_document::ErrorDetails;
+use super::error::{ErrorDetails, MapS3Error, create_custom_error};
+use super::lookup::{check_version, require_manifest};
 use super::tagging::insert_tag_headers;
 use super::{get_access_key, get_header};
 use crate::accounting::update_record;
 use crate::query::find_parameter;
-
-pub(super) fn check_not_withdrawn(gateway: &Gateway, bucket: &str, key: &str) -> S3Result<()> {
-    if gateway.objects().is_withdrawn(bucket, key) {
-        return Err(s3_error!(
-            AccessDenied,
-            "an administrator has withdrawn key {key:?} of bucket {bucket:?}"
-        ));
-    }
-    Ok(())
-}
-
-/// Returns the manifest of `key`, unless that is absent or withdrawn.
-pub(crate) async fn require_manifest(
-    gateway: &Gateway,
-    bucket: &str,
-    key: &str,
-) -> S3Result<Arc<Manifest>> {
-    check_not_withdrawn(gateway, bucket, key)?;
-    require_any_manifest(gateway, bucket, key).await
-}
-
-/// Returns the manifest of `key` even if it is withdrawn, for a request that reveals none of its data.
-pub(crate) async fn require_any_manifest(
-    gateway: &Gateway,
-    bucket: &str,
-    key: &str,
-) -> S3Result<Arc<Manifest>> {
-    let manifest = gateway
-        .objects()
-        .get_manifest(bucket, key)
-        .await
-        .map_s3_error()?;
-    manifest.ok_or_else(|| {
-        s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}")
-            .with_field("Key", key)
-    })
-}
 
 pub(super) async fn get_object(
     gateway: &Gateway,
@@ -102,16 +64,6 @@ pub(super) async fn head_object(
 
 pub(super) fn is_multipart(manifest: &Manifest) -> bool {
     manifest.etag.contains('-')
-}
-
-pub(super) fn check_version(version: Option<&str>) -> S3Result<()> {
-    match version {
-        None | Some("null") => Ok(()),
-        Some(version) => Err(s3_error!(
-            InvalidArgument,
-            "versionId is {version:?}, but objects have no versions"
-        )),
-    }
 }
 
 /// Evaluates the conditions of `request`, and returns the selected bytes and the response headers.

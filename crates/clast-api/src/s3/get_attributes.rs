@@ -8,8 +8,9 @@ use s3s::{HttpResponse, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_er
 use super::attributes::get_modification_time;
 use super::checksum::{build_checksum_fields, get_object_checksum};
 use super::conditions::{check_preconditions, is_not_modified};
-use super::get::{check_version, is_multipart, require_manifest};
+use super::get::is_multipart;
 use super::list::{MAX_PAGE_SIZE, parse_page_size};
+use super::lookup::{check_version, require_manifest};
 
 /// Marks a response for [`unquote_etag`].
 #[derive(Clone)]

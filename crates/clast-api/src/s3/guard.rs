@@ -10,7 +10,7 @@ use s3s::header::X_AMZ_CONTENT_SHA256;
 use s3s::{HttpRequest, S3Result, s3_error};
 
 use super::addressing::Domains;
-use super::error_document::ErrorDetails;
+use super::error::ErrorDetails;
 use super::get_header;
 use super::header_parameters::{is_header_parameter, merge_header, parse_header_parameters};
 use crate::query::{find_parameter, parse_parameters};

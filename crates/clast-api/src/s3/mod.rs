@@ -7,7 +7,7 @@ mod addressing;
 mod attributes;
 pub(crate) mod auth;
 mod body;
-pub(crate) mod bucket;
+mod bucket;
 mod checksum;
 mod completion;
 mod conditions;
@@ -15,12 +15,13 @@ mod copy;
 mod delete;
 pub(crate) mod error;
 mod error_document;
-pub(crate) mod get;
+mod get;
 mod get_attributes;
 pub(crate) mod guard;
 mod header_parameters;
 mod keep_alive;
 mod list;
+pub(crate) mod lookup;
 mod multipart;
 mod operations;
 mod put;
@@ -33,6 +34,7 @@ mod xml_text;
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
+use clast_metadata::Checksum;
 use http::header::{AsHeaderName, CONTENT_RANGE};
 use http::{HeaderMap, Method, StatusCode};
 use s3s::config::{S3Config, StaticConfigProvider};
@@ -141,4 +143,11 @@ fn get_access_key<T>(request: &s3s::S3Request<T>) -> &str {
 /// Returns the first value of the header `name` if it is valid UTF-8.
 fn get_header(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
     str::from_utf8(headers.get(name)?.as_bytes()).ok()
+}
+
+/// An entry of the part list.
+struct ListedPart {
+    number: u32,
+    etag: String,
+    checksums: Vec<Checksum>,
 }

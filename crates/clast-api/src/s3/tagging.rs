@@ -8,9 +8,9 @@ use s3s::header::{X_AMZ_TAGGING, X_AMZ_TAGGING_COUNT, X_AMZ_TAGGING_DIRECTIVE};
 use s3s::{S3Result, dto, s3_error};
 
 use super::attributes::insert_header;
-use super::error_document::ErrorDetails;
-use super::get::{check_version, require_manifest};
+use super::error::ErrorDetails;
 use super::get_header;
+use super::lookup::{check_version, require_manifest};
 use super::xml_text::is_representable;
 
 /// These are the limits of AWS. Lengths are in characters.

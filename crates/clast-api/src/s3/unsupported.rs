@@ -3,7 +3,7 @@
 use http::{HeaderMap, Uri};
 use s3s::{S3Result, s3_error};
 
-use super::error_document::ErrorDetails;
+use super::error::ErrorDetails;
 use super::guard::SIGNATURE_V2_PARAMETERS;
 use super::header_parameters::is_header_parameter;
 use crate::query::parse_parameters;

@@ -9,7 +9,7 @@ use http::header::CONTENT_TYPE;
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::error::MapS3Error;
-use super::get::check_not_withdrawn;
+use super::lookup::check_not_withdrawn;
 
 /// The characters that XML 1.0 excludes, in the order of their substitutes.
 const EXCLUDED_CHARACTERS: [char; 31] = [

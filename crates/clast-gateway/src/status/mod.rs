@@ -31,7 +31,7 @@ use clast_maintenance::integrity::{VolumeLoss, describe_findings, describe_scrub
 use clast_maintenance::membership::{describe_stuck_volumes, format_maintenance_end};
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_objects::Objects;
-use clast_planner::placement::accepts_data;
+use clast_planner::capacity::accepts_data;
 use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
 use clast_recovery::WaitReasons;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use clast_planner::placement::accepts_data;
+use clast_planner::capacity::accepts_data;
 use clast_planner::repair::{RepairSchedule, list_active_transfers};
 use clast_planner::{Timestamp, Topology, Volume};
 

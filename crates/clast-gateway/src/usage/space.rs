@@ -8,7 +8,7 @@ use std::time::Duration;
 use clast_metadata::{
     ClusterView, ClusterWatcher, Day, MetadataClient, MetadataError, SpaceSample,
 };
-use clast_planner::placement::compute_reserve_bytes;
+use clast_planner::capacity::compute_reserve_bytes;
 use clast_planner::{Membership, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::ClusterView;
-use clast_planner::placement::can_store;
+use clast_planner::capacity::can_store;
 use clast_planner::repair::{
     ChainConstraints, ChainPlanner, MovePlanner, Newcomer, Rebalancing, RepairMode,
     SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,

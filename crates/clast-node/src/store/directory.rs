@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use clast_planner::placement::compute_reserve_bytes;
+use clast_planner::capacity::compute_reserve_bytes;
 use clast_planner::{DiskIdentity, SlotFileId};
 use clast_rpc::Bundle;
 use rustix::fs::Access;

@@ -12,8 +12,10 @@ use clast_codec::{Profile, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
 use super::hops::{Hop, build_hops, rotate_sites};
-use super::{ChainConstraints, Target, get_site, is_usable};
-use crate::{NodeId, RangeSet, SlotIndex, Topology, Volume, VolumeId};
+use super::{ChainConstraints, Target, get_site};
+use crate::{
+    Membership, Node, NodeId, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume, VolumeId,
+};
 
 /// Bounds the search for a set of helpers that can be ordered without an excluded edge.
 const MAX_HELPER_SET_COUNT: usize = 256;
@@ -311,4 +313,14 @@ impl ChainPlanner<'_> {
             helper_count: helpers.len(),
         })
     }
+}
+
+/// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
+/// quarantine must not make a volume unrepairable, and whatever it contributes is verified.
+pub fn is_usable(topology: &Topology, slot: &Slot) -> bool {
+    let is_reachable =
+        |node: &Node| node.is_file_up(slot.generation) && node.membership != Membership::Removed;
+    slot.is_available(topology)
+        || (slot.state == SlotState::Active
+            && topology.get_node(slot.node).is_some_and(is_reachable))
 }

@@ -11,7 +11,7 @@ use rand::Rng;
 use super::{
     UnrepairableRange, check_repairable, choose_newcomers, find_all_undecodable_ranges, get_site,
 };
-use crate::placement::can_store;
+use crate::capacity::can_store;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
 
 /// What leaves one node.

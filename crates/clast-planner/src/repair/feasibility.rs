@@ -5,18 +5,9 @@ use std::ops::Range;
 
 use clast_codec::{Profile, RankTracker};
 
+use super::chain::is_usable;
 use super::{ChainConstraints, ChainPlanner, UnrepairableRange};
-use crate::{Membership, Node, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume};
-
-/// Returns whether reads and repairs can use `slot`. That includes a quarantined holder, because
-/// quarantine must not make a volume unrepairable, and whatever it contributes is verified.
-pub fn is_usable(topology: &Topology, slot: &Slot) -> bool {
-    let is_reachable =
-        |node: &Node| node.is_file_up(slot.generation) && node.membership != Membership::Removed;
-    slot.is_available(topology)
-        || (slot.state == SlotState::Active
-            && topology.get_node(slot.node).is_some_and(is_reachable))
-}
+use crate::{RangeSet, Slot, SlotIndex, Topology, Volume};
 
 /// Returns the unreleased ranges that more than `tolerance` slots lack and that satisfy `predicate`,
 /// which takes the indices of the slots that have the range. A slot that fails `is_counted` has none.

@@ -26,14 +26,16 @@ mod targets;
 #[cfg(test)]
 mod tests;
 
-pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange};
-pub use constraints::ChainConstraints;
-pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
+pub use chain::{Chain, ChainPlanner, RangePlan, UnrepairableRange, is_usable};
+
 pub use feasibility::{
     check_repairable, find_all_undecodable_ranges, find_ranges_beyond_tolerance,
     find_rank_deficient_ranges, find_undecodable_ranges, find_unreferenced_holes,
-    find_unrepairable_ranges, is_usable, list_active_transfers,
+    find_unrepairable_ranges, list_active_transfers,
 };
+
+pub use constraints::ChainConstraints;
+pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};

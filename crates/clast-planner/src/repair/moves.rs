@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{Newcomer, choose_newcomers, get_site};
-use crate::placement::{can_store, get_capacity};
+use crate::capacity::{can_store, get_capacity};
 use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
 
 /// A node is in balance within this fraction of its share, or within one slot if that is more.

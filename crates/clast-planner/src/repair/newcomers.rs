@@ -6,7 +6,8 @@ use clast_codec::Profile;
 use rand::Rng;
 
 use super::get_site;
-use crate::placement::{accepts_data, choose_replacement};
+use crate::capacity::accepts_data;
+use crate::placement::choose_replacement;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume};
 
 /// The node that will hold a slot.

@@ -8,6 +8,7 @@
 mod cluster;
 mod report;
 mod strategy;
+mod traffic;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -18,11 +19,10 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use self::cluster::Cluster;
-pub use self::report::{
-    CertificationCounts, LossClass, Sample, SimulationReport, StrategyReport, Traffic,
-};
+pub use self::report::{CertificationCounts, Sample, SimulationReport, StrategyReport};
 use self::strategy::RepairTask;
 pub use self::strategy::Strategy;
+pub use self::traffic::{LossClass, Traffic};
 use crate::placement::PlacementError;
 use crate::repair::UnrepairableRange;
 

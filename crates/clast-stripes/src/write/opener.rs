@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use clast_codec::{Matrix, TagKey};
 use clast_metadata::{ClusterView, MetadataError, Rejection};
-use clast_planner::placement::{
-    PlacementError, accepts_data, has_one_site_per_group, place_spread_volume,
-};
+use clast_planner::capacity::accepts_data;
+use clast_planner::placement::{PlacementError, has_one_site_per_group, place_spread_volume};
 use clast_planner::spread::UnitRowPreference;
 use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use clast_runtime::certifier::Certifier;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
-use clast_planner::placement::accepts_data;
+use clast_planner::capacity::accepts_data;
 use clast_planner::{NodeId, Volume};
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_runtime::cluster::ClusterHandle;

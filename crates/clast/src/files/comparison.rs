@@ -9,9 +9,9 @@ use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::ObjectUrl;
+use super::content_hash::has_same_content;
 use super::transfer::{FileTransfer, TransferArguments};
-use super::verify::has_same_content;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, escape_controls};
 
 /// How much of a stored file is checked.

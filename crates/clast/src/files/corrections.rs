@@ -8,7 +8,7 @@ use clast_client::Client;
 use clast_metadata::FileName;
 use clast_objects::{SupersessionCommand, WithdrawalCommand, WithdrawalReport};
 
-use super::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 
 #[derive(Args)]

@@ -8,8 +8,8 @@ use clast_objects::{
 };
 use tokio::sync::OnceCell;
 
-use super::ObjectUrl;
 use super::transfer::{FileTransfer, Outcome};
+use crate::object_url::ObjectUrl;
 
 const MAX_BATCHED_FILE_SIZE: u64 = 1 << 20;
 

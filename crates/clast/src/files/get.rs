@@ -13,10 +13,10 @@ use clast_planner::{RangeSet, split_range};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
-use super::ObjectUrl;
+use super::content_hash::has_same_content;
 use super::salvage::{Salvager, create_probe_client};
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
-use super::verify::has_same_content;
+use crate::object_url::ObjectUrl;
 
 #[derive(Args)]
 pub struct GetArguments {

@@ -8,7 +8,7 @@ use clast_client::{Client, ObjectEntry};
 use futures::TryStreamExt;
 use serde::Serialize;
 
-use super::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 
 #[derive(Args)]

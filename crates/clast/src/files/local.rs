@@ -7,8 +7,8 @@ use clap::Args;
 use walkdir::{DirEntry, WalkDir};
 use wildmatch::WildMatch;
 
-use super::ObjectUrl;
 use super::transfer::FileTransfer;
+use crate::object_url::ObjectUrl;
 
 #[derive(Args)]
 pub struct SelectionArguments {

@@ -1,6 +1,7 @@
 //! Commands that transfer and inspect files.
 
 mod comparison;
+mod content_hash;
 mod corrections;
 mod durability;
 mod get;
@@ -10,7 +11,6 @@ mod put;
 mod salvage;
 mod stat;
 mod transfer;
-mod url;
 mod verify;
 
 pub use corrections::{SupersedeArguments, WithdrawArguments};
@@ -18,5 +18,4 @@ pub use get::{GetArguments, create_temporary_file};
 pub use list::ListArguments;
 pub use put::PutArguments;
 pub use stat::StatArguments;
-pub use url::ObjectUrl;
 pub use verify::VerifyArguments;

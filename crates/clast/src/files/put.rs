@@ -13,13 +13,13 @@ use clap::Args;
 use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::ObjectUrl;
 use super::comparison::{ComparisonScope, FileState, compare_files};
+use super::content_hash::{has_content_hash, has_same_content};
 use super::corrections::supersede_file;
 use super::durability::{BatchInspector, ensure_durability};
 use super::local::SelectionArguments;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
-use super::verify::{has_content_hash, has_same_content};
+use crate::object_url::ObjectUrl;
 use crate::waveform_service::UnservedDetector;
 
 const MAX_PART_COUNT: u64 = 10_000;

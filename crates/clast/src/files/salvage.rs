@@ -12,7 +12,7 @@ use clast_planner::stripe::StripeLayout;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
-use super::ObjectUrl;
+use crate::object_url::ObjectUrl;
 
 const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
 

@@ -8,7 +8,7 @@ use clast_gateway::status::StatReport;
 use clast_waveform::IndexReport;
 use serde::Serialize;
 
-use super::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 use crate::waveform_service::{WaveformService, fetch_index};
 

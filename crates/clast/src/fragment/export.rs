@@ -15,7 +15,7 @@ use http::Method;
 use serde::Serialize;
 
 use super::describe_stripe;
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 use crate::private_file::write_private_file;
 

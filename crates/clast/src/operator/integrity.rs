@@ -13,7 +13,7 @@ use clast_metadata::FileName;
 use futures::{Stream, stream};
 
 use crate::connection::ConnectionArguments;
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls, write_byte_ranges};
 
 #[derive(Subcommand)]

@@ -12,7 +12,7 @@ use clast_metadata::FileName;
 use futures::TryStreamExt;
 
 use super::integrity::list_unreadable_files;
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments, escape_controls};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);

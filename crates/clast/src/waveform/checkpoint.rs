@@ -11,7 +11,8 @@ use clast_client::Client;
 use clast_waveform::ReindexOutcome;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{ObjectUrl, create_temporary_file};
+use crate::files::create_temporary_file;
+use crate::object_url::ObjectUrl;
 
 /// The outcomes of a run and of those that it has resumed.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

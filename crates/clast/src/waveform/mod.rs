@@ -15,7 +15,8 @@ use clast_waveform::{ExclusionCommand, IndexReport};
 use http::Method;
 use serde::Serialize;
 
-use crate::files::{ObjectUrl, SupersedeArguments, create_temporary_file};
+use crate::files::{SupersedeArguments, create_temporary_file};
+use crate::object_url::ObjectUrl;
 use crate::operator::parse_bucket;
 use crate::output::{Report, ReportArguments};
 

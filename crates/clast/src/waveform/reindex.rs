@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, interval, interval_at};
 
 use super::checkpoint::{Checkpoint, ReindexReport};
-use crate::files::ObjectUrl;
+use crate::object_url::ObjectUrl;
 use crate::output::{Report, ReportArguments};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);

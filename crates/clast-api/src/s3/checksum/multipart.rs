@@ -10,8 +10,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::algorithm::Algorithm;
 use super::{create_mismatch_error, encode_checksum, find_checksum};
-use crate::s3::completion::ListedPart;
-use crate::s3::get_header;
+use crate::s3::{ListedPart, get_header};
 
 /// Validates the checksum options of an upload, and returns its algorithm and checksum type.
 pub(crate) fn parse_upload_checksum(
