@@ -2,6 +2,7 @@
 
 mod accounting;
 mod admin;
+mod cipher;
 mod cors;
 mod fdsn;
 mod metrics;
