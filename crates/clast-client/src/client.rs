@@ -21,7 +21,6 @@ use rustls::RootCertStore;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use crate::stream::BufferedConnector;
 use crate::{ClientError, Request};
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
@@ -245,7 +244,7 @@ impl Client {
 }
 
 /// Pooled HTTP or HTTPS connections, without signing or retries.
-pub type ConnectionPool = legacy::Client<HttpsConnector<BufferedConnector>, Full<Bytes>>;
+pub type ConnectionPool = legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
 /// Creates a pool for `url` that trusts `ca_bundle`, or else the operating system's certificates.
 pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool, ClientError> {
@@ -267,7 +266,7 @@ pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool
         )
         .https_or_http()
         .enable_http1()
-        .wrap_connector(BufferedConnector(tcp_connector));
+        .wrap_connector(tcp_connector);
     let pool = legacy::Client::builder(TokioExecutor::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .http1_max_buf_size(MAX_HTTP_BUFFER_LENGTH)

@@ -9,7 +9,6 @@ mod cluster_file;
 mod error;
 mod request;
 mod s3;
-mod stream;
 
 pub use client::{Client, ClientConfig, ConnectionPool, create_pool};
 pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};

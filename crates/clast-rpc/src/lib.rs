@@ -44,7 +44,7 @@ pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
 pub use handshake::{TransportConfig, create_crypto_provider};
 pub use method::{Lane, Method};
 pub use payload::Payload;
-pub use server::{Router, resume_handler_inline, serve};
+pub use server::{Router, serve};
 pub use tcp::bind_listener;
 
 /// The stored form of credentials, for the certificate authority.

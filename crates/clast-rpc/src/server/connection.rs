@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Router, inline_task::start_inline_task};
+use super::Router;
 use crate::{
-    Identity, Lane,
+    Identity,
     byte_limit::ByteLimit,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
     link::{Link, LinkWriter},
@@ -85,18 +85,13 @@ impl Dispatcher {
         }
         let calls = Arc::downgrade(&self.cancellable_calls);
         let writer = Arc::downgrade(&self.writer);
-        let task = async move {
+        tokio::spawn(async move {
             send_response(response, writer, cancellation).await;
             if let Some(calls) = calls.upgrade() {
                 calls.lock().remove(&call_id);
             }
             drop(permit);
-        };
-        if route.lane == Lane::Read {
-            start_inline_task(task.boxed());
-        } else {
-            tokio::spawn(task);
-        }
+        });
         drop(self.writer.lock().await);
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! The answering side: the accept loop, with one task per connection.
 
 mod connection;
-mod inline_task;
 mod router;
 
 use std::{io, sync::Arc, time::Duration};
@@ -13,7 +12,6 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub(crate) use self::connection::MAX_RUNNING_REQUESTS;
-pub use self::inline_task::resume_handler_inline;
 pub use self::router::Router;
 use crate::{Bundle, TransportConfig, warm_up::WarmUp};
 

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
-    Identity, Lane, Method, Payload, Role,
+    Identity, Method, Payload, Role,
     encoding::{decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
 };
@@ -27,7 +27,6 @@ pub(crate) struct Route {
     callers: &'static [Role],
     is_for_voters: bool,
     pub is_cancellable: bool,
-    pub lane: Lane,
     pub handler: ErasedHandler,
 }
 
@@ -57,7 +56,6 @@ impl Router {
             callers: M::CALLERS,
             is_for_voters: M::VOTERS_ONLY,
             is_cancellable: M::CANCELLABLE,
-            lane: M::LANE,
             handler: Box::new(move |caller, frame| {
                 build_response(handler.clone(), caller, frame).boxed()
             }),

@@ -5,7 +5,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clast_protocol::{IoClass, IoReport};
-use clast_rpc::resume_handler_inline;
 use parking_lot::MutexGuard;
 
 use super::request::{Output, Work};
@@ -140,11 +139,7 @@ impl DiskQueue {
                 .chain(others);
             for ((arrival_time, reply), output) in replies.zip(outputs) {
                 if let Some(reply) = reply {
-                    let send_reply = || drop(reply.send((output, build_report(arrival_time))));
-                    match queue {
-                        Some(IoClass::ClientRead) => resume_handler_inline(send_reply),
-                        _ => send_reply(),
-                    }
+                    reply.send((output, build_report(arrival_time))).ok();
                 }
             }
         });
