@@ -288,10 +288,28 @@ impl<'a, H: Holders> Attempt<'a, H> {
         self.sums.has_overdue_request() || (0..self.statuses.len()).any(is_unconfirmed)
     }
 
+    /// Returns whether the unit rows of the missing symbols are available, so that no other slot matters.
+    fn can_read_directly(&self) -> bool {
+        let (missing_symbols, mut direct_symbols) = (self.fragments.get_missing_symbols(), 0);
+        for (slot, &status) in self.statuses.iter().enumerate() {
+            if let Some(symbol) = self.holders.get_matrix().unit_symbol(slot)
+                && missing_symbols & 1 << symbol != 0
+            {
+                if [status, self.holders.assess_slot(slot)] != [SlotStatus::Available; 2] {
+                    return false;
+                }
+                direct_symbols |= 1 << symbol;
+            }
+        }
+        direct_symbols == missing_symbols
+    }
+
     fn find_plan(&mut self) -> Result<ReadPlan, AttemptError> {
-        for (slot, status) in self.statuses.iter_mut().enumerate() {
-            if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
-                *status = self.holders.assess_slot(slot);
+        if !self.can_read_directly() {
+            for (slot, status) in self.statuses.iter_mut().enumerate() {
+                if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
+                    *status = self.holders.assess_slot(slot);
+                }
             }
         }
         let symbols = Vec::from_iter(iter_indices(self.fragments.get_missing_symbols()));
