@@ -33,7 +33,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=", ".join(sorted(known_names)))
     parser.add_argument("--system", choices=["clast", "minio"], help="run only this system")
-    parser.add_argument("--repeats", type=int, default=3, help="runs of each 10 s scenario")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each short scenario")
+    parser.add_argument("--seconds", type=int, default=10, help="duration of those runs")
     parser.add_argument(
         "--put-gibibytes", type=int, default=16, help="data size of `put` and `refill`"
     )
@@ -55,6 +56,7 @@ def main() -> None:
     run = Run(
         selected_names,
         arguments.repeats,
+        arguments.seconds,
         arguments.put_gibibytes,
         arguments.rate,
         arguments.main_seconds,

@@ -44,6 +44,7 @@ class Run:
 
     selected_names: set[str]
     repeat_count: int
+    run_seconds: int
     put_gibibytes: int
     rate: float | None
     main_seconds: int
@@ -59,6 +60,8 @@ class Run:
         """Run `clast bench` with `options`, if the scenario `name` is selected."""
         if name not in self.selected_names:
             return
+        if repeat:
+            options += f" --duration {self.run_seconds}s"
         for _ in range(self.repeat_count if repeat else 1):
             before = system.fetch_read_counters()
             figures = summarize_report(system.run_bench(options))
