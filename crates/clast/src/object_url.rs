@@ -34,8 +34,24 @@ impl ObjectUrl {
 
     /// Fetches the `stat` report of the object.
     pub async fn fetch_stat(&self, client: &Client) -> anyhow::Result<StatReport> {
+        self.request_stat(client, "false").await
+    }
+
+    /// Like [`Self::fetch_stat`], from the manifest that a download would use. That needs no metadata read.
+    pub async fn fetch_cached_stat(&self, client: &Client) -> anyhow::Result<StatReport> {
+        self.request_stat(client, "true").await
+    }
+
+    async fn request_stat(&self, client: &Client, cached: &str) -> anyhow::Result<StatReport> {
         client
-            .get_report("stat", &[("bucket", &self.bucket), ("key", &self.key)])
+            .get_report(
+                "stat",
+                &[
+                    ("bucket", &self.bucket),
+                    ("key", &self.key),
+                    ("cached", cached),
+                ],
+            )
             .await
             .with_context(|| format!("cannot look up {self}"))
     }

@@ -12,15 +12,19 @@ use crate::s3::auth::Requirement;
 use crate::s3::error::MapS3Error;
 use crate::s3::lookup::{require_any_manifest, require_bucket, require_manifest};
 
+/// With `cached=true`, the report may list the volumes of an earlier revision.
 pub(super) async fn describe_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
-    let manifest = find_manifest(request).await?;
+    let manifest = match request.find_parameter("cached").as_deref() {
+        Some("true") => find_cached_manifest(request).await?,
+        _ => find_manifest(request).await?,
+    };
     encode_report(&request.gateway.status().describe_object(&manifest))
 }
 
 /// Has the holders verify the object's chunks, starting at the index in the parameter `chunk`.
 pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let first_chunk = parse_index(request, "chunk")?;
-    let name = find_manifest(request).await?.get_name();
+    let name = find_cached_manifest(request).await?.get_name();
     let caller = request.authorize(Requirement::AnyKey).await?;
     let objects = request.gateway.objects();
     let report = objects.inspect_object(&name, first_chunk, &caller.id).await;
@@ -52,18 +56,23 @@ pub(super) async fn restore_page(request: &AdminRequest<'_>) -> S3Result<HttpRes
     encode_report(&report.map_s3_error()?)
 }
 
+/// Like [`find_cached_manifest`], but returns the latest revision.
+pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
+    let manifest = find_cached_manifest(request).await?;
+    Ok(request.gateway.objects().refresh_manifest(&manifest).await)
+}
+
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.
 /// Only an administrator gets the reports of a withdrawn key.
-pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
+async fn find_cached_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
     let bucket = request.get_parameter("bucket")?;
     let key = request.get_parameter("key")?;
     request.authorize(Requirement::ReadObjects(&bucket)).await?;
     require_bucket(request.gateway, &bucket).await?;
     let is_withdrawn = request.gateway.objects().is_withdrawn(&bucket, &key);
-    let manifest = if is_withdrawn && request.authorize(Requirement::Admin).await.is_ok() {
-        require_any_manifest(request.gateway, &bucket, &key).await?
+    if is_withdrawn && request.authorize(Requirement::Admin).await.is_ok() {
+        require_any_manifest(request.gateway, &bucket, &key).await
     } else {
-        require_manifest(request.gateway, &bucket, &key).await?
-    };
-    Ok(request.gateway.objects().refresh_manifest(&manifest).await)
+        require_manifest(request.gateway, &bucket, &key).await
+    }
 }

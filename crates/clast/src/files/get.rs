@@ -68,8 +68,11 @@ impl GetArguments {
         let download_missing = async |context: &TransferContext, file: &FileTransfer| {
             if self.range.is_none()
                 && file.path.is_file()
-                && has_same_content(&file.path, &file.url.fetch_stat(&context.client).await?)
-                    .await?
+                && has_same_content(
+                    &file.path,
+                    &file.url.fetch_cached_stat(&context.client).await?,
+                )
+                .await?
             {
                 return Ok(Outcome::Skipped);
             }
