@@ -2,7 +2,6 @@
 
 mod accounting;
 mod admin;
-mod cipher;
 mod cors;
 mod fdsn;
 mod metrics;

@@ -8,12 +8,7 @@
 //! was accepted, which TLS 1.3 does not, and that the server has read its last TLS record, so no
 //! plain frame can end up in a TLS buffer.
 
-use std::{
-    collections::HashSet,
-    io::{self, IoSlice},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustls::{
@@ -24,19 +19,23 @@ use rustls::{
     server::{NoServerSessionStorage, WebPkiClientVerifier},
     version::TLS13,
 };
-use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     ActiveFormat, Certificate, FormatVersion, RevocationList,
     link::Link,
-    socket::{Socket, configure_socket},
-    tls::{TlsConnection, accept_connection, initiate_connection},
+    socket::{EncryptedStream, Socket, configure_socket},
 };
 
 /// The DNS name in every node certificate. Addresses change, so certificates name none.
 pub const NODE_SERVER_NAME: &str = "node.clast.invalid";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;
 const ACCEPTED: u8 = 1;
 const REVOKED: u8 = 2;
 const OUTDATED: u8 = 3;
@@ -123,7 +122,6 @@ impl TlsEndpoint {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        client.enable_secret_extraction = true;
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
@@ -134,7 +132,6 @@ impl TlsEndpoint {
             .with_single_cert(vec![certificate], key)?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.enable_secret_extraction = true;
         Ok(Self {
             client,
             server,
@@ -145,9 +142,10 @@ impl TlsEndpoint {
     }
 
     /// Returns the negotiated protocol, unless the program of `peer_name` is too old.
-    fn check_protocol(&self, stream: &TlsConnection, peer_name: &str) -> io::Result<Protocol> {
+    fn check_protocol(&self, stream: &EncryptedStream, peer_name: &str) -> io::Result<Protocol> {
+        let name = stream.get_ref().1.alpn_protocol();
         let protocol = Protocol::list_all(true)
-            .find(|protocol| protocol.format_name() == stream.peer.alpn_protocol)
+            .find(|protocol| Some(&protocol.format_name()[..]) == name)
             .ok_or_else(|| io::Error::other("peer offered no protocol version"))?;
         let min_version = (self.format.get_version()).max(FormatVersion::PREVIOUS_RELEASE);
         if protocol.version >= min_version {
@@ -164,10 +162,17 @@ impl TlsEndpoint {
         Err(io::Error::other(message))
     }
 
-    fn create_link(&self, stream: TlsConnection, protocol: Protocol) -> io::Result<Link> {
+    fn create_link(&self, stream: EncryptedStream, protocol: Protocol) -> io::Result<Link> {
         #[cfg(feature = "fault-injection")]
         let peer = get_peer_certificate(&stream)?.identity;
-        let socket = Socket::new(stream.reader, stream.writer, protocol.is_plain);
+        let socket = if protocol.is_plain {
+            Socket::from_plain(match stream {
+                TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
+                TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
+            })
+        } else {
+            Socket::from_encrypted(stream)
+        };
         #[cfg(feature = "fault-injection")]
         let socket = {
             let mut socket = socket;
@@ -188,9 +193,11 @@ impl TlsEndpoint {
         let mut client = self.client.clone();
         let allows_plain = config.allows_plain(&stream)?;
         client.alpn_protocols = Protocol::list_names(allows_plain);
+        let stream = buffer_input(stream, allows_plain);
         let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
         run_with_timeout(async {
-            let mut stream = initiate_connection(stream, client, server_name).await?;
+            let connector = TlsConnector::from(Arc::new(client));
+            let mut stream = TlsStream::from(connector.connect(server_name, stream).await?);
             let certificate = get_peer_certificate(&stream)?;
             self.revocations.check_certificate(&certificate)?;
             let name = &certificate.identity.name;
@@ -200,7 +207,7 @@ impl TlsEndpoint {
                 )));
             }
             let protocol = self.check_protocol(&stream, name)?;
-            match stream.reader.read_u8().await? {
+            match stream.read_u8().await? {
                 ACCEPTED => Ok((certificate, self.create_link(stream, protocol)?)),
                 REVOKED => Err(io::Error::other("this process's certificate is revoked")),
                 OUTDATED => Err(io::Error::other("this program is too old for its cluster")),
@@ -220,8 +227,10 @@ impl TlsEndpoint {
         let mut server = self.server.clone();
         let allows_plain = config.allows_plain(&stream)?;
         server.alpn_protocols = Protocol::list_names(allows_plain);
+        let stream = buffer_input(stream, allows_plain);
         run_with_timeout(async {
-            let mut stream = accept_connection(stream, server).await?;
+            let acceptor = TlsAcceptor::from(Arc::new(server));
+            let mut stream = TlsStream::from(acceptor.accept(stream).await?);
             let certificate = get_peer_certificate(&stream)?;
             let verdict = self.revocations.check_certificate(&certificate);
             let protocol = self.check_protocol(&stream, &certificate.identity.name);
@@ -230,15 +239,25 @@ impl TlsEndpoint {
                 (_, Err(_)) => OUTDATED,
                 _ => ACCEPTED,
             };
-            stream
-                .writer
-                .write_buffers(&mut [IoSlice::new(&[answer])])
-                .await?;
+            stream.write_u8(answer).await?;
+            stream.flush().await?;
             let protocol = verdict.and(protocol)?;
             Ok((certificate, self.create_link(stream, protocol)?))
         })
         .await
     }
+}
+
+/// rustls reads 4 KiB per call. A connection that may switch to plain TCP gets the minimal buffer.
+fn buffer_input(stream: TcpStream, allows_plain: bool) -> BufReader<TcpStream> {
+    BufReader::with_capacity(
+        if allows_plain {
+            1
+        } else {
+            TLS_READ_BUFFER_LENGTH
+        },
+        stream,
+    )
 }
 
 /// Boxes `handshake`, so that its TLS state does not stay in the connection's task afterwards.
@@ -249,6 +268,12 @@ fn run_with_timeout<T>(
     async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await? }
 }
 
-fn get_peer_certificate(stream: &TlsConnection) -> io::Result<Certificate> {
-    Certificate::parse(&stream.peer.certificate).map_err(io::Error::other)
+fn get_peer_certificate(stream: &EncryptedStream) -> io::Result<Certificate> {
+    let certificate = stream
+        .get_ref()
+        .1
+        .peer_certificates()
+        .and_then(<[_]>::first);
+    let certificate = certificate.ok_or_else(|| io::Error::other("peer sent no certificate"))?;
+    Certificate::parse(certificate).map_err(io::Error::other)
 }

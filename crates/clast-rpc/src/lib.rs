@@ -28,7 +28,6 @@ mod server;
 pub mod simulation;
 mod socket;
 mod tcp;
-mod tls;
 mod warm_up;
 
 pub use blocking::spawn_blocking;

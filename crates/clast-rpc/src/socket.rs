@@ -8,25 +8,25 @@ use std::{
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
 use smallvec::SmallVec;
 use tokio::{
-    io::{AsyncWriteExt, Interest},
+    io::{AsyncWriteExt, BufReader, Interest, ReadHalf, WriteHalf},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
 };
+use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-use crate::{
-    congestion::configure_congestion_control,
-    frame::OutgoingFrame,
-    tls::{RecordReader, RecordWriter},
-};
+use crate::{congestion::configure_congestion_control, frame::OutgoingFrame};
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The kernel closes a connection whose peer acknowledges or accepts nothing for this long. That
 /// also bounds the retransmission backoff which a healed partition leaves behind.
 pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Holds a whole fragment, so that it is sent with one system call.
+const TLS_SEND_BUFFER_LENGTH: usize = 144 << 10;
 
 /// `sendmsg` fails above `IOV_MAX`.
 const MAX_IO_SLICE_COUNT: usize = 1024;
@@ -40,7 +40,8 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     configure_congestion_control(stream)
 }
 
-pub(crate) type ByteSource = Either<OwnedReadHalf, RecordReader>;
+pub(crate) type EncryptedStream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<EncryptedStream>>;
 #[cfg(feature = "fault-injection")]
 pub(crate) type SocketReader = crate::faults::FaultyReader;
 #[cfg(not(feature = "fault-injection"))]
@@ -52,26 +53,31 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// With `is_plain`, frames bypass TLS.
-    pub fn new(reader: RecordReader, writer: RecordWriter, is_plain: bool) -> Self {
-        let (source, writer) = if is_plain {
-            (
-                Either::Left(reader.socket),
-                SocketWriter::Plain(writer.socket),
-            )
-        } else {
-            (Either::Right(reader), SocketWriter::Encrypted(writer))
-        };
+    pub fn from_plain(stream: TcpStream) -> Self {
+        let (reader, writer) = stream.into_split();
         Self {
-            reader: SocketReader::new(source),
-            writer,
+            reader: SocketReader::new(Either::Left(reader)),
+            writer: SocketWriter::Plain(writer),
+        }
+    }
+
+    pub fn from_encrypted(mut stream: EncryptedStream) -> Self {
+        let limit = Some(TLS_SEND_BUFFER_LENGTH);
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        Self {
+            reader: SocketReader::new(Either::Right(reader)),
+            writer: SocketWriter::Encrypted(writer),
         }
     }
 }
 
 pub(crate) enum SocketWriter {
     Plain(OwnedWriteHalf),
-    Encrypted(RecordWriter),
+    Encrypted(WriteHalf<EncryptedStream>),
 }
 
 impl SocketWriter {
@@ -79,7 +85,7 @@ impl SocketWriter {
     pub async fn shut_down(&mut self) -> io::Result<()> {
         match self {
             Self::Plain(writer) => writer.shutdown().await,
-            Self::Encrypted(writer) => writer.socket.shutdown().await,
+            Self::Encrypted(writer) => writer.shutdown().await,
         }
     }
 
@@ -93,9 +99,22 @@ impl SocketWriter {
         }
         match self {
             Self::Plain(writer) => send_buffers(writer.as_ref(), &mut buffers).await,
-            Self::Encrypted(writer) => writer.write_buffers(&mut buffers).await,
+            Self::Encrypted(writer) => write_encrypted(writer, &mut buffers).await,
         }
     }
+}
+
+async fn write_encrypted(
+    writer: &mut WriteHalf<EncryptedStream>,
+    mut remaining: &mut [IoSlice<'_>],
+) -> io::Result<()> {
+    while !remaining.is_empty() {
+        match writer.write_vectored(remaining).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            length => IoSlice::advance_slices(&mut remaining, length),
+        }
+    }
+    writer.flush().await
 }
 
 async fn send_buffers(stream: &TcpStream, mut remaining: &mut [IoSlice<'_>]) -> io::Result<()> {
