@@ -143,3 +143,15 @@ The causes below come from reading the code. Nothing was profiled.
   probably finds fewer fragments in the page cache, since `verify` follows a download.
 - A repeated `get` calls `stat` for each file, which now reloads the manifest instead of answering from the gateway's cache.
 - A node now reports that it is stopping, which probably explains `dev down`. The cause of the slower `dev up` was not investigated.
+
+## Fewer requests for small files
+
+A linearizable read waits for the next confirmation round of its Raft leader, and rounds are 5 ms apart. Eight concurrent files with one such read each
+therefore take about 0.6 ms per file, however idle the machine is.
+
+| Change | Effect |
+|---|---|
+| A batch inspection returns content hashes and absent keys, so an unchanged small file needs no `HEAD`, `stat` or index request | With the batches themselves, a repeated `put` of 500 files fell from 13 to 2.7 times the time of 0.2.0 |
+| A repeated `get` compares with the cached manifest, and an inspection loads its manifest once less | [performance.md](../docs/performance.md#commands) has the times |
+
+The remaining gaps on large files are the holders' checks, which P1 requires.
