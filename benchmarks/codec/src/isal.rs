@@ -2,9 +2,9 @@
 
 use std::ffi::c_int;
 
-use clast_codec::Kernel;
-use clast_buffer::Buffer;
 use bytes::Bytes;
+use clast_buffer::Buffer;
+use clast_codec::Kernel;
 
 use crate::oracle::verify_product;
 use crate::{Candidate, PROFILE, ROW_PADDING, SYMBOL_COUNT, SYMBOL_LENGTH};

@@ -7,9 +7,9 @@ mod rlnc_decoder;
 
 use std::time::Instant;
 
-use clast_codec::{Kernel, Profile};
-use clast_buffer::Buffer;
 use bytes::Bytes;
+use clast_buffer::Buffer;
+use clast_codec::{Kernel, Profile};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
