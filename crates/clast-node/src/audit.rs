@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use clast_codec::{AuditProver, AuditSeed};
+use clast_common::task::run_blocking;
 use clast_protocol::record::Record;
 use clast_protocol::{AuditReport, MAX_AUDIT_ENTRY_COUNT, SlotError};
 
-use crate::run_blocking;
 use crate::store::{RecordScanner, ScanEntry};
 
 /// The kernel is several times faster with this many inputs than with one.

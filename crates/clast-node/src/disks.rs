@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_metadata::MetadataClient;
 use clast_protocol::ReplaceDisk;
 use clast_raft::{RaftClient, RaftHost};
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::metadata::MetadataService;
 use crate::store::disk_list::{read_disk_list, write_disk_list};
 use crate::store::{DirectoryEntry, Store};
-use crate::{DirectoryError, NodeConfig, StorageNode, run_blocking};
+use crate::{DirectoryError, NodeConfig, StorageNode};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the query that precedes the start of the Raft host, which the cluster may be waiting for.

@@ -27,13 +27,3 @@ pub use run::{NodeConfig, NodeError, run_node};
 pub use service::StorageNode;
 pub use store::header as slot_header;
 pub use store::{DirectoryError, SlotRequirement};
-
-/// Runs `work` on a blocking thread, and propagates its panic.
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match clast_rpc::spawn_blocking(work).await {
-        Ok(value) => value,
-        // The runtime is shutting down and will drop this task too.
-        Err(error) if error.is_cancelled() => std::future::pending().await,
-        Err(error) => std::panic::resume_unwind(error.into_panic()),
-    }
-}

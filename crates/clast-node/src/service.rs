@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_codec::Profile;
+use clast_common::task::run_blocking;
 use clast_planner::{SlotFileId, Timestamp};
 use clast_protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
@@ -22,12 +23,12 @@ use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
 use parking_lot::Mutex;
 
+use crate::audit;
 use crate::chain::{self, TicketLog, TraceTable};
 use crate::combine::{self, ReadTicketLog};
 use crate::metrics::RequestCounters;
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
 use crate::validator::RecordValidator;
-use crate::{audit, run_blocking};
 
 /// The least time between two measurements of free space. Probes trigger them.
 const DIRECTORY_REFRESH_INTERVAL: Duration = Duration::from_secs(5);

@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use clast_codec::{Hash, hash_file};
+use clast_common::task::start_detached_task;
 use clast_metadata::{
     CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
     ObjectAttributes, Reservation, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
-use clast_runtime::compute::start_detached_task;
 use clast_stripes::pending::PendingChunk;
 use clast_stripes::write::{Content, StoredIndex};
 

@@ -1,5 +1,6 @@
 //! Delivery of certificate revocations.
 
+use clast_common::task::spawn_blocking;
 use clast_rpc::{Bundle, Payload, Revocation, Router};
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +17,8 @@ impl AddRevocations {
     pub fn register_handler(router: &mut Router, bundle: Bundle) {
         router.register(move |_, request: Self, _| {
             let bundle = bundle.clone();
-            let task = tokio::task::spawn_blocking(move || {
-                bundle.revocations().add_revocations(&request.revocations)
-            });
+            let task =
+                spawn_blocking(move || bundle.revocations().add_revocations(&request.revocations));
             async move {
                 let result = task.await.map_err(|error| error.to_string())?;
                 result.map_err(|error| error.to_string())?;

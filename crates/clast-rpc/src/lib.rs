@@ -7,7 +7,6 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's certificate authority.
 
-mod blocking;
 mod byte_limit;
 mod client;
 mod congestion;
@@ -30,7 +29,6 @@ mod socket;
 mod tcp;
 mod warm_up;
 
-pub use blocking::spawn_blocking;
 pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
     Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,

@@ -3,6 +3,8 @@
 
 use std::{io, sync::Arc};
 
+use clast_common::task::spawn_blocking;
+
 use crate::{
     Activation, ActiveFormat, FormatVersion,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
@@ -76,7 +78,7 @@ impl LinkReader {
             // Ed25519 is deterministic, so all gateways produce the same bytes for one version.
             if format.get_activation().as_ref() != Some(&activation) {
                 let format = Arc::clone(format);
-                let task = tokio::task::spawn_blocking(move || format.apply_activation(activation));
+                let task = spawn_blocking(move || format.apply_activation(activation));
                 task.await?.map_err(io::Error::other)?;
             }
         }

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use clast_codec::{Hash, Matrix, Profile};
+use clast_common::task::run_blocking;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
@@ -70,16 +71,11 @@ impl Certifier {
     ) -> T {
         let permit = Arc::clone(&self.thread_permits).acquire_owned().await;
         // The thread owns the permit, because it keeps running if the caller is cancelled.
-        let task = clast_rpc::spawn_blocking(move || {
+        run_blocking(move || {
             let _permit = permit;
             compute()
-        });
-        match task.await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down and is about to drop this future.
-            Err(_) => std::future::pending().await,
-        }
+        })
+        .await
     }
 }
 

@@ -55,9 +55,9 @@ impl Process {
     /// Starts a process whose switches in `clast_faults` are the object `faults`.
     pub fn spawn(name: &str, faults: Value) -> Self {
         let mut builder = Builder::new_current_thread();
-        builder.enable_all().thread_name_fn(|| {
-            panic!("simulated code started a thread; use clast_rpc::spawn_blocking")
-        });
+        builder
+            .enable_all()
+            .thread_name_fn(|| panic!("simulated code started a thread; use clast_common::task"));
         let state = ProcessState {
             name: name.into(),
             runtime: Some(builder.build().expect("cannot create a runtime")),

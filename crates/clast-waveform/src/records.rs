@@ -3,9 +3,9 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
+use clast_common::task::start_task;
 use clast_mseed::{Record, parse_header, split_block, trim_record};
 use clast_objects::ObjectError;
-use clast_runtime::compute::start_task;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::spawn_blocking;
 use clast_metadata::{ClusterView, UpdateSecurity};
 use clast_planner::{Membership, Node, Timestamp};
 use clast_protocol::AddRevocations;
@@ -129,8 +130,7 @@ pub(super) async fn distribute_revocations(cluster: Arc<ClusterHandle>) {
 async fn enforce_revocations(cluster: &ClusterHandle, revocations: &BTreeMap<String, Revocation>) {
     let bundle = cluster.bundle.clone();
     let revocations: Vec<_> = revocations.values().cloned().collect();
-    let task =
-        clast_rpc::spawn_blocking(move || bundle.revocations().add_revocations(&revocations));
+    let task = spawn_blocking(move || bundle.revocations().add_revocations(&revocations));
     if let Ok(Err(error)) = task.await {
         tracing::error!(%error, "cannot store a certificate revocation");
     }

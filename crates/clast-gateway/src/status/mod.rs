@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_common::task::run_blocking;
 use clast_maintenance::integrity::{VolumeLoss, describe_findings, describe_scrub};
 use clast_maintenance::membership::{describe_stuck_volumes, format_maintenance_end};
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
@@ -36,7 +37,6 @@ use clast_planner::repair::{RepairDelays, RepairSchedule};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
 use clast_recovery::WaitReasons;
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::compute::run_blocking;
 use clast_runtime::history::HistoryGuard;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;

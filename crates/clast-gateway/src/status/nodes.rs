@@ -1,8 +1,8 @@
 //! The list of nodes, with the versions that they report.
 
+use clast_common::task::run_blocking;
 use clast_maintenance::membership::{NodeRequestError, list_members};
 use clast_rpc::FormatVersion;
-use clast_runtime::compute::run_blocking;
 use serde::{Deserialize, Serialize};
 
 use super::{NodeReport, StatusReporter, describe_nodes};

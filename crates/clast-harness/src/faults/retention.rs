@@ -13,9 +13,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clast_codec::Profile;
+use clast_common::task::run_blocking;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::checker::{Violation, ViolationKind};
@@ -250,8 +251,4 @@ impl Testbed {
         checker.scanner.forget_files(&machine.data_directory);
         machine.drop_unsynced_writes(is_partial, rng)
     }
-}
-
-async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
-    (spawn_blocking(function).await).expect("the retention check panicked")
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use clast_codec::Profile;
+use clast_common::task::run_blocking;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::placement::{PlacementError, place_volume};
 use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
 use clast_planner::{Membership, Node, Topology, VolumeId};
-use clast_runtime::compute::run_blocking;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use clast_common::task::run_blocking;
 use clast_protocol::record::{Record, get_record_length};
 use clast_protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
 use clast_rpc::{FormatVersion, Identity, Payload};
@@ -22,7 +23,6 @@ use self::hop::{Hop, Inputs};
 pub use self::tickets::TicketLog;
 use self::tickets::refuse_request;
 pub use self::trace::TraceTable;
-use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::store::RecordScanner;
 

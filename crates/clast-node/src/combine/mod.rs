@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_buffer::Buffer;
+use clast_common::task::run_blocking;
 use clast_planner::Timestamp;
 use clast_protocol::record::{Record, recode_records};
 use clast_protocol::{
@@ -17,7 +18,6 @@ use clast_rpc::{CallError, Identity, Payload};
 use futures::future::join_all;
 
 pub use self::tickets::ReadTicketLog;
-use crate::run_blocking;
 use crate::service::StorageNode;
 use crate::validator::RecordValidator;
 

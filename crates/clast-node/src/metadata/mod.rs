@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_metadata::create_machines;
 use clast_raft::{HostConfig, RaftHost, Timing};
 use clast_rpc::{Client, Router};
@@ -19,7 +20,7 @@ use tokio::time::timeout;
 
 pub use self::location::LocationError;
 use self::location::{Location, STORE_NAME};
-use crate::{NodeConfig, NodeError, StorageNode, run_blocking};
+use crate::{NodeConfig, NodeError, StorageNode};
 
 const MAX_THREAD_COUNT: usize = 4;
 /// A metadata disk that does not answer within this time at start-up is not used.

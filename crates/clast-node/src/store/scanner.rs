@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use clast_common::task::run_blocking;
 use clast_protocol::record::{RECORD_ALIGNMENT, Record, RecordError};
 use clast_protocol::{IoClass, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 
 use super::header::HEADER_LENGTH;
 use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::SlotFile;
-use crate::run_blocking;
 use crate::validator::RecordValidator;
 
 /// Covers a record of the default profile that starts just before the stop offset.

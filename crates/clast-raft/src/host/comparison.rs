@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
+use clast_common::task::run_blocking;
 use clast_rpc::{FormatVersion, Method};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -18,7 +19,7 @@ use crate::GroupId;
 use crate::plan::comparison::{Tally, tally_digests};
 use crate::protocol::{Addressed, ComputeDigest, RangeVerdict, Refusal};
 use crate::replica::Instance;
-use crate::storage::{ComparisonStep, RowRange, run_blocking};
+use crate::storage::{ComparisonStep, RowRange};
 use crate::types::{Command, Member, ReplicaId};
 
 const MAX_RANGE_SIZE: u64 = 32 << 20;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_rpc::FormatVersion;
 use itertools::Itertools;
 
@@ -13,8 +14,7 @@ use crate::plan::space::{SpaceLevel, compute_opening_size};
 use crate::protocol::Refusal;
 use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
 use crate::storage::{
-    create_directory, list_directory, measure_tables, move_directory, read_file, run_blocking,
-    write_file,
+    create_directory, list_directory, measure_tables, move_directory, read_file, write_file,
 };
 use crate::types::collect_voters;
 use crate::{GroupId, StoreError};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_rpc::FormatVersion;
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use super::{Host, RaftHost};
 use crate::plan::space::SpaceLevel;
 use crate::protocol::Refusal;
-use crate::storage::{Activity, STALL_TIMEOUT, resize_ballast, run_blocking};
+use crate::storage::{Activity, STALL_TIMEOUT, resize_ballast};
 use crate::{GroupId, SpaceUsage};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_common::task::run_blocking;
 use clast_rpc::encoding::encode;
 use clast_rpc::{Identity, Payload, Role};
 
@@ -14,7 +15,7 @@ use crate::client::check_command_length;
 use crate::directory::{CandidateTable, GroupRecord, list_groups};
 use crate::protocol::{Execute, Operation, Refusal};
 use crate::replica::{Instance, Replica};
-use crate::storage::{OperationKind, Severity, run_blocking};
+use crate::storage::{OperationKind, Severity};
 use crate::types::Command;
 use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_rpc::{Identity, Method, Payload, Role, Router};
 use openraft::raft::VoteResponse;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,7 +18,6 @@ use crate::protocol::{
     RequestVote, RestoreGroup, Resume, StartReplica,
 };
 use crate::replica::{Instance, Replica};
-use crate::storage::run_blocking;
 use crate::types::{Member, TypeConfig};
 
 pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {

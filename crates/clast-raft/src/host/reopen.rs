@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
 use crate::plan::space::{MAX_FLUSH_SIZE, compute_opening_size};
 use crate::replica::Replica;
-use crate::storage::{measure_allocated_size, probe_write, release_ballast, run_blocking};
+use crate::storage::{measure_allocated_size, probe_write, release_ballast};
 use crate::{GroupId, StoreError};
 
 /// Longer than the requests in progress, which keep the database open.

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::io;
 use std::time::{Duration, Instant};
 
+use clast_common::task::run_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::Timing;
 use crate::replica::Replica;
-use crate::storage::{Severity, run_blocking, verify_files};
+use crate::storage::{Severity, verify_files};
 
 /// The bytes per second that a scrub or a comparison reads.
 pub(super) const READ_RATE: u64 = 16 << 20;

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use clast_common::task::run_blocking;
 use clast_rpc::{Bundle, ClusterId};
 use serde::de::DeserializeOwned;
 
@@ -14,7 +15,7 @@ use crate::protocol::Tombstone;
 use crate::replica::Replica;
 use crate::storage::{
     BALLAST_FILE, REPLICAS_DIRECTORY, STALL_TIMEOUT, add_missing_checksum, create_directory,
-    list_directory, read_file, remove_file, run_blocking, write_file,
+    list_directory, read_file, remove_file, write_file,
 };
 use crate::{GroupId, HostConfig, StoreError};
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_rpc::FormatVersion;
 
 use super::Replica;
 use super::identity::{ComparisonResult, ReplicaIdentity};
 use crate::protocol::{ComputeDigest, RangeVerdict, Refusal};
-use crate::storage::{RangeDigest, Severity, run_blocking};
+use crate::storage::{RangeDigest, Severity};
 
 /// How long a request for a digest waits for the replica to apply its step.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(5);

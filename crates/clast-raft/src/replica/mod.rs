@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_common::task::run_blocking;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::RwLock;
@@ -31,7 +32,6 @@ use crate::peers::Peers;
 use crate::protocol::{DiskReport, LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
     LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, evict_file,
-    run_blocking,
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};

@@ -7,13 +7,14 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+use clast_common::task::run_blocking;
 use clast_rpc::encoding::{decode, encode};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::StoreError;
 use super::store::decode_value;
-use super::{StoreError, run_blocking};
 
 const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_MAGIC: &[u8] = b"XXH3";

@@ -6,6 +6,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -16,7 +17,7 @@ use super::log_writer::{
     spawn_writer,
 };
 use super::store::{decode_value, read_value};
-use super::{Severity, Store, StoreError, run_blocking};
+use super::{Severity, Store, StoreError};
 use crate::types::{Entry, LogId, TypeConfig, Vote};
 
 /// An AppendEntries request ends with the entry that reaches this size.

@@ -40,15 +40,3 @@ pub use store::StoreError;
 pub(crate) use uncached::evict_file;
 pub use view::{ReadView, Transaction};
 pub(crate) use watermark::read_acknowledged_log_id;
-
-/// Runs `operation` on a blocking thread and propagates its panic.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(operation).await {
-        Ok(output) => output,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down and is about to drop the calling task.
-        Err(_) => std::future::pending().await,
-    }
-}

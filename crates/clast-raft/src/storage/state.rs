@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use clast_common::task::run_blocking;
 use clast_rpc::encoding::encode;
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -12,7 +13,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::digest::COMPARISON_KEY;
 use super::snapshot::{SnapshotData, StagedState, scan_rows};
-use super::{OperationKind, ReadView, Severity, Store, StoreError, Transaction, run_blocking};
+use super::{OperationKind, ReadView, Severity, Store, StoreError, Transaction};
 use crate::directory::record_group;
 use crate::machine::{StateMachine, apply_command};
 use crate::types::{Command, Entry, LogId, Outcome, SnapshotMeta, StoredMembership, TypeConfig};

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use clast_common::task::run_blocking;
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::{decode, encode};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
@@ -214,8 +215,7 @@ impl Store {
     pub(crate) async fn get_table_size(self: &Arc<Self>) -> u64 {
         // A flush holds the lock of the table list while it writes.
         let store = self.clone();
-        super::run_blocking(move || store.log.disk_space() + store.get_view().keyspace.disk_space())
-            .await
+        run_blocking(move || store.log.disk_space() + store.get_view().keyspace.disk_space()).await
     }
 
     /// Returns a view of the last committed state.

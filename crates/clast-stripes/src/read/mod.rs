@@ -47,10 +47,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
 use clast_runtime::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::compute::start_task;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;

@@ -6,11 +6,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use clast_codec::Hash;
+use clast_common::task::start_task;
 use clast_metadata::StripeList;
 use clast_planner::VolumeClass;
 use clast_planner::stripe::split_stripes;
 use clast_protocol::record::ChunkKind;
-use clast_runtime::compute::{run_job, start_task};
+use clast_runtime::compute::run_job;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
 use tokio::sync::mpsc;

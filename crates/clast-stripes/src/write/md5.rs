@@ -8,6 +8,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use clast_common::task::spawn_blocking;
 use clast_md5::Md5;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -97,7 +98,7 @@ impl Md5Scheduler {
             queue.thread_count += 1;
             drop(queue);
             let scheduler = Arc::clone(self);
-            clast_rpc::spawn_blocking(move || scheduler.run_lanes());
+            spawn_blocking(move || scheduler.run_lanes());
         }
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use clast_common::task::spawn_blocking;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
@@ -48,7 +49,7 @@ impl Spool {
         if !allocation.try_extend(buffer.filled_length()) {
             return Ok(None);
         }
-        let mut file = File::from_std(tokio::task::spawn_blocking(tempfile::tempfile).await??);
+        let mut file = File::from_std(spawn_blocking(tempfile::tempfile).await??);
         file.set_max_buf_size(FILE_BUFFER_BYTES);
         for bytes in Vec::from_iter(buffer.iter_filled_slices()) {
             file.write_all(bytes).await?;

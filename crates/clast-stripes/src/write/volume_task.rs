@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_planner::capacity::accepts_data;
 use clast_planner::{NodeId, Volume};
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::compute::start_task;
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};

@@ -11,12 +11,12 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use clast_common::task::run_blocking;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Topology};
 use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_rpc::{CallError, Payload, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
-use clast_runtime::compute::run_blocking;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;

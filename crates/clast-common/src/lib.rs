@@ -1,0 +1,7 @@
+//! The mechanisms that nodes, gateways and clients share. None of them knows about a cluster.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`task`] | Blocking work and concurrent tasks |
+
+pub mod task;
