@@ -3,5 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`task`] | Blocking work and concurrent tasks |
+//! | [`file`] | Atomic, durable file replacement |
 
+pub mod file;
 pub mod task;

@@ -33,7 +33,7 @@ pub use client::{ByteCounts, Client, Peer};
 pub use credentials::{
     Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
     KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET, Ticket, TicketError,
-    create_private_file, get_secret_generation, read_secret_file,
+    get_secret_generation, read_secret_file,
 };
 pub use error::{CallError, TransportError};
 pub use format::{Activation, ActivationError, ActiveFormat, FormatVersion};

@@ -5,14 +5,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::Context;
-use clast_rpc::create_private_file;
+use clast_common::file::write_atomically;
 
 /// Replaces the file at `path` with `contents` and mode 0600. Readers see the old or the new contents, never a part.
 pub fn write_private_file(
     path: &Path,
     contents: &(impl AsRef<[u8]> + ?Sized),
 ) -> anyhow::Result<()> {
-    create_private_file(path, contents.as_ref(), true)
+    write_atomically(path, contents.as_ref(), true)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

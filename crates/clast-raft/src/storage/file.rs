@@ -3,10 +3,10 @@
 //! A file is a version byte, a value, a checksum of both, and a magic number. Format 1 ignores the
 //! last two and does not write them.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+use clast_common::file::{sync_directory, write_atomically};
 use clast_common::task::run_blocking;
 use clast_rpc::encoding::{decode, encode};
 use serde::Serialize;
@@ -72,14 +72,10 @@ pub(crate) async fn write_file(
 }
 
 async fn replace_file(path: &Path, bytes: Vec<u8>) -> Result<(), StoreError> {
-    change_entry(path, move |directory, path| {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
-    })
-    .await
+    let owned_path = path.to_owned();
+    run_blocking(move || write_atomically(&owned_path, &bytes, true))
+        .await
+        .map_err(StoreError::for_path(path))
 }
 
 /// Fails unless `length` bytes can be written and synced to a temporary file in `directory`. Blocks.
@@ -94,32 +90,32 @@ pub(crate) fn probe_write(directory: &Path, length: usize) -> io::Result<()> {
 
 /// Durably removes the file `path`.
 pub(crate) async fn remove_file(path: &Path) -> Result<(), StoreError> {
-    change_entry(path, |_, path| std::fs::remove_file(path)).await
+    change_entry(path, |path| std::fs::remove_file(path)).await
 }
 
 /// Durably creates the directory `path` if it does not exist.
 pub(crate) async fn create_directory(path: &Path) -> Result<(), StoreError> {
-    change_entry(path, |_, path| std::fs::create_dir_all(path)).await
+    change_entry(path, |path| std::fs::create_dir_all(path)).await
 }
 
 /// Durably renames the directory `source` to `target`.
 pub(crate) async fn move_directory(source: &Path, target: &Path) -> Result<(), StoreError> {
     let source_path = source.to_owned();
-    change_entry(target, |_, target| std::fs::rename(source_path, target)).await?;
-    change_entry(source, |_, _| Ok(())).await
+    change_entry(target, |target| std::fs::rename(source_path, target)).await?;
+    change_entry(source, |_| Ok(())).await
 }
 
-/// Calls `change` with the parent directory of `path` and with `path`, then syncs that directory.
+/// Calls `change` with `path`, then syncs its parent directory.
 async fn change_entry(
     path: &Path,
-    change: impl FnOnce(&Path, &Path) -> io::Result<()> + Send + 'static,
+    change: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
 ) -> Result<(), StoreError> {
     let absolute_path = std::path::absolute(path);
     run_blocking(move || {
         let path = absolute_path?;
         let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-        change(directory, &path)?;
-        File::open(directory)?.sync_all()
+        change(&path)?;
+        sync_directory(directory)
     })
     .await
     .map_err(StoreError::for_path(path))

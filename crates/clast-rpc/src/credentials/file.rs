@@ -1,14 +1,9 @@
 //! Credential files: versioned TOML with mode 0600, written atomically.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
-    path::Path,
-};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
+use clast_common::file::write_atomically;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tempfile::NamedTempFile;
 
 use super::CredentialError;
 
@@ -41,7 +36,7 @@ fn write_file(
     may_overwrite: bool,
 ) -> Result<(), CredentialError> {
     let body = toml::to_string(content).map_err(|error| CredentialError::for_file(path, error))?;
-    create_private_file(
+    write_atomically(
         path,
         format!("format = \"{format}\"\n{body}").as_bytes(),
         may_overwrite,
@@ -51,21 +46,6 @@ fn write_file(
         path: path.into(),
         cause,
     })
-}
-
-/// Durably creates a file with mode 0600. Readers never see a part of `contents`.
-pub fn create_private_file(path: &Path, contents: &[u8], may_overwrite: bool) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(contents)?;
-    file.as_file().sync_all()?;
-    if may_overwrite {
-        file.persist(&path)?;
-    } else {
-        file.persist_noclobber(&path)?;
-    }
-    File::open(directory)?.sync_all()
 }
 
 /// Reads a text file, unless users other than its owner have access to it.

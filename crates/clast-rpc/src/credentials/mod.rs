@@ -16,7 +16,7 @@ pub(crate) use self::keys::TicketVerificationKey;
 pub use self::{
     bundle::{Bundle, BundleFile},
     certificate::Certificate,
-    file::{create_private_file, load_file, read_secret_file, save_file},
+    file::{load_file, read_secret_file, save_file},
     identity::{ClusterId, Identity, Role, validate_name},
     keys::{
         GatewayKeys, KeyPurpose, MasterSecret, TAG_KEYS_PER_SECRET, Ticket, TicketError,
