@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_common::byte_limit::{ByteLimit, ByteReservation};
 use futures::{TryStreamExt, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::{Body, HttpRequest, S3Error, S3ErrorCode, StdError};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 /// A client must send this many bytes in each timeout, so that single bytes cannot keep it alive.
@@ -28,14 +28,14 @@ const SHARED_BUFFER_LENGTH: usize = 128 << 20;
 /// The limits on the request bodies of one gateway.
 pub(crate) struct BodyLimits {
     client_timeout: Duration,
-    shared_buffer: Arc<Semaphore>,
+    shared_buffer: ByteLimit,
 }
 
 impl BodyLimits {
     pub(crate) fn new(client_timeout: Duration) -> Self {
         Self {
             client_timeout,
-            shared_buffer: Arc::new(Semaphore::new(SHARED_BUFFER_LENGTH)),
+            shared_buffer: ByteLimit::new(SHARED_BUFFER_LENGTH),
         }
     }
 
@@ -48,7 +48,6 @@ impl BodyLimits {
                 body,
                 monitor,
                 shared_buffer: self.shared_buffer.clone(),
-                granted_length: GUARANTEED_BUFFER_LENGTH,
                 client_timeout: self.client_timeout,
                 wait_duration: Duration::ZERO,
                 progress_length: 0,
@@ -68,7 +67,7 @@ pub(crate) struct BodyMonitor {
     /// The bytes that have entered the parser since its last output.
     buffered_length: AtomicUsize,
     /// Kept until the request ends, because the parsed bytes outlive the body.
-    permits: Mutex<Vec<OwnedSemaphorePermit>>,
+    reservation: Mutex<ByteReservation>,
     violation: OnceLock<(S3ErrorCode, String)>,
 }
 
@@ -96,8 +95,7 @@ impl BodyMonitor {
 struct LimitedBody {
     body: Body,
     monitor: Arc<BodyMonitor>,
-    shared_buffer: Arc<Semaphore>,
-    granted_length: usize,
+    shared_buffer: ByteLimit,
     client_timeout: Duration,
     /// The time spent waiting for the last `progress_length` bytes. It excludes backpressure.
     wait_duration: Duration,
@@ -139,22 +137,12 @@ impl LimitedBody {
             let message = format!("an aws-chunked chunk exceeds {MAX_AWS_CHUNK_LENGTH} bytes");
             return Err(monitor.record_violation(S3ErrorCode::EntityTooLarge, message));
         }
-        if length > self.granted_length {
-            let excess_length = (length - self.granted_length) as u32;
-            let Ok(permit) = self
-                .shared_buffer
-                .clone()
-                .try_acquire_many_owned(excess_length)
-            else {
+        if let Some(excess_length @ 1..) = length.checked_sub(GUARANTEED_BUFFER_LENGTH) {
+            let mut reservation = monitor.reservation.lock().expect("no holder panics");
+            if !(self.shared_buffer).try_grow_reservation(&mut reservation, excess_length) {
                 let message = "too many large aws-chunked chunks or documents are in progress";
                 return Err(monitor.record_violation(S3ErrorCode::SlowDown, message.into()));
-            };
-            monitor
-                .permits
-                .lock()
-                .expect("no holder panics")
-                .push(permit);
-            self.granted_length = length;
+            }
         }
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | [`task`] | Blocking work and concurrent tasks |
 //! | [`file`] | Atomic, durable file replacement |
+//! | [`byte_limit`] | A first-in, first-out bound on bytes in use |
 
+pub mod byte_limit;
 pub mod file;
 pub mod task;

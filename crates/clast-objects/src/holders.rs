@@ -6,10 +6,10 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
+use clast_common::byte_limit::ByteLimit;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{Node, NodeId, SlotIndex, Volume};
 use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
@@ -18,7 +18,6 @@ use clast_runtime::cluster::{ClusterHandle, get_peer, wait_for_view};
 use clast_runtime::damage::{DamageReport, DamageReporter};
 use clast_stripes::read::get_record_range;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::ObjectError;
@@ -30,18 +29,18 @@ const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The bytes that all checks of a gateway may have requested from one holder.
-const MAX_PENDING_BYTES: u32 = 16 << 20;
+const MAX_PENDING_BYTES: usize = 16 << 20;
 /// What a shorter request counts as.
 const MIN_REQUEST_COST: u64 = 512 << 10;
 
 /// Keeps checks waiting in the gateway, where they have no timeout, instead of in a disk's queue.
 #[derive(Default)]
-pub(crate) struct CheckLimits(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+pub(crate) struct CheckLimits(Mutex<HashMap<NodeId, ByteLimit>>);
 
 impl CheckLimits {
-    fn get_semaphore(&self, node: NodeId) -> Arc<Semaphore> {
-        let create_semaphore = || Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize));
-        Arc::clone(self.0.lock().entry(node).or_insert_with(create_semaphore))
+    fn get_limit(&self, node: NodeId) -> ByteLimit {
+        let create_limit = || ByteLimit::new(MAX_PENDING_BYTES);
+        ByteLimit::clone(self.0.lock().entry(node).or_insert_with(create_limit))
     }
 }
 
@@ -175,7 +174,7 @@ async fn audit_range(
     let Some(node) = view.topology().get_node(entry.node) else {
         return Ok(None);
     };
-    let cost = (range.end - range.start).clamp(MIN_REQUEST_COST, MAX_PENDING_BYTES.into());
+    let cost = (range.end - range.start).max(MIN_REQUEST_COST);
     let request = Audit {
         slot_file: volume.get_slot_file(slot),
         row: volume.matrix.row(slot.as_usize()).to_vec(),
@@ -190,10 +189,10 @@ async fn audit_range(
     };
     let peer = get_peer(node);
     let is_down = |view: &ClusterView| !entry.is_available(view.topology());
-    let semaphore = limits.get_semaphore(node.id);
-    let _permit = tokio::select! {
+    let limit = limits.get_limit(node.id);
+    let _reservation = tokio::select! {
         biased;
-        permit = semaphore.acquire_many(cost as u32) => permit,
+        reservation = limit.reserve_bytes(cost as usize) => reservation,
         () = wait_for_view(cluster, |view| is_down(view).then_some(())) => return Ok(None),
     };
     let send_audit = |timeout| cluster.rpc.call(&peer, &request, Payload::empty(), timeout);

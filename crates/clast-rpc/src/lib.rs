@@ -7,7 +7,6 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's certificate authority.
 
-mod byte_limit;
 mod client;
 mod congestion;
 mod credentials;

@@ -4,14 +4,15 @@
 //! bounded amount of memory. The writer takes everything that is queued at once, which coalesces
 //! frames under load and adds no delay otherwise.
 
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use clast_common::byte_limit::{ByteLimit, ByteReservation};
+use tokio::sync::mpsc;
 
-use crate::{byte_limit::ByteLimit, frame::OutgoingFrame};
+use crate::frame::OutgoingFrame;
 
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MAX_BATCH_FRAMES: usize = 64;
 
-type QueuedFrame = (OutgoingFrame, Option<OwnedSemaphorePermit>);
+type QueuedFrame = (OutgoingFrame, Option<ByteReservation>);
 
 #[derive(Clone)]
 pub(crate) struct SendQueue {
@@ -22,7 +23,7 @@ pub(crate) struct SendQueue {
 pub(crate) struct SendQueueReceiver(mpsc::UnboundedReceiver<QueuedFrame>);
 
 /// The queue capacity that a batch occupies until it has been written.
-pub(crate) type BatchPermits = Vec<Option<OwnedSemaphorePermit>>;
+pub(crate) type BatchPermits = Vec<Option<ByteReservation>>;
 
 impl SendQueue {
     pub fn new() -> (Self, SendQueueReceiver) {

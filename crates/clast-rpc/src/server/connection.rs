@@ -10,6 +10,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use clast_common::byte_limit::ByteLimit;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
@@ -18,7 +19,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::Router;
 use crate::{
     Identity,
-    byte_limit::ByteLimit,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
     link::{Link, LinkWriter},
 };

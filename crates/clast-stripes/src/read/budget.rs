@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
+use clast_common::byte_limit::{ByteLimit, ByteReservation};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 
 /// A read that waits this long for recovery memory is refused.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,8 +15,7 @@ const HEDGE_BURST_DURATION: Duration = Duration::from_secs(8);
 
 pub(super) struct RecoveryBudget {
     /// Bytes for records beyond the one per symbol that admission accounts for.
-    memory: Semaphore,
-    memory_limit: usize,
+    memory: ByteLimit,
     /// The time at which the token bucket of hedges was, or would have been, empty.
     hedge_time: Mutex<Instant>,
 }
@@ -26,8 +23,7 @@ pub(super) struct RecoveryBudget {
 impl RecoveryBudget {
     pub fn new(memory_limit: usize) -> Self {
         Self {
-            memory: Semaphore::new(memory_limit),
-            memory_limit,
+            memory: ByteLimit::new(memory_limit),
             hedge_time: Mutex::new(Instant::now() - HEDGE_BURST_DURATION),
         }
     }
@@ -45,33 +41,21 @@ impl RecoveryBudget {
 
 /// The recovery memory of one attempt. A recovery above the limit runs alone.
 pub(super) struct MemoryReservation<'a> {
-    budget: &'a RecoveryBudget,
-    permits: Vec<SemaphorePermit<'a>>,
+    limit: &'a ByteLimit,
+    reservation: ByteReservation,
 }
 
 impl<'a> MemoryReservation<'a> {
     pub fn new(budget: &'a RecoveryBudget) -> Self {
         Self {
-            budget,
-            permits: Vec::new(),
+            limit: &budget.memory,
+            reservation: ByteReservation::default(),
         }
-    }
-
-    fn compute_shortfall(&self, byte_count: usize) -> u32 {
-        let reserved_bytes = self.permits.iter().map(SemaphorePermit::num_permits).sum();
-        let shortfall = byte_count
-            .min(self.budget.memory_limit)
-            .saturating_sub(reserved_bytes);
-        shortfall.try_into().unwrap_or(u32::MAX)
     }
 
     /// Grows the reservation to `byte_count` if that needs no waiting.
     pub fn try_reserve(&mut self, byte_count: usize) -> bool {
-        let shortfall = self.compute_shortfall(byte_count);
-        shortfall == 0
-            || (self.budget.memory.try_acquire_many(shortfall))
-                .map(|permit| self.permits.push(permit))
-                .is_ok()
+        (self.limit).try_grow_reservation(&mut self.reservation, byte_count)
     }
 
     /// Grows the reservation to `byte_count`, or returns false after [`MEMORY_TIMEOUT`].
@@ -79,16 +63,9 @@ impl<'a> MemoryReservation<'a> {
         if self.try_reserve(byte_count) {
             return true;
         }
-        // Attempts that kept their permits while waiting could block each other.
-        self.permits.clear();
-        let acquisition = self
-            .budget
-            .memory
-            .acquire_many(self.compute_shortfall(byte_count));
-        let Ok(Ok(permit)) = timeout(MEMORY_TIMEOUT, acquisition).await else {
-            return false;
-        };
-        self.permits.push(permit);
-        true
+        // Attempts that kept their bytes while waiting could block each other.
+        self.reservation = ByteReservation::default();
+        let result = timeout(MEMORY_TIMEOUT, self.limit.reserve_bytes(byte_count)).await;
+        result.map(|granted| self.reservation = granted).is_ok()
     }
 }

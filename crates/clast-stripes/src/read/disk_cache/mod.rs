@@ -24,11 +24,12 @@ use std::time::{Duration, Instant};
 
 use clast_buffer::Buffer;
 use clast_codec::Profile;
+use clast_common::byte_limit::ByteLimit;
 use clast_runtime::metrics::AddMetric;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use self::directory::CacheDirectory;
@@ -93,7 +94,7 @@ pub(super) struct DiskCache {
     is_loaded: AtomicBool,
     readers: WorkerPool,
     writers: WorkerPool,
-    write_budget: Arc<Semaphore>,
+    write_budget: ByteLimit,
     metrics: DiskCacheMetrics,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -109,7 +110,7 @@ impl DiskCache {
             is_loaded: AtomicBool::new(false),
             readers: WorkerPool::start(READ_THREAD_COUNT),
             writers: WorkerPool::start(WRITE_THREAD_COUNT),
-            write_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            write_budget: ByteLimit::new(MAX_QUEUED_BYTES),
             metrics: DiskCacheMetrics::register_in(registry),
             warning_time: Mutex::default(),
         });
@@ -219,11 +220,11 @@ impl DiskCache {
 
     fn queue_write(self: &Arc<Self>, run: RunRead, symbols: &SymbolMap) {
         let size = Buffer::get_allocation_size(run.get_span_length());
-        let queued_size = MAX_QUEUED_BYTES - self.write_budget.available_permits();
+        let queued_size = self.write_budget.get_used_bytes();
         let required_size = (queued_size + size) as u64;
         if self.is_prepared.load(Ordering::Relaxed)
             && (self.index).admit_miss(run.key, run.iter_chunk_indices(), required_size)
-            && let Ok(permit) = Arc::clone(&self.write_budget).try_acquire_many_owned(size as u32)
+            && let Some(permit) = self.write_budget.try_reserve_bytes(size)
         {
             let (cache, symbols) = (Arc::clone(self), run.select_symbols(symbols));
             self.writers.queue_job(move || {
