@@ -26,7 +26,7 @@ def cluster(start_small_cluster, request):
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     options = ["--cache-size", "0", "--profile", getattr(request, "param", "small")]
     with start_small_cluster(
-        *options, CLAST_READ_MEMORY="8MiB", CLAST_WRITE_MEMORY="4MiB", CLAST_SPOOL_SIZE="2MiB"
+        *options, CLAST_READ_MEMORY="28MiB", CLAST_WRITE_MEMORY="4MiB", CLAST_SPOOL_SIZE="2MiB"
     ) as cluster:
         yield cluster
 

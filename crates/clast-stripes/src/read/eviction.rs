@@ -37,12 +37,7 @@ pub(super) struct DownloadRegistry {
 }
 
 impl DownloadRegistry {
-    pub fn new(read_limits: AdmissionLimits) -> Self {
-        let limits = AdmissionLimits {
-            total_bytes: 2 * read_limits.total_bytes,
-            bytes_per_key: 2 * read_limits.bytes_per_key,
-            ..read_limits
-        };
+    pub fn new(limits: AdmissionLimits) -> Self {
         Self {
             cells: Mutex::default(),
             send_buffers: Arc::new(Admission::new(limits)),

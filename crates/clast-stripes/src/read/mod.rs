@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `shedding` | Refuses new reads while the cluster is congested |
+//! | `memory` | Divides `read_memory` between data, recoveries and send buffers |
 //! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
 //! | `eviction` | Takes memory back from stalled downloads |
@@ -26,6 +27,7 @@ mod export;
 mod fetch;
 mod fragments;
 mod holders;
+mod memory;
 mod metrics;
 mod recoded;
 mod recoded_request;
@@ -39,17 +41,12 @@ mod stream;
 mod tests;
 mod window;
 
-use std::{
-    ops::Range,
-    pin::Pin,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
-use clast_runtime::admission::{Admission, AdmissionLimits, INTERNAL_ACCESS_KEY, Permit};
+use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
@@ -67,17 +64,13 @@ use self::{
     attempt::ReadOrigin,
     eviction::DownloadRegistry,
     fetch::Fetcher,
+    memory::ReadBudget,
     segment::{Segment, SegmentCursor},
     shedding::LoadShedder,
 };
 
-/// The memory of admitted reads grows with the threads, as the achievable read rate does.
-const MEMORY_PER_THREAD: usize = 48 << 20;
-const MIN_MEMORY: usize = 256 << 20;
 /// A stripe is read in parts if the memory would not hold this many.
 const MIN_CONCURRENT_SEGMENTS: usize = 4;
-const MAX_WAITERS_PER_KEY: usize = 1024;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The verified bytes of a range, in order. It ends after the first error.
 pub type ReadStream = Pin<Box<dyn Stream<Item = Result<Bytes, ReadError>> + Send + Sync>>;
@@ -133,27 +126,20 @@ impl Reader {
         registry: &mut Registry,
     ) -> Self {
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
-        let default_limit = (thread_count * MEMORY_PER_THREAD).max(MIN_MEMORY);
-        let memory_limit = config.read_memory.unwrap_or(default_limit);
-        let limits = AdmissionLimits {
-            total_bytes: memory_limit,
-            bytes_per_key: memory_limit / 4 * 3,
-            waiters_per_key: MAX_WAITERS_PER_KEY,
-            queue_timeout: QUEUE_TIMEOUT,
-        };
+        let budget = ReadBudget::new(config.read_memory, thread_count);
         let reader = Self {
             fetcher: Arc::new(Fetcher::new(
                 cluster,
                 config,
-                memory_limit / 2,
+                budget.recovery_bytes,
                 peer_health,
                 damage_reporter,
                 registry,
             )),
-            admission: Arc::new(Admission::new(limits)),
+            admission: Arc::new(Admission::new(budget.data)),
             shedder: Arc::new(LoadShedder::new()),
-            downloads: Arc::new(DownloadRegistry::new(limits)),
-            max_segment_length: memory_limit / MIN_CONCURRENT_SEGMENTS,
+            downloads: Arc::new(DownloadRegistry::new(budget.send_buffers)),
+            max_segment_length: budget.data.total_bytes / MIN_CONCURRENT_SEGMENTS,
         };
         tasks.spawn(reader.clone().evict_stalled_downloads());
         reader

@@ -106,7 +106,7 @@ pub struct GatewayArguments {
     /// Size of the cache in --disk-cache-directory
     #[arg(long, env = "CLAST_DISK_CACHE_SIZE", value_name = "SIZE", value_parser = parse_capacity)]
     disk_cache_size: Option<ByteSize>,
-    /// Memory for reads in progress [default: 48MiB per thread, at least 256MiB]
+    /// Memory for reads in progress, including their send buffers [default: 168MiB per thread, at least 896MiB]
     #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE", value_parser = parse_capacity)]
     read_memory: Option<ByteSize>,
     /// Memory for uploads in progress
