@@ -11,6 +11,7 @@ use aws_sigv4::http_request::{
 };
 use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
+use clast_common::retry::Backoff;
 use http::{Response, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -119,13 +120,14 @@ impl Client {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T, ClientError> {
-        let mut retry_delay = INITIAL_RETRY_DELAY;
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
         for _ in 1..self.config.max_attempts {
             match attempt().await {
-                Err(error) if error.is_retryable() => tokio::time::sleep(retry_delay).await,
+                Err(error) if error.is_retryable() => {
+                    tokio::time::sleep(backoff.draw_delay()).await
+                }
                 result => return result,
             }
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
         attempt().await
     }

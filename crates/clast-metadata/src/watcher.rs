@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use clast_common::retry::sleep_with_jitter;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::client::Result;
@@ -119,7 +120,7 @@ impl<T: Transport> Replicator<T> {
     async fn poll_with_backoff(&mut self) {
         if let Err(error) = self.poll_changes().await {
             tracing::debug!(%error, "cannot update the cluster view");
-            tokio::time::sleep(RETRY_DELAY).await;
+            sleep_with_jitter(RETRY_DELAY).await;
         }
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{
     ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
 };
@@ -255,7 +256,7 @@ async fn join_cluster(
                 if failure_count.is_power_of_two() {
                     tracing::warn!(%error, failure_count, "cannot register yet; retrying");
                 }
-                tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
+                sleep_with_jitter(REGISTRATION_RETRY_DELAY).await;
             }
             result => break result?,
         }

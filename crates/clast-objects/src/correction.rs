@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{
     ClusterWatcher, Correction, CorrectionAction, Exclusion, FileName, KeyState, MAX_PAGE_LENGTH,
     Manifest, ManifestInsert, MetadataClient,
@@ -93,7 +94,7 @@ pub(crate) async fn acknowledge_withdrawals(
         {
             acknowledged_number = number;
         } else {
-            sleep(RETRY_INTERVAL).await;
+            sleep_with_jitter(RETRY_INTERVAL).await;
         }
     }
 }

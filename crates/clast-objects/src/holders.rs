@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use clast_codec::{AuditSeed, Profile};
 use clast_common::byte_limit::ByteLimit;
+use clast_common::retry::Backoff;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{Node, NodeId, SlotIndex, Volume};
 use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
@@ -82,8 +83,10 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
     send_request: impl Fn(Duration) -> F,
 ) -> Result<Option<T>, UnknownRedundancy> {
     let attempts = async {
-        let (deadline, mut retry_delay) = (Instant::now() + ANSWER_TIMEOUT, INITIAL_RETRY_DELAY);
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
+            let retry_delay = backoff.draw_delay();
             match send_request(deadline - Instant::now()).await {
                 Ok((response, _)) => return Ok(Some(response)),
                 Err(cause) if proves_absence(&cause) => {
@@ -96,7 +99,6 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
                 }
                 Err(_) => sleep(retry_delay).await,
             }
-            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
     };
     tokio::select! {

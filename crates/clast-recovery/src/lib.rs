@@ -40,6 +40,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::retry::retry_while;
 use clast_metadata::{MetadataClient, MetadataError, OPEN_SHARD_EPOCH, encode_recovery_start};
 use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
@@ -54,7 +55,7 @@ use clast_runtime::worker::TaskGroup;
 use clast_stripes::read::{ReadConfig, Reader};
 use clast_waveform::marks::list_undecided_marks;
 use prometheus_client::registry::Registry;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
 pub use self::reconciler::create_reconciler;
@@ -413,14 +414,10 @@ where
     F: Future<Output = Result<T, MetadataError>>,
 {
     let deadline = Instant::now() + GROUP_TIMEOUT;
-    loop {
-        match request().await {
-            Err(MetadataError::Unavailable(_)) if Instant::now() < deadline => {
-                sleep(RETRY_DELAY).await
-            }
-            result => return result,
-        }
-    }
+    retry_while(RETRY_DELAY, request, |error| {
+        matches!(error, MetadataError::Unavailable(_)) && Instant::now() < deadline
+    })
+    .await
 }
 
 /// Returns a reader without a cache, whose damage reports and metrics are dropped.

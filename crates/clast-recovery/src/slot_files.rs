@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::Matrix;
+use clast_common::retry::retry_while;
 use clast_metadata::ClusterView;
 use clast_planner::{
     Generation, Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch,
@@ -20,7 +21,7 @@ use clast_rpc::{CallError, Payload};
 use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::RETRY_DELAY;
 use crate::reconcile::{Evidence, VerifiedFile};
@@ -81,18 +82,11 @@ pub(crate) async fn list_slot_files<'a>(
 /// Waits for a node that started during the outage to register and finish its restart check.
 async fn list_headers(cluster: &ClusterHandle, node: &Node) -> Option<Vec<SlotHeader>> {
     let (peer, deadline) = (get_peer(node), Instant::now() + NODE_TIMEOUT);
-    loop {
-        match cluster
-            .rpc
-            .call(&peer, &ListSlotHeaders, Payload::empty(), NODE_TIMEOUT)
-            .await
-        {
-            Err(CallError::Remote(SlotError::NotReady)) if Instant::now() < deadline => {
-                sleep(RETRY_DELAY).await
-            }
-            result => return result.ok().map(|(headers, _)| headers),
-        }
-    }
+    let request = || (cluster.rpc).call(&peer, &ListSlotHeaders, Payload::empty(), NODE_TIMEOUT);
+    let response = retry_while(RETRY_DELAY, request, |error| {
+        matches!(error, CallError::Remote(SlotError::NotReady)) && Instant::now() < deadline
+    });
+    response.await.ok().map(|(headers, _)| headers)
 }
 
 /// Returns the entry of volume `id`, and its files in `listing` that match it or pass an audit.

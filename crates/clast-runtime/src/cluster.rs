@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::{Profile, TagKey};
+use clast_common::retry::retry_while;
 use clast_metadata::{Bucket, ClusterView, ClusterWatcher, MetadataClient, MetadataError};
 use clast_planner::{GatewaySession, Node, Timestamp, rendezvous};
 use clast_protocol::record::{ChunkIdentity, Record};
@@ -200,16 +201,13 @@ where
     F: Future<Output = Result<T, MetadataError>>,
 {
     let mut last_warning = Instant::now();
-    loop {
-        match request().await {
-            Err(error @ MetadataError::Unavailable { .. }) => {
-                if last_warning.elapsed() >= START_WARNING_INTERVAL {
-                    tracing::warn!(%error, "waiting for the cluster group");
-                    last_warning = Instant::now();
-                }
-                tokio::time::sleep(START_RETRY_DELAY).await;
-            }
-            result => return result.map_err(ConnectError::Registration),
+    let response = retry_while(START_RETRY_DELAY, request, |error| {
+        let is_unavailable = matches!(error, MetadataError::Unavailable(_));
+        if is_unavailable && last_warning.elapsed() >= START_WARNING_INTERVAL {
+            tracing::warn!(%error, "waiting for the cluster group");
+            last_warning = Instant::now();
         }
-    }
+        is_unavailable
+    });
+    response.await.map_err(ConnectError::Registration)
 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_common::retry::sleep_with_jitter;
 use clast_rpc::{Bundle, CallError, FormatVersion, Peer};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -230,7 +231,7 @@ impl RaftClient {
             {
                 break;
             }
-            sleep(RETRY_INTERVAL).await;
+            sleep_with_jitter(RETRY_INTERVAL).await;
         }
         let reason = last_error.unwrap_or_else(|| "no leader with a quorum was found".to_owned());
         Err(RaftError::Unavailable { group, reason })

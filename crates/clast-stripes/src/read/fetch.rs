@@ -4,13 +4,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use clast_common::retry::sleep_with_jitter;
 use clast_planner::VolumeId;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::attempt::{Attempt, AttemptError, ReadOrigin};
 use super::budget::RecoveryBudget;
@@ -101,7 +102,7 @@ impl Fetcher {
                 Err(ReadError::SlowDown)
                     if origin != ReadOrigin::NewRequest && Instant::now() < deadline =>
                 {
-                    sleep(OVERLOAD_RETRY_DELAY.mul_f64(0.5 + rand::random::<f64>())).await;
+                    sleep_with_jitter(OVERLOAD_RETRY_DELAY).await;
                 }
                 result => return Ok(segment.assemble_buffers(&result?)),
             }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use clast_codec::{Matrix, TagKey};
+use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::capacity::accepts_data;
 use clast_planner::placement::{PlacementError, has_one_site_per_group, place_spread_volume};
@@ -219,7 +220,7 @@ impl Opener {
             while let Err(MetadataError::Unavailable(_)) =
                 metadata.seal_volume(volume, write_epoch).await
             {
-                tokio::time::sleep(SEAL_RETRY_INTERVAL).await;
+                sleep_with_jitter(SEAL_RETRY_INTERVAL).await;
             }
             owned_volumes.lock().remove(&volume);
         });

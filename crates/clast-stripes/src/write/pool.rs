@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_common::retry::sleep_with_jitter;
 use clast_planner::spread::compute_active_volume_count;
 use clast_planner::{VolumeClass, VolumeId};
 use clast_protocol::record::ChunkKind;
@@ -307,7 +308,7 @@ impl VolumePool {
             }
             self.open_attempted.notify_waiters();
             if has_failed {
-                tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+                sleep_with_jitter(OPEN_RETRY_INTERVAL).await;
             }
         }
     }
