@@ -1,6 +1,6 @@
 //! Chooses the newcomers and rows of a repair or move, and decides when that plan is obsolete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use clast_planner::repair::{
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::PeerHealth;
 use parking_lot::Mutex;
 
@@ -38,7 +39,7 @@ pub(super) struct TargetPlanner {
     certifier: Arc<Certifier>,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
-    newcomer_failure_times: Mutex<BTreeMap<NodeId, Instant>>,
+    newcomer_failure_times: FailureTimes,
     /// The highest number of volumes, and when it was first seen.
     volume_count_peak: Mutex<(usize, Instant)>,
     pub reverifier: Reverifier,
@@ -56,27 +57,25 @@ impl TargetPlanner {
             mode,
             peer_health,
             certifier,
-            newcomer_failure_times: Mutex::default(),
+            newcomer_failure_times: FailureTimes::default(),
             volume_count_peak: Mutex::new((0, Instant::now())),
             reverifier: Reverifier::default(),
         }
     }
 
     pub fn record_newcomer_failure(&self, node: NodeId) {
-        self.newcomer_failure_times
-            .lock()
-            .insert(node, Instant::now());
+        self.newcomer_failure_times.record_failure(node);
     }
 
     /// Returns a planner that avoids the nodes that recently failed as newcomers.
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
-        let mut failure_times = self.newcomer_failure_times.lock();
-        failure_times.retain(|_, time| time.elapsed() < NEWCOMER_AVOIDANCE_DURATION);
+        (self.newcomer_failure_times).remove_expired_failures(NEWCOMER_AVOIDANCE_DURATION);
+        let failed_nodes = self.newcomer_failure_times.list_nodes();
         MovePlanner::new(
             self.cluster.profile,
             view.topology(),
             view.count_planned_slots(),
-            |node| !failure_times.contains_key(&node.id),
+            |node| !failed_nodes.contains(&node.id),
             self.select_rebalancing(view),
         )
     }

@@ -31,7 +31,6 @@ mod memory;
 mod metrics;
 mod recoded;
 mod recoded_request;
-mod recoding_failures;
 mod replacement;
 mod request;
 mod segment;

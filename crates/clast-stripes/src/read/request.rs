@@ -9,12 +9,12 @@ use clast_protocol::{IoClass, Read, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
+use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::{PeerHealth, PeerLoad, Transfer};
 use tokio::time::{Instant, sleep_until};
 
 use super::holders::{Holders, Lateness, RequestError, RequestResult};
 use super::metrics::ReadMetrics;
-use super::recoding_failures::RecodingFailures;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::window::Window;
 
@@ -36,6 +36,16 @@ const MIN_OPEN_REQUEST_COUNT: u32 = 4;
 /// The extra cost of a source in a site with an unavailable slot. Local recoveries have no other
 /// disks to choose. It is about one read, because a higher cost leaves those disks underused.
 const DAMAGED_SITE_COST: Duration = Duration::from_millis(15);
+
+/// A failed request does not show whether the combiner or a source is at fault. So this record only
+/// selects how runs are fetched, and has no effect on a node's health or on repair.
+#[derive(Default)]
+pub(super) struct RecodingFailures {
+    /// These combine only if every other source has failed more recently.
+    pub combiners: FailureTimes,
+    /// These are read directly.
+    pub sources: FailureTimes,
+}
 
 /// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {

@@ -18,6 +18,7 @@ use clast_planner::spread::UnitRowPreference;
 use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
@@ -86,8 +87,6 @@ struct Startup {
     grown_at: Instant,
 }
 
-type Suspects = Mutex<HashMap<NodeId, Instant>>;
-
 /// Compares slot files with the metadata before a volume is opened.
 #[async_trait]
 pub trait HolderCheck: Send + Sync {
@@ -110,8 +109,8 @@ pub struct Opener {
     pub(super) history: HistoryGuard,
     holder_check: Box<dyn HolderCheck>,
     tasks: TaskGroup,
-    /// The time of each node's latest failure.
-    suspects: Arc<Suspects>,
+    /// The nodes that failed a probe or an append.
+    suspects: Arc<FailureTimes>,
     /// The holder that refused an append to each volume for lack of space, and when.
     full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
     /// When the check of each volume's tail last failed, for example because a shard is unavailable.
@@ -154,8 +153,7 @@ impl Opener {
     /// Keeps `nodes` out of the next volumes, as long as there are enough other nodes.
     pub(super) fn suspect_nodes(&self, nodes: &[NodeId]) {
         for &node in nodes {
-            let failure_time = Instant::now();
-            self.suspects.lock().insert(node, failure_time);
+            let failure_time = self.suspects.record_failure(node);
             let (cluster, suspects) = (Arc::clone(&self.cluster), Arc::clone(&self.suspects));
             self.tasks
                 .spawn(monitor_suspect(cluster, suspects, node, failure_time));
@@ -182,7 +180,7 @@ impl Opener {
         let (view, volume) = result.inspect_err(|error| {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
             if !matches!(error, OpenError::Deferred) {
-                self.suspects.lock().clear();
+                self.suspects.clear();
             }
         })?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
@@ -251,7 +249,8 @@ impl Opener {
         self.history.confirm_history().await?;
         let matrix = self.get_template_matrix().await?;
         (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
-        (self.suspects.lock()).retain(|_, failed_at| failed_at.elapsed() < SUSPICION_PERIOD);
+        // No suspicion expires within the loop, which could otherwise probe the same nodes forever.
+        self.suspects.remove_expired_failures(SUSPICION_PERIOD);
         (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
         loop {
             let view = self.cluster.get_view();
@@ -313,8 +312,8 @@ impl Opener {
 
     /// Returns whether a node may take new records, as of this call.
     fn build_node_filter(&self) -> impl Fn(&Node) -> bool + use<> {
-        let suspects = self.suspects.lock().clone();
-        move |node| accepts_data(node) && !suspects.contains_key(&node.id)
+        let suspects = self.suspects.list_nodes();
+        move |node| accepts_data(node) && !suspects.contains(&node.id)
     }
 
     fn choose_candidate(
@@ -453,9 +452,9 @@ impl Opener {
 /// suspects would otherwise rule out every sealed volume. A node that always answers stays suspect.
 async fn monitor_suspect(
     cluster: Arc<ClusterHandle>,
-    suspects: Arc<Suspects>,
+    suspects: Arc<FailureTimes>,
     node: NodeId,
-    failure_time: Instant,
+    failure_time: tokio::time::Instant,
 ) {
     let mut was_unreachable = false;
     while failure_time.elapsed() < SUSPICION_PERIOD {
@@ -463,11 +462,11 @@ async fn monitor_suspect(
         let is_reachable = !probe_nodes(&cluster, view.topology(), &[node])
             .await
             .is_empty();
-        if suspects.lock().get(&node) != Some(&failure_time) {
+        if suspects.find_failure(node, SUSPICION_PERIOD) != Some(failure_time) {
             return;
         }
         if is_reachable && was_unreachable {
-            suspects.lock().remove(&node);
+            suspects.remove_failure(node);
             return;
         }
         was_unreachable = !is_reachable;
