@@ -139,6 +139,13 @@ impl Matrix {
         self.rows().filter(|row| tracker.insert(row)).count()
     }
 
+    /// Returns whether the rows at `row_indices` have full rank, so that they decode every symbol.
+    pub fn is_decodable_from(&self, row_indices: impl IntoIterator<Item = usize>) -> bool {
+        let mut tracker = RankTracker::new(self.column_count);
+        let mut rows = row_indices.into_iter().map(|index| self.row(index));
+        rows.any(|row| tracker.insert(row) && tracker.rank() == self.column_count)
+    }
+
     /// Hashes the shape and the elements.
     pub fn compute_hash(&self) -> Hash {
         let mut hasher = blake3::Hasher::new_derive_key("clast v1 matrix hash");

@@ -213,8 +213,8 @@ impl Objects {
                 });
             }
         }
-        let rows = Vec::from_iter(join_all(checks).await.into_iter().flatten());
-        Ok(volume.matrix.select_rows(rows).compute_rank() < profile.symbol_count())
+        let rows = join_all(checks).await.into_iter().flatten();
+        Ok(!volume.matrix.is_decodable_from(rows))
     }
 }
 

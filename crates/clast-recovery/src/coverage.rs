@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use clast_codec::{Matrix, Profile, RankTracker};
+use clast_codec::{Matrix, Profile};
 use clast_planner::RangeSet;
 
 /// What the reachable files of one slot show.
@@ -56,11 +56,6 @@ pub(crate) struct Coverage {
     pub possible_length: u64,
 }
 
-pub(crate) fn has_full_rank<'a>(profile: Profile, rows: impl Iterator<Item = &'a [u8]>) -> bool {
-    let mut tracker = RankTracker::new(profile.symbol_count());
-    rows.filter(|row| tracker.insert(row)).count() == profile.symbol_count()
-}
-
 /// Whether a record that `missing_count` of `file_count` files lack was probably committed. By I2,
 /// all of those files would have to be stale or forged.
 pub(crate) fn may_be_committed(profile: Profile, missing_count: usize, file_count: usize) -> bool {
@@ -93,7 +88,7 @@ impl Coverage {
         let Range { start, end } = range;
         let can_decode = |is_usable: &dyn Fn(&SlotCoverage) -> bool| {
             let usable = (0..slots.len()).filter(|&index| is_usable(&slots[index]));
-            has_full_rank(profile, usable.map(|index| matrix.row(index)))
+            matrix.is_decodable_from(usable)
         };
         if can_decode(&|slot| slot.chosen.contains(start)) {
             return self.decodable.insert(range);

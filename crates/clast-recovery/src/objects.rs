@@ -9,7 +9,6 @@ use clast_planner::{ChunkAddress, VolumeId};
 use clast_protocol::record::get_record_length;
 use clast_runtime::cluster::ClusterHandle;
 
-use crate::coverage::has_full_rank;
 use crate::volumes::HoleTable;
 use crate::{RecoveryReport, retry_request};
 
@@ -150,11 +149,7 @@ impl ChunkChecker<'_> {
             )
             .map(|(index, _)| index.as_usize());
         let verdict = self.verdicts.entry((volume.id, usable_slots.collect()));
-        *verdict.or_insert_with_key(|(_, slots)| {
-            has_full_rank(
-                self.profile,
-                slots.iter().map(|&slot| volume.matrix.row(slot)),
-            )
-        })
+        *verdict
+            .or_insert_with_key(|(_, slots)| volume.matrix.is_decodable_from(slots.iter().copied()))
     }
 }

@@ -16,8 +16,6 @@ use clast_rpc::Payload;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 
-use crate::coverage::has_full_rank;
-
 /// Short, because one stalled holder delays the scan of each of its volumes by this much.
 const HOLE_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -97,7 +95,7 @@ impl ReleaseEvidence {
                     .get(&SlotIndex::from_usize(index))
                     .is_none_or(|absent| !absent.contains(start))
             });
-            if !has_full_rank(profile, other_slots.map(|index| matrix.row(index))) {
+            if !matrix.is_decodable_from(other_slots) {
                 released.insert(start..end);
             }
         }

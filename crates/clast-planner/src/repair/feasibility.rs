@@ -77,7 +77,7 @@ pub fn find_rank_deficient_ranges(
     is_counted: impl Fn(SlotIndex, &Slot) -> bool,
 ) -> RangeSet {
     find_ranges(profile, volume, is_counted, |indices| {
-        build_row_space(profile, volume, indices).rank() < profile.symbol_count()
+        !volume.matrix.is_decodable_from(indices.iter().copied())
     })
 }
 

@@ -239,6 +239,6 @@ fn find_decodable_end(matrix: &Matrix, proven: &[RangeSet]) -> Option<u64> {
     let ends = BTreeSet::from_iter(ranges.map(|range| range.end));
     ends.into_iter().rfind(|&end| {
         let rows = (0..proven.len()).filter(|&row| proven[row].overlaps(&(end - 1..end)));
-        matrix.select_rows(rows).compute_rank() == matrix.column_count()
+        matrix.is_decodable_from(rows)
     })
 }
