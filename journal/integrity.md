@@ -59,3 +59,22 @@ committed offset.
 Wrong guess: the first I4 test made nodes report slots lost. Probes deliver those reports up to a second apart, and a
 repair took 0.1 s, so a "triple loss" was three single repairs, which showed in the 8 nodes that received rows. The test
 now destroys the holders, and 44 nodes receive rows for 10 losses.
+
+## Measurements
+
+| Measurement | Profile | Result |
+|---|---|---|
+| Highest rank of a chunk at any node, from its own row and the rows that it received, of 32 needed | Default code | 7 for one loss; 14 or 15 for ten losses that include a whole group |
+| Polluted slots after one forged repair and after each of three honest ones | Small, 9 slots | 0, 0, 0, 0 with the audit; 1, 3, 3, 5 without |
+| The same with six honest repairs | Default code | Always 0 with the audit; 1, 1, 1, 1, 1, 1, 2 without |
+
+With `CLAST_TEST_INJECTION_COUNT=1000`, the test runs the default code on 72 nodes, with 10 colluders drawn anew in each round. On a 32-core machine,
+a release build of commit `a47926d` ran all its tests in 80 s. In 16 rounds:
+
+| Measurement | Result |
+|---|---|
+| Injected faults | 1,049 in repairs, 1,221 in reads and 7 in slot files |
+| Wrong reads, polluted slots on honest nodes, unfinished repairs | 0 |
+| Quarantines | 54, none of an honest node |
+
+Without the audit, one repair of 19 of 576 slots polluted 5 slots on honest nodes.

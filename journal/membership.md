@@ -121,3 +121,36 @@ The cache's bound of 8,192 plans would have ended the rise only after thousands 
 
 mimalloc also releases only whole huge pages by default, even when the process has them disabled. An idle node kept 17.8 MiB
 after 8 GB of transfers, and 5.5 MiB with a minimum of 64 KiB.
+
+## Churn test
+
+```sh
+CLAST_CHURN_REPLACEMENT_COUNT=1000 cargo test --release --all-features --test cluster churn:: -- --nocapture
+```
+
+This replaces 10 of 60 nodes at a time, 100 times, under reads and writes of 8 MiB files. It then kills 10 holders and reads
+every file. It takes 10 minutes on a 32-core VM with the data on tmpfs. CI runs a short form on the small profile.
+
+| | `systematic` | `fresh` |
+|---|---|---|
+| Reads, all correct | 4,471 | 3,931 |
+| Writes, none refused | 400 | 400 |
+| Largest deviation of a node from its site's mean | 3.7% | 6.8% |
+| Disk bytes per file byte | 1.542, in 206 volumes | 1.542, in 206 volumes |
+| Descriptors of both gateways, after 100 and 1,000 replacements | 390, 383 | 390, 385 |
+| Anonymous resident MB of both gateways | 410, 547 | 390, 590 |
+| Descriptors of all nodes, without slot files | 3,848, 6,165 | 3,932, 5,836 |
+| Anonymous resident MB of all nodes | 2,516, 3,884 | 2,636, 4,103 |
+
+A burst degrades every volume, so a gateway that writes during it opens a new one. Volumes are never merged.
+
+The data grows fivefold in that test, and each burst's repair work with it. `python3 benchmarks/churn.py` replaces as many
+nodes with constant data. Sockets then stay level, as does a gateway's live heap. Resident memory
+ends 5% to 13% higher directly after a burst, and shows no trend after a pause. These are the means of two runs:
+
+| Replacements | 1-250 | 251-500 | 501-750 | 751-1,000 |
+|---|---|---|---|---|
+| Anonymous MiB of both gateways | 357, 378 | 377, 408 | 400, 383 | 378, 397 |
+| Anonymous MiB of all nodes | 3,769, 3,851 | 4,094, 3,995 | 4,251, 3,825 | 4,242, 4,202 |
+| ... 25 s after each 100th replacement | 3,196, 3,506 | 3,011, 2,813 | 3,329, 3,501 | 3,499, 2,823 |
+| Sockets of all nodes | 4,996, 4,833 | 4,704, 4,785 | 4,772, 4,710 | 4,804, 4,749 |
