@@ -60,3 +60,21 @@ gave 47% and 36% against 37% and 47%, and tmpfs was no better (34% and 24%). Wit
 113% and 115%. A profile of the shared case had 78% of its samples clearing new pages, 24 points of them in the gateway, and
 up to 262 bodies had arrived slowly enough to be spooled. Spooled bodies wait for memory a second time, so a limit on their
 number may help. That was not tried.
+
+## Runs of the overload benchmark
+
+In `taskset -c 0-7 python3 benchmarks/overload.py`, one key offers a gateway without a cache five
+times its peak rate of 4 MiB requests, and a second key offers 5% of that peak. Each column is one run, with
+the servers on 8 cores of a 32-core VM:
+
+| | Reads, 30 s | Writes, 5 s | Writes, 15 s | Writes, 15 s, clients on 16 other cores |
+|---|---|---|---|---|
+| Peak rate | 1,160/s | 151/s | 139/s | 136/s |
+| Successes under overload, as a share of the peak | 94% | **53%** | **22%** | 113% |
+| Errors of the first key | Only `SlowDown` | Only `SlowDown` | Only `SlowDown` | Only `SlowDown` |
+| p99 of the second key, which had no error | 140 ms | 2.8 s | 10.7 s | 0.8 s |
+| Peak resident size of the gateway | 621 MiB | 775 MiB | 760 MiB | 806 MiB |
+
+For the last column, `CLAST_PROGRAM` is a script that starts `clast bench` under `taskset -c 16-31`. With the clients on the
+servers' cores, writes miss the target of 80%, and the benchmark fails. The worst such run reached 17%, with a peak of 926 MiB.
+Most of the CPU time then goes to mapping new memory, which is slow on these VMs.
