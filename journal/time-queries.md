@@ -35,3 +35,6 @@ also refused wide queries with small answers. Two changes followed:
 
 - Searches that wait for a shard share a request if they are equal after rounding their times outward to 275 s. Different lists of stations share nothing.
 - A refused read of an admitted query joins the queue of large reads.
+
+Neither has been measured on the testbed. A run with 100 files of 50 MB at 51 kB/s returned correct answers for one station and for all, but reached its
+time limit before it reported any figure. So did the run of the previous build on the same VM.
