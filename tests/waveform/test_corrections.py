@@ -1,15 +1,19 @@
 """Withdrawal, supersession and queries of a past time."""
 
+import itertools
 import os
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
 from obspy import UTCDateTime
 
-from support.cluster import COMMAND_TIMEOUT_SECONDS
+from support.cluster import COMMAND_TIMEOUT_SECONDS, wait_until
+from support.raw_http import get_report
 from support.records import recover_cluster
 from support.s3 import Upload, read_object
 from support.waveforms import MIDNIGHT, Archive, generate_samples
@@ -151,6 +155,62 @@ def test_put_stores_a_changed_file_under_a_derived_key(archive, tmp_path):
     assert "write-once" in archive.run_command("put", tmp_path, url).stderr
 
 
+def test_query_that_overlaps_a_supersession_serves_a_version_of_each_file(
+    waveform_cluster, tmp_path
+):
+    # The name of the bucket fixes the shard of each key.
+    cluster, archive = waveform_cluster, Archive(waveform_cluster, "XX", "overlap")
+    stations, seeds = [f"S{index}" for index in range(12)], itertools.count()
+    # Only the first of these is batched.
+    selections = [",".join(stations), "*"]
+
+    def store_versions() -> list[bytes]:
+        for station in stations:
+            samples = generate_samples(100, next(seeds))
+            [record] = archive.pack_records(0, samples, f"{station}..HHZ")
+            (tmp_path / station).write_bytes(record)
+        archive.get_report("put", "--supersede", tmp_path, "s3://overlap/")
+        return [(tmp_path / station).read_bytes() for station in stations]
+
+    def check_delayed_query() -> bool:
+        """Return false if the shards have one leader, or the query is refused."""
+        leaders = [group["leader"] for group in cluster.get_report("status")["raft_groups"][1:]]
+        if None in leaders or leaders[0] == leaders[1]:
+            return False
+        old_records = store_versions()
+        rule = {"senders": ["gateway-1"], "is_blocked": True}
+        with ThreadPoolExecutor() as executor:
+            cluster.set_faults(leaders[0], {"network": [rule]})
+            try:
+                queries = [
+                    executor.submit(archive.query_records, sta=codes) for codes in selections
+                ]
+                new_records = store_versions()
+            finally:
+                cluster.set_faults(leaders[0], {})
+        responses = [query.result() for query in queries]
+        if any(response.status_code == 503 for response in responses):
+            return False
+        for response in responses:
+            for station, old, new in zip(stations, old_records, new_records, strict=True):
+                assert old in response.content or new in response.content, station
+        assert len(archive.fetch_records()) == len(b"".join(new_records))
+        return True
+
+    wait_until(check_delayed_query, "a query is answered after a delay of one shard")
+
+
+def test_successors_omit_withdrawn_keys(archive):
+    url = f"s3://{archive.bucket}"
+    for seed, key in enumerate("abc"):
+        store_record(archive, key, seed)
+    for old, new in itertools.pairwise("abc"):
+        archive.get_report("waveform", "supersede", f"{url}/{old}", f"{url}/{new}")
+    archive.get_report("withdraw", f"{url}/a", "--reason", "mistake")
+    resource = f"supersession?bucket={archive.bucket}&first=a&last=z"
+    assert get_report(archive.cluster, resource) == {"b": "c"}
+
+
 def test_corrections_survive_a_paused_gateway_and_the_loss_of_each_group(start_small_cluster):
     with start_small_cluster(node_count=9) as cluster:
         archive = Archive(cluster, "XX", "archive")
@@ -179,3 +239,36 @@ def test_corrections_survive_a_paused_gateway_and_the_loss_of_each_group(start_s
                 )
             assert list_successors(archive) == {"new": None, "old": "new"}
             assert (archive.fetch_records(), archive.fetch_records(asof=earlier_time)) == (new, old)
+
+
+def test_metadata_backup_that_lacks_only_a_withdrawal_is_detected(start_small_cluster, tmp_path):
+    with start_small_cluster(node_count=9) as cluster:
+        archive = Archive(cluster, "XX", "archive")
+        store_record(archive, "secret", 0)
+        nodes = cluster.description["nodes"]
+        stores = {node["name"]: Path(node["data_directory"]) / "raft" for node in nodes}
+        # A restart would begin a write epoch, which is a proof of its own.
+        try:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGSTOP)
+            for name, store in stores.items():
+                shutil.copytree(store, tmp_path / name, ignore=shutil.ignore_patterns("ballast"))
+        finally:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+        archive.get_report("withdraw", "s3://archive/secret", "--reason", "mistake")
+
+        cluster.run_dev_command("kill", "--all")
+        for name, store in stores.items():
+            shutil.rmtree(store)
+            shutil.move(tmp_path / name, store)
+        cluster.run_dev_command("start", *stores, "gateway-0")
+
+        def has_lost_history() -> bool:
+            return "lost_history" in cluster.run_command("status", "--json").stdout
+
+        wait_until(has_lost_history, "the gateway finds the withdrawal in a volume")
+        cluster.run_dev_command("kill", "--all")
+        recover_cluster(cluster, list(stores))
+        cluster.run_dev_command("up")
+        assert_forbidden(cluster.create_client().get_object, Bucket="archive", Key="secret")

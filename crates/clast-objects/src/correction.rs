@@ -222,7 +222,8 @@ impl Objects {
         )))
     }
 
-    /// Maps each superseded key of `bucket` from `first_key` to `last_key` to its successor.
+    /// Maps each superseded key of `bucket` from `first_key` to `last_key` to its successor. It omits
+    /// withdrawn keys, as a listing does.
     pub async fn list_successors(
         &self,
         bucket: &str,
@@ -240,6 +241,7 @@ impl Objects {
             .await?;
         Ok(keys
             .into_iter()
+            .filter(|key| !self.is_withdrawn(bucket, &key.name.key))
             .filter_map(|key| Some((key.name.key, key.successor?)))
             .collect())
     }

@@ -1,6 +1,6 @@
 //! Finds the files that a query touches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
 use clast_rpc::encoding::decode;
+use futures::FutureExt;
 
 use crate::attachment::{RowFields, RowValue};
 use crate::{QueryPermit, WaveformError, Waveforms};
@@ -110,6 +111,7 @@ impl Source {
             created_at,
             attachment_revision,
             row,
+            ..
         }: ObjectRow,
     ) -> Result<(Channel, Self), ObjectError> {
         let value = decode(&row.value).map_err(|error| {
@@ -190,7 +192,8 @@ impl Waveforms {
                 .require_format(FormatVersion::CORRECTIONS)?;
         }
         let mut channels = BTreeMap::<_, ChannelMatch>::new();
-        for (selector_index, row) in self.find_rows(search, &selectors).await? {
+        // Without type erasure, the `Send` check of a request exceeds the compiler's recursion limit.
+        for (selector_index, row) in self.find_rows(search, &selectors).boxed().await? {
             let (channel, source) = Source::from_row(row)?;
             // The shards omit withdrawn files too, unless a recovery has lost the withdrawal.
             if search.quality_codes.contains(source.quality.to_code())
@@ -212,7 +215,30 @@ impl Waveforms {
         Ok(channels)
     }
 
+    /// Returns the rows of the files that are served.
+    ///
+    /// Shards answer at different times, so a search can see a supersession and miss the upload of the
+    /// successor. A second search sees that upload, and keeps the files that were superseded meanwhile.
     async fn find_rows(
+        &self,
+        search: &Search,
+        selectors: &[RowSelector],
+    ) -> Result<Vec<(usize, ObjectRow)>, WaveformError> {
+        let mut first_rows = self.search_shards(search, selectors).await?;
+        if !first_rows.iter().any(|(_, row)| row.is_superseded) {
+            return Ok(first_rows);
+        }
+        first_rows.retain(|(_, row)| row.is_superseded);
+        let superseded =
+            BTreeSet::from_iter(first_rows.iter().map(|(_, row)| (&row.bucket, &row.key)));
+        let mut rows = self.search_shards(search, selectors).await?;
+        rows.retain(|(_, row)| {
+            !row.is_superseded || !superseded.contains(&(&row.bucket, &row.key))
+        });
+        Ok(rows)
+    }
+
+    async fn search_shards(
         &self,
         search: &Search,
         selectors: &[RowSelector],

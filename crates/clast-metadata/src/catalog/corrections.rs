@@ -1,5 +1,7 @@
 //! What has been done to a key since its upload: exclusions from time queries, and withdrawals.
 
+use std::time::Duration;
+
 use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
@@ -10,6 +12,9 @@ use crate::error::Outcome;
 use crate::request::Query;
 use crate::versioned::Versioned;
 use crate::{FileName, MAX_PAGE_LENGTH, Withdrawal};
+
+/// Exceeds the duration of a search plus the clock skew that a gateway tolerates.
+const RECENT_SUPERSESSION_AGE: Duration = Duration::from_secs(30 * 60);
 
 /// Whether an object is hidden. Its manifest copy includes this value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +102,17 @@ impl Exclusion {
             _ => self.is_excluded,
         };
         is_excluded || self.is_withdrawn()
+    }
+
+    /// Returns whether the object is hidden only by a supersession that a search in progress may
+    /// have overlapped.
+    pub(super) fn is_recently_superseded(&self) -> bool {
+        let is_recent = |correction: &Correction| {
+            Timestamp::now().saturating_duration_since(correction.time) < RECENT_SUPERSESSION_AGE
+        };
+        self.get_successor().is_some()
+            && !self.is_withdrawn()
+            && self.history.last().is_some_and(is_recent)
     }
 
     /// Returns whether the object is closed to all reads.

@@ -80,6 +80,11 @@ impl KeyState {
         min_revision.max(revision + 1)
     }
 
+    /// Returns whether `exclusion` follows that of this state, and no recovery has discarded it.
+    pub fn lacks_exclusion(&self, exclusion: &Exclusion) -> bool {
+        exclusion.revision >= self.compute_next_revision(self.exclusion.revision)
+    }
+
     /// Iterates over the chunks of the content, the attachments and the copy.
     pub fn iter_chunks(&self) -> impl Iterator<Item = ChunkRef> {
         (self.manifest.iter_chunks()).chain(self.copy_chunks.iter().copied())

@@ -53,6 +53,10 @@ pub struct ObjectRow {
     pub attachment_revision: u64,
     /// The row.
     pub row: SecondaryRow,
+    /// Whether the object was superseded recently. Only the result of a search has this set, and its
+    /// caller omits the row once it is certain to have the rows of the successor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
 }
 
 /// Selects secondary rows.
@@ -100,12 +104,21 @@ pub(super) fn delete_rows(transaction: &mut Transaction, insert: &ManifestInsert
         .try_for_each(|(key, _)| SECONDARY_ROWS.delete(transaction, &key[..]))
 }
 
+/// Returns `row` as a search reports it, unless it is hidden.
+///
 /// The rows of a lost attachment are hidden instead of deleted, because only it lists their keys.
-fn is_visible(view: &ReadView, row: &ObjectRow, as_of: Option<Timestamp>) -> Outcome<bool> {
+fn filter_row(
+    view: &ReadView,
+    mut row: ObjectRow,
+    as_of: Option<Timestamp>,
+) -> Outcome<Option<ObjectRow>> {
     let revision = ATTACHMENT_REVISIONS.get(view, (&row.bucket, &row.key))?;
-    Ok(revision.unwrap_or(0) == row.attachment_revision
+    let exclusion = get_exclusion(view, &row.bucket, &row.key)?;
+    row.is_superseded = as_of.is_none() && exclusion.is_recently_superseded();
+    let is_reported = revision.unwrap_or(0) == row.attachment_revision
         && as_of.is_none_or(|time| row.created_at <= time)
-        && !get_exclusion(view, &row.bucket, &row.key)?.is_hidden(as_of))
+        && (row.is_superseded || !exclusion.is_hidden(as_of));
+    Ok(is_reported.then_some(row))
 }
 
 fn list_rows(
@@ -119,6 +132,7 @@ fn list_rows(
             created_at: manifest.created_at,
             attachment_revision: manifest.attachment_revision,
             row: row.clone(),
+            is_superseded: false,
         };
         let position = (
             stored.get_level(),
@@ -313,10 +327,12 @@ impl RowPage {
                 }
                 self.examined_count += 1;
                 match scan.examine_row(&row) {
-                    Step::Accept if is_visible(view, &row, scan.as_of)? => {
-                        self.rows.push((cursor.selector_index, row));
+                    Step::Accept => {
+                        let row = filter_row(view, row, scan.as_of)?;
+                        self.rows
+                            .extend(row.map(|row| (cursor.selector_index, row)));
                     }
-                    Step::Accept | Step::Ignore => {}
+                    Step::Ignore => {}
                     Step::Seek(key) => {
                         next_key = key;
                         break;

@@ -124,7 +124,8 @@ impl SlotFileSurvey {
             )));
         }
         for batch in tails.chunks(MAX_CONCURRENT_TAIL_COUNT) {
-            let searches = Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_key(cluster)));
+            let searches =
+                Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_change(cluster)));
             if let Some(index) = try_join_all(searches)
                 .await?
                 .iter()
@@ -132,7 +133,7 @@ impl SlotFileSurvey {
             {
                 let id = batch[index].volume.id;
                 return Ok(Some(format!(
-                    "volume {id} has the manifest copy of a key that its shard lacks"
+                    "volume {id} has the manifest copy of a key or a correction that its shard lacks"
                 )));
             }
         }

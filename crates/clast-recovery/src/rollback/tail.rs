@@ -31,9 +31,9 @@ pub(crate) struct Tail<'a> {
 }
 
 impl Tail<'_> {
-    /// Returns whether the tail has the manifest copy of a key that its shard does not know. A key is
-    /// reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.
-    pub(super) async fn has_unknown_key(
+    /// Returns whether the tail has the manifest copy of a key or a correction that its shard does not know.
+    /// Each is reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.
+    pub(super) async fn has_unknown_change(
         &self,
         cluster: &ClusterHandle,
     ) -> Result<bool, MetadataError> {
@@ -51,9 +51,14 @@ impl Tail<'_> {
                 for copy in assembler.add_chunk(&chunk).into_iter().flatten() {
                     let shard = metadata.compute_shard(&copy.manifest.bucket, &copy.manifest.key);
                     let shard_epoch = metadata.raft().get_recovery_epoch(GroupId::Catalog(shard));
-                    if copy.manifest.recovery_epoch >= shard_epoch
-                        && (metadata.get_key_state(copy.manifest.get_name()).await?).is_none()
-                    {
+                    let is_unknown = match metadata.get_key_state(copy.manifest.get_name()).await? {
+                        None => copy.manifest.recovery_epoch >= shard_epoch,
+                        Some(state) => {
+                            state.manifest.content_hash == copy.manifest.content_hash
+                                && state.lacks_exclusion(&copy.exclusion.unwrap_or_default())
+                        }
+                    };
+                    if is_unknown {
                         return Ok(true);
                     }
                 }
