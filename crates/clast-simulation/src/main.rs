@@ -58,9 +58,6 @@ struct Arguments {
     /// Name of a fault switch to set in every process, such as bug_stale_not_found
     #[arg(long)]
     planted_bug: Option<String>,
-    /// Start no further schedule after a failure
-    #[arg(long)]
-    fail_fast: bool,
     /// Log filter. It does not change the trace. clast_simulation=trace shows every message
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -79,8 +76,7 @@ fn main() -> anyhow::Result<()> {
     }
     let (next_index, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let run_job = || {
-        while !(arguments.fail_fast && failure_count.load(Ordering::Relaxed) > 0)
-            && let index = next_index.fetch_add(1, Ordering::Relaxed)
+        while let index = next_index.fetch_add(1, Ordering::Relaxed)
             && index < arguments.schedules
         {
             let seed = arguments.seed + index;
@@ -93,7 +89,7 @@ fn main() -> anyhow::Result<()> {
         .jobs
         .map_or_else(thread::available_parallelism, Ok)?;
     thread::scope(|scope| (0..job_count.get()).for_each(|_| drop(scope.spawn(run_job))));
-    let schedule_count = next_index.into_inner().min(arguments.schedules);
+    let schedule_count = arguments.schedules;
     let failure_count = failure_count.into_inner();
     anyhow::ensure!(
         failure_count == 0,

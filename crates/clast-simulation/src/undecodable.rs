@@ -9,6 +9,7 @@ use clast_harness::faults::ViolationKind::{NoRecovery, WrongReport};
 use clast_metadata::ChunkRef;
 use rand::random_range;
 
+use crate::cluster::Cluster;
 use crate::faults::Schedule;
 use crate::invariants::load_keys;
 use crate::random::{choose_item, choose_items};
@@ -22,11 +23,11 @@ impl Schedule {
         let _guard = self.workload.suspend_operations().await;
         self.wait_until_healed(false).await?;
         let (cluster, profile) = (self.cluster, self.cluster.profile);
-        let (view, mut states) = (cluster.observer.load_view()?, load_keys(cluster));
+        let (view, states) = (cluster.observer.load_view()?, load_keys(cluster));
         let chunk = choose_item(states.iter().flat_map(|state| state.manifest.iter_chunks()))
             .context("no key has a chunk")?;
-        states.retain(|state| state.manifest.iter_chunks().any(|other| other == chunk));
-        let lost_keys = Vec::from_iter(states.iter().map(|state| state.manifest.key.clone()));
+        let files = list_files_with(cluster, chunk);
+        let lost_keys = Vec::from_iter(files.iter().map(|file| file.key.clone()));
         tracing::info!(?chunk.address, ?lost_keys, "destroying a record");
 
         let volume = view
@@ -57,13 +58,10 @@ impl Schedule {
         }
         self.run_scrub().await?;
         self.read_all_files(&lost_keys).await?;
-        self.wait_until(WrongReport, async || {
-            self.check_loss_report(&lost_keys).await
-        })
-        .await?;
-        for state in states {
-            self.store_file(&File::from_manifest(&state.manifest))
-                .await?;
+        self.wait_until(WrongReport, async || self.check_loss_report(chunk).await)
+            .await?;
+        for file in &files {
+            self.store_file(file).await?;
         }
         Ok(())
     }
@@ -99,10 +97,16 @@ impl Schedule {
         Ok(self.wait_until(NoRecovery, check_repair).await?)
     }
 
-    async fn check_loss_report(self, lost_keys: &[String]) -> anyhow::Result<()> {
+    async fn check_loss_report(self, chunk: ChunkRef) -> anyhow::Result<()> {
+        // A gateway restores the keys by itself if another chunk has the same hash.
+        let lost_keys = Vec::from_iter(
+            list_files_with(self.cluster, chunk)
+                .into_iter()
+                .map(|file| file.key),
+        );
         let index = self.cluster.choose_gateway();
         ensure!(
-            self.get_status(index).await?.verdict.safety != Safety::Safe,
+            lost_keys.is_empty() || self.get_status(index).await?.verdict.safety != Safety::Safe,
             "the verdict is safe without {lost_keys:?}"
         );
         let page = self.cluster.call_gateway(index, |gateway| async move {
@@ -118,4 +122,11 @@ impl Schedule {
         );
         Ok(())
     }
+}
+
+fn list_files_with(cluster: &Cluster, chunk: ChunkRef) -> Vec<File> {
+    (load_keys(cluster).iter())
+        .filter(|state| state.manifest.iter_chunks().any(|other| other == chunk))
+        .map(|state| File::from_manifest(&state.manifest))
+        .collect()
 }

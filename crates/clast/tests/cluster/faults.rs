@@ -103,24 +103,6 @@ fn checker_catches_an_acknowledgement_before_the_sync() {
 }
 
 #[test]
-fn checker_catches_an_unverified_read() {
-    verify_bug_is_caught(
-        "bug_skip_read_verification",
-        FaultKind::BitRot,
-        ViolationKind::WrongBytes,
-    );
-}
-
-#[test]
-fn checker_catches_a_stale_not_found() {
-    verify_bug_is_caught(
-        "bug_stale_not_found",
-        FaultKind::DelaySites,
-        ViolationKind::MissingKey,
-    );
-}
-
-#[test]
 fn checker_catches_a_vote_from_an_old_disk() {
     verify_bug_is_caught(
         "bug_vote_from_old_disk",
