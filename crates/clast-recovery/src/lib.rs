@@ -212,15 +212,16 @@ impl Recovery {
         retry_request(|| metadata.end_sessions()).await?;
 
         let cluster_epoch = epochs.get(&GroupId::Cluster).copied();
-        let mut holes = BTreeMap::new();
-        if let Some(epoch) = cluster_epoch {
+        let certifier = Certifier::new(cluster.profile);
+        let mut holes = if let Some(epoch) = cluster_epoch {
             report_step("reconciling the volume table with the slot files");
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             manifests::restore_withdrawals(metadata).await?;
-            let certifier = Certifier::new(cluster.profile);
-            holes = volumes::restore_volumes(&cluster, &certifier, epoch, &mut report).await?;
-        }
+            volumes::restore_volumes(&cluster, &certifier, epoch, &mut report).await?
+        } else {
+            volumes::find_irrecoverable_holes(&cluster, &certifier).await?
+        };
         let scan_epochs = self.add_incomplete_shards(epochs.clone());
         if !options.skip_release_scan || scan_epochs.keys().any(|&group| group != GroupId::Cluster)
         {

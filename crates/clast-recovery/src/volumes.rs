@@ -83,6 +83,33 @@ pub(crate) async fn restore_volumes(
     Ok(holes)
 }
 
+/// Returns the marked ranges of unreconciled volumes that no returning file can make decodable, so
+/// that a recovery of shards alone does not report them as losses. Changes nothing.
+pub(crate) async fn find_irrecoverable_holes(
+    cluster: &ClusterHandle,
+    certifier: &Certifier,
+) -> Result<HoleTable, MetadataError> {
+    let view = &retry_request(|| cluster.refresh_view()).await?;
+    let mut holes = HoleTable::new();
+    for volume in view.volumes() {
+        if volume.is_unreconciled() && !volume.unreferenced.is_empty() {
+            holes.entry(volume.id).or_default().unreferenced = volume.unreferenced.clone();
+        }
+    }
+    if holes.is_empty() {
+        return Ok(holes);
+    }
+    let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+    let listing = list_slot_files(cluster, nodes, &|id| holes.contains_key(&id)).await;
+    for (&id, holes) in &mut holes {
+        let evidence = Arc::new(collect_evidence(cluster, view, id, &listing).await);
+        if let Some(reconciled) = derive_entry(cluster, certifier, view, evidence).await {
+            holes.undecodable = (reconciled.holes.unreferenced).intersection(&holes.unreferenced);
+        }
+    }
+    Ok(holes)
+}
+
 /// Reconciles `evidence`, with holders that are in `view` or unknown.
 pub(crate) async fn derive_entry(
     cluster: &ClusterHandle,
