@@ -1,7 +1,7 @@
 //! Chooses the holders of slots whose real holder is unknown. No I/O.
 
 use clast_codec::Profile;
-use clast_planner::{NodeId, SlotState, Topology, Volume};
+use clast_planner::{Generation, NodeId, SlotState, Topology, Volume};
 use clast_rpc::FormatVersion;
 
 /// Marks the slots whose holder is not in `topology` as lost and as having no holder, for which the
@@ -21,6 +21,18 @@ pub(crate) fn replace_unknown_holders(
                 .then(|| find_spare_node(profile, topology, volume, index));
             volume.slots[index].node = spare_node.flatten().unwrap_or_default();
             volume.slots[index].state = SlotState::Lost;
+        }
+    }
+}
+
+/// Requests a new generation for each slot that still has the placeholder of an earlier recovery.
+///
+/// A returning file ends the wait for an unknown holder only if its generation is lower than the
+/// placeholder's, and the lost history may have repaired the slot.
+pub(crate) fn renew_placeholder_generations(topology: &Topology, volume: &mut Volume) {
+    for slot in &mut volume.slots {
+        if (topology.get_node(slot.node)).is_some_and(|node| node.address.ip().is_unspecified()) {
+            slot.generation = Generation::default();
         }
     }
 }

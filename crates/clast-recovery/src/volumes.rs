@@ -15,7 +15,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::coverage::may_be_committed;
-use crate::holders::replace_unknown_holders;
+use crate::holders::{renew_placeholder_generations, replace_unknown_holders};
 use crate::reconcile::{Evidence, Holes, Reconciled};
 use crate::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
 use crate::{RecoveryReport, retry_request};
@@ -62,6 +62,7 @@ pub(crate) async fn restore_volumes(
             let mut reconciled = reconciled?;
             let tag_key_id = limit_tag_key(view, &evidence, &mut reconciled, &mut max_key_id);
             let (entry, mut volume) = (evidence.entry.as_deref(), reconciled.volume);
+            renew_placeholder_generations(view.topology(), &mut volume);
             // Only a gateway clears the state, after it has restored the volume's manifest copies.
             if !is_staging
                 && (reconciled.is_provisional || entry.is_some_and(Volume::is_unreconciled))
