@@ -146,6 +146,12 @@ impl<'a> Rebuild<'a> {
         let mut holes = self.holes.lock();
         let holes = holes.entry(id).or_default();
         if may_lack_releases {
+            for (&slot, ranges) in &holes.empty_slots {
+                let absences = evidence.absences.entry(slot).or_default();
+                absences.extend(ranges.iter());
+                absences.remove(committed.end..u64::MAX);
+                *absences = absences.difference(&volume.released);
+            }
             for (&slot, absences) in &mut evidence.absences {
                 *absences = absences.difference(&volume.get_omitted_ranges(slot));
             }
@@ -157,6 +163,9 @@ impl<'a> Rebuild<'a> {
                 holes.unreferenced.insert(range);
             }
             holes.absences = evidence.absences;
+            holes
+                .absences
+                .retain(|slot, _| !holes.empty_slots.contains_key(slot));
         }
         // A copy is stored again before its release, and any other hole has been reported.
         holes

@@ -34,6 +34,14 @@ impl SlotCoverage {
         let mut retained_ranges = self.retained.iter().chain(self.unlisted.iter());
         self.witnessed_length.is_none() || retained_ranges.any(|range| holes.overlaps(&range))
     }
+
+    /// Returns the ranges that the slot is known to lack, if its files have no record.
+    pub(crate) fn find_holes_if_empty(&self) -> Option<RangeSet> {
+        let length = self.witnessed_length.filter(|_| self.present.is_empty())?;
+        let mut holes = RangeSet::default();
+        holes.extend(self.retained.find_gaps(0..length));
+        Some(holes.difference(&self.unlisted))
+    }
 }
 
 /// The offsets of a volume, by what can be done with them.

@@ -79,6 +79,9 @@ pub(crate) struct Holes {
     pub unreferenced: RangeSet,
     /// The ranges that slots lack although the entry does not list them as damaged.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
+    /// The holes of the slots whose files have no record at all. A scan cannot audit such a file
+    /// unless the entry names it.
+    pub empty_slots: BTreeMap<SlotIndex, RangeSet>,
 }
 
 /// A file chosen for a slot, and the ranges in which its records have the final write epoch.
@@ -156,6 +159,11 @@ impl Evidence {
                 undecodable,
                 unreferenced,
                 absences: BTreeMap::new(),
+                empty_slots: (0..)
+                    .map(SlotIndex)
+                    .zip(&slots)
+                    .filter_map(|(index, slot)| Some((index, slot.find_holes_if_empty()?)))
+                    .collect(),
             },
         })
     }

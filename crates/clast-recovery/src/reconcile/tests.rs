@@ -105,6 +105,17 @@ fn files_of_unfinished_transfers_do_not_hide_the_tail() {
 }
 
 #[test]
+fn replacement_with_only_holes_is_evidence_although_its_slot_is_lost() {
+    let mut evidence = create_evidence(&[(1, 0..100)]);
+    evidence.files[0].id.generation.0 += 20;
+    evidence.files[0].runs.clear();
+    let Reconciled { volume, holes, .. } = evidence.reconcile_volume().unwrap();
+    assert_eq!(volume.slots[0].state, SlotState::Lost);
+    let expected = (SlotIndex(0), vec![(0, 100)].into());
+    assert_eq!(holes.empty_slots, [expected].into());
+}
+
+#[test]
 fn volume_is_empty_only_if_more_files_than_the_tolerance_witness_it() {
     let mut evidence = create_evidence(&[]);
     Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
