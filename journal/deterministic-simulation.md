@@ -1,0 +1,40 @@
+# The deterministic simulation
+
+## Problem
+
+Reads, writes, repair and recovery were tested only in clusters of processes. 200 schedules took 18 minutes on 32 cores, and a seed fixed the
+faults but not the timing, so a failure could take dozens of runs to repeat.
+
+## Decisions
+
+| Source of nondeterminism | Options | Choice |
+|---|---|---|
+| `Instant`, `SystemTime`, `rand::rng`, `HashMap`, `select!`, the number of cores | Pass a clock and a generator through more than a hundred call sites, or define `clock_gettime`, `getrandom` and `sched_getaffinity` in the simulation's program | The latter. It also covers libraries, and new code cannot forget it |
+| Static variables | Reset them, or start a process for each seed | A process for each seed |
+| Tasks | One runtime with tokio's paused clock, or one for each simulated process | One each, because a shared runtime can neither pause nor kill a process. The simulation's `epoll_wait` receives the time of each runtime's next timer, so the clock jumps between events instead of ticking |
+| Threads | | `clast_rpc::spawn_blocking` and the disk queue spawn tasks instead. A runtime that starts a thread panics |
+| Slot files | A second, in-memory store, or the real one on tmpfs | The real one, with its write epochs, transfers and restart check. Free space is a constant, and paths start with `/proc/self/cwd`, because both appear in messages |
+| Raft | Replace the metadata client's transport, or answer the Raft client's protocol | The latter, which keeps leader discovery, retries, pinned histories, fences and the restore protocol in the simulation |
+
+Only the chosen options were built. All seams are behind the feature `fault-injection`. `foldhash` seeds its maps from addresses, so the node's slot table
+now uses the standard hasher. The trace is a CRC-64 of the time and the bytes of every message.
+
+## Wrong assumptions of the first checks
+
+| Assumption | Why it failed |
+|---|---|
+| One scrub finds all forged records | It skips a node once it has quarantined it. The schedule now repeats the scrub until no slot is skipped |
+| No key ever refers to a released range | After an accepted loss, a recovery restores an older revision if the copy of the latest one is on absent holders. The latest one returns with them |
+| A destroyed record stays lost | A gateway restored the key from another chunk with the same hash |
+| Every volume is repaired without an operator | One that holds only undecodable, unreferenced ranges awaits `release-unreferenced` |
+| Writes continue with any 3 of 12 nodes down | In 3 sites, a volume needs 3 nodes in each |
+
+## Bugs that it found
+
+None lost data.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A recovery of shards alone reports an unreadable range, with at most two holders absent | An earlier recovery had missed a release, and the volume was still unreconciled, so its marked hole counted as a loss | It judges marked holes by the slot files |
+| A recovery reports a wholly released volume as an unreadable range, with one holder absent | The lost history had moved three slots. Their new files had no record, so the slots were lost and counted as if they could have every record | Such files count as evidence of the hole |
+| A volume stays unreconciled after all holders have returned | A stale survivor had the placeholder of an earlier recovery. The lost history had repaired that slot, and the file's generation was too high to count as the original | Each recovery renews the generations of placeholders |
