@@ -16,7 +16,7 @@ I read foyer 0.22.6 and did not build with it.
 | Short reads | An entry is read and replaced whole, so it would have to be one symbol, with eight times the index |
 | Few dependencies | 24 new crates, with the C libraries of zstd and lz4 |
 
-The file system allocates the space instead, and `quick_cache`, which the memory cache already uses, chooses what to evict.
+The file system allocates the space instead, and an index in memory chooses what to evict.
 
 ## Design
 
@@ -27,6 +27,22 @@ The file system allocates the space instead, and `quick_cache`, which the memory
   that a new popular set is fetched at least twice by each gateway.
 - **Slowness is judged by the oldest pending read.** A breaker that opens for a fixed time after a timeout would send all load to the nodes when the
   gateway is short of CPU. This way a saturated SSD keeps serving what it can.
+
+## Replacement
+
+The first index used `quick_cache`, with 70% of the capacity for hot runs. A new popular set larger than the other 30% was evicted before its
+first hit, and the ghost history was too short to promote it, so stale runs stayed. A model with room for 1,000 runs compared the options:
+
+| Policy | Fewest hits in the sixth pass over 600 new runs | Hits per loop over 1,500 runs | Of 600 idle runs, those left after two scans of 2,000 |
+|---|---|---|---|
+| `quick_cache`, hot 0.7, ghost 0.5 | 51 (40 trials) | 992 | 402 |
+| Hot 0.7, ghost 1.0 | 511 (1,000 trials) | 639 | 402 |
+| Hot 0.4, ghost 0.5 | 600 (40 trials) | 875 | 199 |
+| LRU with admission by recency (chosen) | 600 (1,000 trials) | 1,000 | 0 |
+
+A smaller hot share only moves the fault to larger sets. The chosen policy admits a run if its previous miss is more recent than the last access of
+the LRU victim. New sets of 400 to 900 runs then hit from their third pass. A single scan evicts nothing, and a repeated scan evicts only runs that
+were not read during a whole pass, which is the last column. The testbed figures precede this policy.
 
 ## Wrong guesses
 

@@ -1,54 +1,74 @@
 //! Decides which runs the disk cache holds.
 //!
-//! A full cache admits a run only at its second miss, so a scan evicts nothing and does not wear the
-//! SSD. Among the admitted runs, `quick_cache` evicts those without hits first.
+//! A full cache admits a run only if its previous miss is more recent than the last access of the
+//! least recently used run, which it then evicts. So a scan evicts nothing and does not wear the SSD.
 
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
-use std::mem;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 
 use super::run_file::RunKey;
 
 /// A smaller file is charged this much, which bounds the memory of the index and the inodes.
 const MIN_ENTRY_SIZE: u64 = 64 << 10;
-/// The share of the capacity for runs with hits. In the remainder, new runs wait for their first.
-const HOT_FRACTION: f64 = 0.7;
 const MAX_MISS_HISTORY_LENGTH: u64 = 1 << 25;
 /// A write that finds the disk full frees this many times its size.
 const FREED_SIZE_FACTOR: u64 = 8;
 
-#[derive(Clone)]
-struct SizeWeighter;
-
-impl Weighter<RunKey, u64> for SizeWeighter {
-    fn weight(&self, _: &RunKey, size: &u64) -> u64 {
-        MIN_ENTRY_SIZE.max(*size)
-    }
+struct IndexEntry {
+    size: u64,
+    access_time: u64,
 }
 
-#[derive(Clone, Default)]
-struct EvictedKeys(Arc<Mutex<Vec<RunKey>>>);
+#[derive(Clone, Copy, Default)]
+struct MissRecord {
+    fingerprint: u32,
+    /// The low bits of the clock. After they wrap around, a run may be admitted one miss early.
+    time: u32,
+}
 
-impl Lifecycle<RunKey, u64> for EvictedKeys {
-    type RequestState = ();
+#[derive(Default)]
+struct IndexState {
+    /// The logical time, which every hit and insertion increments.
+    clock: u64,
+    total_size: u64,
+    entries: HashMap<RunKey, IndexEntry>,
+    keys_by_access_time: BTreeMap<u64, RunKey>,
+    /// A direct-mapped table of recently missed symbols.
+    miss_history: Vec<MissRecord>,
+}
 
-    fn on_evict(&self, (): &mut (), key: RunKey, _: u64) {
-        self.0.lock().push(key);
+impl IndexState {
+    fn record_access(&mut self, key: RunKey, size: u64) {
+        self.clock += 1;
+        let access_time = self.clock;
+        if let Some(previous) = self.entries.insert(key, IndexEntry { size, access_time }) {
+            self.keys_by_access_time.remove(&previous.access_time);
+            self.total_size -= previous.size;
+        }
+        self.keys_by_access_time.insert(access_time, key);
+        self.total_size += size;
+    }
+
+    /// Evicts the least recently used entries until at most `max_size` bytes remain.
+    fn evict_entries(&mut self, max_size: u64) -> Vec<RunKey> {
+        let mut evicted_keys = Vec::new();
+        while self.total_size > max_size
+            && let Some((_, key)) = self.keys_by_access_time.pop_first()
+            && let Some(entry) = self.entries.remove(&key)
+        {
+            self.total_size -= entry.size;
+            evicted_keys.push(key);
+        }
+        evicted_keys
     }
 }
 
 /// Every file has an entry. The file of an entry may be missing, which costs a failed lookup.
 pub(super) struct CacheIndex {
     capacity: u64,
-    sizes: Cache<RunKey, u64, SizeWeighter, DefaultHashBuilder, EvictedKeys>,
-    evicted_keys: EvictedKeys,
-    /// A direct-mapped table with fingerprints of recently missed symbols.
-    miss_history: Box<[AtomicU32]>,
+    state: Mutex<IndexState>,
     hash_builder: RandomState,
 }
 
@@ -56,34 +76,29 @@ impl CacheIndex {
     /// The miss history has as many entries as `capacity` holds symbols of `symbol_length`.
     pub fn new(capacity: u64, symbol_length: usize) -> Self {
         let history_length = (capacity / symbol_length as u64).clamp(1, MAX_MISS_HISTORY_LENGTH);
-        let options = OptionsBuilder::new()
-            .shards(1)
-            .estimated_items_capacity(history_length as usize)
-            .weight_capacity(capacity)
-            .hot_allocation(HOT_FRACTION)
-            .build()
-            .expect("all required options are set");
-        let evicted_keys = EvictedKeys::default();
-        let lifecycle = evicted_keys.clone();
         Self {
             capacity,
-            sizes: Cache::with_options(options, SizeWeighter, Default::default(), lifecycle),
-            evicted_keys,
-            miss_history: (0..history_length).map(|_| AtomicU32::new(0)).collect(),
+            state: Mutex::new(IndexState {
+                miss_history: vec![MissRecord::default(); history_length as usize],
+                ..IndexState::default()
+            }),
             hash_builder: RandomState::new(),
         }
     }
 
     pub fn get_size(&self) -> u64 {
-        self.sizes.weight()
+        self.state.lock().total_size
     }
 
     pub fn contains_entry(&self, key: RunKey) -> bool {
-        self.sizes.contains_key(&key)
+        self.state.lock().entries.contains_key(&key)
     }
 
     pub fn record_hit(&self, key: RunKey) {
-        self.sizes.get(&key);
+        let mut state = self.state.lock();
+        if let Some(&IndexEntry { size, .. }) = state.entries.get(&key) {
+            state.record_access(key, size);
+        }
     }
 
     /// Records a miss of `chunk_indices` in the run `key`, and returns whether to store them.
@@ -94,45 +109,39 @@ impl CacheIndex {
         chunk_indices: impl Iterator<Item = usize>,
         required_size: u64,
     ) -> bool {
-        let has_room = self.get_size() + required_size.max(MIN_ENTRY_SIZE) <= self.capacity;
-        if has_room || self.contains_entry(key) {
+        let mut state = self.state.lock();
+        let has_room = state.total_size + required_size.max(MIN_ENTRY_SIZE) <= self.capacity;
+        if has_room || state.entries.contains_key(&key) {
             return true;
         }
-        let mut has_missed_before = false;
+        let oldest_access_time = state.keys_by_access_time.keys().next();
+        let max_age = oldest_access_time.map_or(u64::MAX, |time| state.clock - time);
+        let (time, history_length) = (state.clock as u32, state.miss_history.len());
+        let mut has_recent_miss = false;
         for index in chunk_indices {
             let hash = self.hash_builder.hash_one((key, index));
-            let entry = &self.miss_history[hash as u32 as usize % self.miss_history.len()];
+            let record = &mut state.miss_history[hash as u32 as usize % history_length];
             let fingerprint = (hash >> u32::BITS) as u32;
-            has_missed_before |= entry.swap(fingerprint, Ordering::Relaxed) == fingerprint;
+            let age = u64::from(time.wrapping_sub(record.time));
+            has_recent_miss |= record.fingerprint == fingerprint && age <= max_age;
+            *record = MissRecord { fingerprint, time };
         }
-        has_missed_before
+        has_recent_miss
     }
 
     /// Records that the file of `key` takes `size` bytes, and returns the evicted keys.
     pub fn insert_entry(&self, key: RunKey, size: u64) -> Vec<RunKey> {
-        // A soft replacement does not count the growth of a file as a hit.
-        if self.sizes.replace(key, size, true).is_err() {
-            self.sizes.insert(key, size);
-        }
-        self.take_evicted_keys()
+        let mut state = self.state.lock();
+        state.record_access(key, size.max(MIN_ENTRY_SIZE));
+        state.evict_entries(self.capacity)
     }
 
     /// Returns the keys that are evicted because a write of `size` bytes found the disk full.
     pub fn free_space(&self, size: u64) -> Vec<RunKey> {
         let freed_size = FREED_SIZE_FACTOR * size.max(MIN_ENTRY_SIZE);
-        // At a capacity near zero, the cache would lose its hot allocation to rounding.
-        let remaining_size = self.get_size().saturating_sub(freed_size);
-        self.sizes
-            .set_capacity(remaining_size.max(freed_size).min(self.capacity));
-        self.sizes.set_capacity(self.capacity);
-        self.take_evicted_keys()
-    }
-
-    fn take_evicted_keys(&self) -> Vec<RunKey> {
-        let mut keys = mem::take(&mut *self.evicted_keys.0.lock());
-        // `quick_cache` also reports a replaced value as evicted.
-        keys.retain(|&key| !self.contains_entry(key));
-        keys
+        let mut state = self.state.lock();
+        let remaining_size = state.total_size.saturating_sub(freed_size);
+        state.evict_entries(remaining_size)
     }
 }
 
@@ -202,6 +211,26 @@ mod tests {
     }
 
     #[test]
+    fn a_repeated_scan_does_not_evict_runs_that_are_read_more_often() {
+        let mut cache = CacheModel::new();
+        cache.read_runs(0..600);
+        for start in (1000..3000).step_by(500).cycle().take(20) {
+            cache.read_runs(start..start + 500);
+            assert_eq!(cache.read_runs(0..600), 600);
+        }
+    }
+
+    #[test]
+    fn a_loop_larger_than_the_cache_rewrites_nothing() {
+        let mut cache = CacheModel::new();
+        let hit_counts = [(); 4].map(|()| cache.read_runs(0..1500));
+        assert_eq!(
+            (hit_counts, cache.write_count),
+            ([0, 1000, 1000, 1000], 1000)
+        );
+    }
+
+    #[test]
     fn a_growing_file_is_not_evicted() {
         let index = CacheModel::new().index;
         assert!(index.insert_entry(0, 1).is_empty() && index.insert_entry(0, RUN_SIZE).is_empty());
@@ -213,6 +242,8 @@ mod tests {
         let mut cache = CacheModel::new();
         cache.read_runs(0..100);
         assert_eq!(cache.index.free_space(RUN_SIZE).len(), 8);
-        assert_eq!(cache.index.sizes.capacity(), RUN_CAPACITY * RUN_SIZE);
+        cache.read_runs(100..1000);
+        assert_eq!(cache.index.get_size(), 992 * RUN_SIZE);
+        assert!(cache.index.insert_entry(1000, 8 * RUN_SIZE).is_empty());
     }
 }
