@@ -118,4 +118,4 @@ a recovery only within the budget of hedges and while the cluster is not congest
 ## Three runs with the emulator's workers started in advance
 
 `main --rate 500` on `39f8113` without LTO had a p99 of 344, 172 and 237 ms, with no refusal and repair at 21, 30 and 29 MB/s.
-Steal time was 19, 12 and 23%, so these runs should be repeated on a quiet machine.
+Steal time was 19, 12 and 23%, so these runs were [repeated](slow-connections.md) on a quieter machine.
