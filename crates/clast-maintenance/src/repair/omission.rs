@@ -6,38 +6,78 @@ use std::collections::BTreeMap;
 
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
-use clast_protocol::Deallocate;
+use clast_protocol::{Deallocate, IoClass};
 use clast_rpc::Payload;
+use clast_runtime::audit::AuditSubject;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 
+use super::reverification::add_verified_ranges;
 use super::stalls::HOP_TIMEOUT;
 
 /// The omitted ranges of each staged generation that has any.
 pub(super) type Omissions = BTreeMap<Generation, RangeSet>;
 
-/// Removes the unaudited records that failed chains may have left in the omitted ranges of the staged
-/// `generations` of volume `id`.
+/// Audits the `omitted` ranges of the staged files of `volume`, removes those that pass from `omitted`,
+/// and returns those that fail. A file whose audit ends with an error has neither.
 ///
-/// The ranges come from the volume table, because no coordinator fills those. Any other may have been
-/// filled and committed by one that took over, before this request arrives.
+/// An earlier chain may have filled a range before its helpers lost rank, and its records may be among
+/// the last fragments (I10). The last span must have finished, so that the files are synced and accept
+/// no more deliveries (I5).
+pub(super) async fn audit_omitted_ranges(
+    cluster: &ClusterHandle,
+    volume: &Volume,
+    omitted: &mut Omissions,
+) -> Omissions {
+    let (view, mut invalid) = (cluster.get_view(), Omissions::new());
+    for transfer in &volume.transfers {
+        if let Some(ranges) = omitted.get_mut(&transfer.generation)
+            && let Some(node) = view.topology().get_node(transfer.node)
+        {
+            let subject = AuditSubject {
+                peer: get_peer(node),
+                slot_file: volume.get_transfer_file(transfer),
+                row: &transfer.row,
+                class: IoClass::Repair,
+                volume,
+            };
+            let mut verified = RangeSet::default();
+            match add_verified_ranges(cluster, &subject, ranges.clone(), &mut verified).await {
+                Ok(()) => {
+                    *ranges = ranges.difference(&verified);
+                    invalid.insert(transfer.generation, ranges.clone());
+                }
+                Err(error) => {
+                    tracing::warn!(node = node.name, %error, "cannot audit omitted ranges")
+                }
+            }
+        }
+    }
+    omitted.retain(|_, ranges| !ranges.is_empty());
+    invalid
+}
+
+/// Removes what failed chains may have left in the `invalid` ranges of the staged files of volume `id`.
+///
+/// Only ranges that the volume table lists as omitted are deallocated, because no coordinator fills those.
+/// Any other may have been filled and committed by one that took over, before this request arrives.
 ///
 /// A node's failure is tolerated, because neither scrub nor repair reads an omitted range.
 pub(super) async fn deallocate_omitted_ranges(
     cluster: &ClusterHandle,
     id: VolumeId,
-    generations: &[Generation],
+    invalid: &Omissions,
 ) -> Result<(), MetadataError> {
     let view = cluster.refresh_view().await?;
     let volume = view.get_volume(id).ok_or(Rejection::NoSuchVolume(id))?;
     for transfer in &volume.transfers {
-        if generations.contains(&transfer.generation)
+        if let Some(ranges) = invalid.get(&transfer.generation)
             && let Some(node) = view.topology().get_node(transfer.node)
         {
             let request = Deallocate {
                 history: cluster.get_history(),
                 slot_file: volume.get_transfer_file(transfer),
                 write_epoch: volume.current_write_epoch(),
-                ranges: transfer.omitted.clone(),
+                ranges: transfer.omitted.intersection(ranges),
             };
             let peer = get_peer(node);
             let call = (cluster.rpc).call(&peer, &request, Payload::empty(), HOP_TIMEOUT);

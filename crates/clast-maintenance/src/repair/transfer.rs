@@ -26,7 +26,7 @@ use futures::future::OptionFuture;
 
 use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
-use super::omission::{Omissions, deallocate_omitted_ranges};
+use super::omission::{Omissions, audit_omitted_ranges, deallocate_omitted_ranges};
 use super::reverification::ReverifiedRanges;
 use super::silence::is_silent;
 use super::span::{RepairSpan, SpanFailure, StreamReport};
@@ -143,6 +143,11 @@ impl<'a> GroupTransfer<'a> {
             }
             match next_span.zip(stream_result) {
                 Some((span, Ok(report))) => {
+                    #[cfg(feature = "fault-injection")]
+                    if clast_faults::is_fault_set("hang_before_repair_audit") {
+                        clast_faults::record_event("repair_hung", &self.volume.id);
+                        std::future::pending::<()>().await;
+                    }
                     self.record_rate(&span, &report);
                     unaudited = Some((span, report.ends));
                 }
@@ -344,12 +349,12 @@ impl<'a> GroupTransfer<'a> {
     }
 
     /// Records the omitted ranges, without which the commit would count the slots as complete (I2).
-    async fn commit_omissions(self) -> Result<Omissions, RepairError> {
+    async fn commit_omissions(mut self) -> Result<Omissions, RepairError> {
+        let cluster = &self.coordinator.cluster;
+        let invalid = audit_omitted_ranges(cluster, self.volume, &mut self.omitted).await;
         if !self.omitted.is_empty() {
             self.commit_checkpoint().await?;
-            let (cluster, id) = (&self.coordinator.cluster, self.volume.id);
-            let generations = Vec::from_iter(self.omitted.keys().copied());
-            deallocate_omitted_ranges(cluster, id, &generations).await?;
+            deallocate_omitted_ranges(cluster, self.volume.id, &invalid).await?;
         }
         Ok(self.omitted)
     }

@@ -275,6 +275,49 @@ async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_
 }
 
 #[tokio::test]
+async fn a_resumed_transfer_keeps_the_valid_staged_records_of_an_undecodable_range() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let (cluster, gateways) = (&fixture.cluster, ["gateway-0", "gateway-1"]);
+    for gateway in gateways {
+        cluster.set_fault(gateway, "hang_before_repair_audit", true);
+    }
+    cluster.run_dev("kill", &[&original.slots[0].node]);
+    wait_until("the first span is staged", async || {
+        (gateways.iter()).any(|gateway| {
+            cluster
+                .read_events::<u64>(gateway, "repair_hung")
+                .contains(&original.id)
+        })
+    })
+    .await;
+    let mut staged = fixture.reload_volume(&original).await;
+    let generation = staged.transfers[0].generation;
+    staged.slots[0].node = staged.transfers[0].node.clone();
+    staged.slots[0].generation = generation;
+    let path = fixture.get_slot_path(&staged, 0);
+    let [first_length, second_length] =
+        [0, 1].map(|index| fixture.get_records(&original)[index].length());
+    let mut expected = read_records(&path)[..first_length].to_vec();
+    expected.resize(first_length + second_length, 0);
+
+    // The helpers can produce neither record, and only the first is intact in the staged file.
+    cluster.run_dev("kill", &gateways);
+    fixture.invert_record_byte(&staged, &[1, 2, 3, 4, 5], 0);
+    fixture.invert_record_byte(&staged, &[0, 1, 2, 3, 4, 5], 1);
+    for gateway in gateways {
+        cluster.clear_fault(gateway, "hang_before_repair_audit");
+    }
+    cluster.run_dev("start", &gateways);
+    wait_until("the staged file is committed", async || {
+        fixture.reload_volume(&original).await.slots[0].generation == generation
+    })
+    .await;
+    let volume = fixture.reload_volume(&original).await;
+    assert_eq!(volume.slots[0].damaged_bytes, second_length as u64);
+    assert!(read_records(&path).starts_with(&expected));
+}
+
+#[tokio::test]
 async fn a_lost_volume_leaves_the_verdict_once_each_of_its_files_is_acknowledged() {
     let (fixture, volume) = start_cluster("systematic").await;
     let cluster = &fixture.cluster;
