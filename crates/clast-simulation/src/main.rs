@@ -35,6 +35,9 @@ use tracing_subscriber::filter::Targets;
 
 use crate::faults::FaultKind;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The futures of an unoptimized build are large.
 const STACK_SIZE: usize = 64 << 20;
 /// The real time after which a schedule is taken to be in an endless loop.
