@@ -151,7 +151,7 @@ therefore take about 0.6 ms per file, however idle the machine is.
 
 | Change | Effect |
 |---|---|
-| A batch inspection returns content hashes and absent keys, so an unchanged small file needs no `HEAD`, `stat` or index request | With the batches themselves, a repeated `put` of 500 files fell from 13 to 2.7 times the time of 0.2.0 |
-| A repeated `get` compares with the cached manifest, and an inspection loads its manifest once less | [performance.md](../docs/performance.md#commands) has the times |
+| A batch inspection returns content hashes and absent keys, so an unchanged small file needs no `HEAD`, `stat` or index request | With the batches themselves, a repeated `put` of 500 files fell from 2,505 ms in `8d55c92` to 335 ms; 0.2.0 took 117 ms |
+| A repeated `get` compares with the cached manifest, and an inspection loads its manifest once less | A repeated `get` of 500 files fell from 407 to 110 ms, in one run each |
 
 The remaining gaps on large files are the holders' checks, which P1 requires.

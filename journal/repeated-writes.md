@@ -43,3 +43,8 @@ give P1 while holders are down, so degraded chunks get new addresses in a *revis
   new references, and are then searched through their index of files by volume.
 - A late duplicate of a format 1 insert or of a part releases the chunks that its key does not use. After a revision these
   can be chunks that a copy shares, so superseded chunks are exempt.
+
+## Checks beside other writes
+
+On nine emulated hard disks with 100 reads/s, the median 1 MiB PUT took 68 ms alone, and 118 ms beside a repeated `clast put` of an unchanged 1 GiB tree, in one run.
+That is 1.7 times as long, against 12 times in `8d55c92`, and misses the target of 1.5.
