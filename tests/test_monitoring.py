@@ -29,6 +29,8 @@ def small_cluster(clast_binary, tmp_path_factory):
     directory = tmp_path_factory.mktemp("monitoring")
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("CLAST_LOG_FORMAT", "json")
+        patch.setenv("CLAST_DISK_CACHE_DIRECTORY", str(tmp_path_factory.mktemp("cache")))
+        patch.setenv("CLAST_DISK_CACHE_SIZE", "64MiB")
         with start_cluster(clast_binary, directory, *CLUSTER_OPTIONS) as cluster:
             client = cluster.create_client()
             client.create_bucket(Bucket="archive")

@@ -78,5 +78,7 @@ def test_rolling_restarts_reuse_volumes(cluster, client, bucket):
         stop_process(cluster, node["name"], signal.SIGTERM)
         write_file()
         cluster.run_dev_command("start", node["name"])
-    wait_for_active_volumes(cluster)
+        # While two nodes count as down, no volume may be usable, and a write needs a new one.
+        wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "every node is up")
+        wait_for_active_volumes(cluster)
     assert len(list_archive_volumes(cluster)) <= initial_count + 1

@@ -43,6 +43,11 @@ def list_site_nodes(cluster, *sites):
     return [node["name"] for node in cluster.description["nodes"] if node["site"] in sites]
 
 
+def list_actions(page):
+    """Omit the advice on space, which depends on the file system that runs the test."""
+    return [text for text in get_texts(page, "#actions li") if not text.startswith("Add capacity")]
+
+
 def find_holder(cluster):
     [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
     return cluster.get_report("volume", "show", str(volume_id))["slots"][0]["node"]
@@ -208,5 +213,5 @@ def test_drain_shows_what_is_left_and_then_safe_to_stop(page, cluster):
     cluster.run_dev_command("kill", name)
     wait_for_text(page, "#drains", "drained and stopped")
     wait_for_text(page, "#verdict.safe", f"The drain of {name} is complete")
-    assert len(get_texts(page, "#actions li")) == 1
+    assert len(list_actions(page)) == 1
     cluster.get_report("cluster", "activate", name)

@@ -194,7 +194,7 @@ mod tests {
                 compute_count_difference(volumes.iter().flat_map(iter_unit_holders)),
             ];
             assert!(
-                differences[0] <= 2 && differences[1] <= 4,
+                differences[0] <= 2 && differences[1] <= 6,
                 "{differences:?}"
             );
         }

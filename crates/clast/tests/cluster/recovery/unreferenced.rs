@@ -1,6 +1,7 @@
 //! No inference releases a range (I10): it is marked, and a wrong mark costs no file.
 
 use clast_gateway::status::VolumeReport;
+use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{RangeSet, VolumeId};
 
 use super::histories::{RaftBackup, connect_as_gateway};
@@ -91,12 +92,17 @@ async fn wrong_mark_is_cleared_and_never_released() {
     let id = fetch_volume_id(&cluster, "0").await;
     let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
     let mark_volume = async || {
-        let volume = metadata.get_volume(VolumeId(id)).await.unwrap();
-        let ranges = RangeSet::from(vec![(0, volume.committed_length)]);
-        metadata
-            .set_unreferenced_marks(&volume, ranges, true)
-            .await
-            .unwrap();
+        // A gateway may change the volume between the query and the command.
+        wait_until("the volume is marked", async || {
+            let volume = metadata.get_volume(VolumeId(id)).await.unwrap();
+            let ranges = RangeSet::from(vec![(0, volume.committed_length)]);
+            match metadata.set_unreferenced_marks(&volume, ranges, true).await {
+                Ok(_) => true,
+                Err(MetadataError::Rejected(Rejection::Conflict)) => false,
+                Err(error) => panic!("{error}"),
+            }
+        })
+        .await;
     };
     mark_volume().await;
     let content = cluster.create_client(0).get_object(BUCKET, "0").await;
