@@ -31,10 +31,31 @@ now uses the standard hasher. The trace is a CRC-64 of the time and the bytes of
 
 ## Bugs that it found
 
-None lost data.
+Each cause was read from the trace of a failing seed. The fixes were built together with other changes, which altered those traces, so
+they were not confirmed on the same schedules.
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A recovery of shards alone reports an unreadable range, with at most two holders absent | An earlier recovery had missed a release, and the volume was still unreconciled, so its marked hole counted as a loss | It judges marked holes by the slot files |
 | A recovery reports a wholly released volume as an unreadable range, with one holder absent | The lost history had moved three slots. Their new files had no record, so the slots were lost and counted as if they could have every record | Such files count as evidence of the hole |
 | A volume stays unreconciled after all holders have returned | A stale survivor had the placeholder of an earlier recovery. The lost history had repaired that slot, and the file's generation was too high to count as the original | Each recovery renews the generations of placeholders |
+
+## Former bugs
+
+The simulation finds three former bugs, which are now planted ones: a repair that stops at an undecodable record, the acknowledgement of a degraded key,
+and the reopening of an unreadable volume. With the reuse of a retired placeholder restored, 60 `LostGroups` schedules did not find that bug.
+A `ReleaseRanges` without a write epoch was not tried.
+
+## Open failures
+
+The build was `382bacc5` with the allocator of `3c132faa`. Of 10,355 schedules, 18 failed, each with the same trace on a second machine. Any later change
+to the simulated code moves them to other seeds. An earlier build had passed seeds 0 to 999, which at this rate happens in one build of six.
+
+| Seeds | Observation |
+|---|---|
+| 1468, 2694, 5031, 5626, 6188, 7352, 8558, 8673, 200860 | After 6 or 7 absent holders have returned, a volume still waits because "no node has shown the file that these slots had before the recovery". The cause is unknown |
+| 436, 3978, 201033 | A staging volume is not repaired. In 3978, the repair fails because a site would hold 4 slots. The schedule aborts open uploads only at its end |
+| 200042 | An archive volume is not repaired. The cause is unknown |
+| 837, 200732 | A recovery reports an unreadable volume or range with 3 and 2 holders absent. Whether the data is intact was not checked |
+| 2304, 5335 | Only 8 nodes qualify for a volume. Both schedules had cancelled a drain, so a stale survivor has probably restored it, and the schedule should cancel it again |
+| 2653 | The lost history had replaced a file with bit rot. The old file still existed and matched the survivor's entry, so the recovery kept it without an audit |
