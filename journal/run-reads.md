@@ -17,7 +17,7 @@ others. The old reader ran one attempt per chunk and hedged after twice the p90 
 ## Measurements
 
 All runs are `benchmarks/run_testbed.py SCENARIO --rate RATE` with 60 nodes and the sysctl file, on 32 shared AMD EPYC cores, in a release build without
-LTO. Each row is one run. The builds were branches: "stripes" had the read, write and repair code of `e3887db` without recoded reads, and
+LTO. Each row is one run. Both builds were prototypes: "stripes" had the read, write and repair code of `e3887db` without recoded reads, and
 "recoded" had all of it. **`e3887db` is the first commit on main with the code that passes at 350.**
 
 | Build | `main` at | p99 | Worst second | Late | Refused | Repair | Between sites | Result |
