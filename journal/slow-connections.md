@@ -61,3 +61,22 @@ There is no run from before the shorter timeout for silence, which may contribut
 
 `put` takes 154 to 159 ms of disk time per 4 MiB with the testbed's volumes of 128 MiB, and 129 ms with the default of 1 TiB. Opening and rebalancing
 small volumes therefore explains the miss. The rate of 417 MB/s did not recur: with an unchanged pipeline, the quieter machine gave 498 to 604.
+
+## After the crate split
+
+`main --rate 500` ran alternately on `ed72444a` and on `be9c4bb3`, which adds the split, the shared mechanisms and the balance of unit rows.
+All six runs passed without a refusal. The ranges overlap, so they show neither a gain nor a cost.
+
+| Build | p99, ms | Worst second, ms | Repair, MB/s |
+|---|---|---|---|
+| `ed72444a`, first series | 182, 202, 203 | 350, 340, 418 | 34, 32, 31 |
+| `ed72444a`, alternating | 170, 186, 151 | 930, 358, 344 | 35.8, 28.4, 38.9 |
+| `be9c4bb3`, alternating | 150, 155, 163 | 285, 383, 317 | 37.2, 39.6, 35.0 |
+
+The first series of `ed72444a` also gave these figures:
+
+| `main` with | `--rate 500` | `--rate 500 --no-sysctl` | `--rate 550` | `--rate 600` |
+|---|---|---|---|---|
+| Read p50, ms | 68, 67, 69 | 70, 70, 71 | 77, 78, 73 | 81 |
+| Late reads | 88, 105, 121 | 335, 190, 261 | 639, 2,609, 357 | 1,597 |
+| Disk time per read, ms | 60, 59, 61 | 60, 60, 60 | 63, 62, 60 | 61 |
