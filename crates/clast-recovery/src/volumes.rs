@@ -17,7 +17,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::coverage::may_be_committed;
 use crate::holders::{renew_placeholder_generations, replace_unknown_holders};
 use crate::reconcile::{Evidence, Holes, Reconciled};
-use crate::slot_files::{NODE_TIMEOUT, collect_evidence, iter_live_nodes, list_slot_files};
+use crate::slot_files::{
+    NODE_TIMEOUT, audit_matching_files, collect_evidence, iter_live_nodes, list_slot_files,
+};
 use crate::{RecoveryReport, retry_request};
 
 pub(crate) const MAX_CONCURRENT_VOLUME_COUNT: usize = 8;
@@ -49,8 +51,14 @@ pub(crate) async fn restore_volumes(
     ids.sort_by_key(|id| Reverse(id.get_sequence_number()));
     stream::iter(ids)
         .map(|id| async move {
-            let evidence = Arc::new(collect_evidence(cluster, view, id, listing).await);
-            let reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
+            let mut evidence = Arc::new(collect_evidence(cluster, view, id, listing).await);
+            let mut reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
+            // A release changes no header, so a file that matches a stale entry may have holes.
+            // Without an audit it counts as having those records, and the release as a loss.
+            if !id.is_staging() && reconciled.as_ref().is_some_and(may_report_loss) {
+                audit_matching_files(cluster, listing, Arc::make_mut(&mut evidence)).await;
+                reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
+            }
             (listing.get_headers(id).len(), evidence, reconciled)
         })
         .buffered(MAX_CONCURRENT_VOLUME_COUNT)
@@ -185,6 +193,11 @@ fn request_reserved_write_epoch(volume: &mut Volume, entry: Option<&Volume>, rec
         .max(entry.map(Volume::current_write_epoch).unwrap_or_default())
         .max(volume.current_write_epoch());
     (volume.write_epochs).push((last.skip_unreserved(), volume.committed_length));
+}
+
+/// Returns whether `record_outcome` may list the volume of `reconciled`, or a range of it, as a loss.
+fn may_report_loss(reconciled: &Reconciled) -> bool {
+    !reconciled.is_decodable || !reconciled.unexplained_holes.is_empty()
 }
 
 /// `file_count` includes the files that failed their audit.
