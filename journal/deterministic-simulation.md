@@ -59,3 +59,15 @@ to the simulated code moves them to other seeds. An earlier build had passed see
 | 837, 200732 | A recovery reports an unreadable volume or range with 3 and 2 holders absent. Whether the data is intact was not checked |
 | 2304, 5335 | Only 8 nodes qualify for a volume. Both schedules had cancelled a drain, so a stale survivor has probably restored it, and the schedule should cancel it again |
 | 2653 | The lost history had replaced a file with bit rot. The old file still existed and matched the survivor's entry, so the recovery kept it without an audit |
+
+## Three failures among the test suite's seeds
+
+On `e6996c34`, seeds 206, 436 and 837 failed. The simulation and its seeds are unchanged; the other seeds of the table above were not run again.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 206, 837 | A release changes no header, so a file that matched a stale entry was not audited and counted as having the released records. With holders absent, a loss was reported. In 837, the volume also had a partial append | A recovery audits the matching files of a volume before it reports a loss there |
+| 436 | No part used an undecodable range of a restored staging volume, but it was too short for a trim, and failed every repair | A staging volume with a lost slot is trimmed regardless of the unused share |
+
+The first guess for 206 and 837 was that the check was too strict, and it was wrong. By reading, an undecodable range that an open upload does use still blocks
+the repair of its staging volume until that upload closes.
