@@ -126,4 +126,4 @@ Seeds 250 to 449 on `40a1df3`: 192 passed. None of the eight failures has been r
 | Build | Seeds 250 to 449 | Failure |
 |---|---|---|
 | `24493a69` | 199 passed | 259: a repair deallocated valid records of a staged file. [Changed, with two open gaps](seed-259.md) |
-| `e6996c34` | Stopped before its end | 388: `LostSlot` after `ForeignNode` and `UnmountedDisk`. Two seconds after its disk went missing, a node logged a staging volume's file as "lost before its disk returned". Not diagnosed |
+| `e6996c34` | Stopped after 161, of which 160 passed, 259 among them | 388: `LostSlot` after `ForeignNode` and `UnmountedDisk`. Two seconds after its disk went missing, a node logged a staging volume's file as "lost before its disk returned". Not diagnosed |
