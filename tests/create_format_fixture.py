@@ -9,6 +9,9 @@ import io
 import json
 import subprocess
 import tempfile
+import time
+from collections.abc import Callable
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -16,6 +19,7 @@ import numpy as np
 from obspy import Stream, Trace, UTCDateTime
 
 from support.cluster import Cluster, start_cluster, wait_until
+from support.raw_http import SignedRequest
 from support.records import FILE_DATA, collect_new_records, corrupt_records, list_records
 from support.s3 import MIB, Upload, generate_bytes
 
@@ -24,6 +28,8 @@ CLUSTER_OPTIONS += ["--cache-size", "0"]
 CHUNK_SIZE = 256 << 10
 # Linear combinations of periodic data are periodic, so parity slots compress too.
 PERIOD = 251
+# The key of the last purged entry, in the store of a replica.
+PURGED_KEY = b"purged"
 
 
 def generate_periodic_bytes(size: int, seed: int) -> bytes:
@@ -52,9 +58,14 @@ def store_files(client) -> dict[str, bytes]:
         "inline-index.mseed": generate_miniseed("XA", station_count=2),
         "coded-index.mseed": generate_miniseed("XB", station_count=150),
         "excluded.mseed": generate_miniseed("XC", station_count=2),
+        "superseded.mseed": generate_miniseed("XD", station_count=3),
+        "successor.mseed": generate_miniseed("XD", station_count=2),
+        "tagged": b"an object with tags",
     }
     for key, body in files.items():
-        client.put_object(Bucket="archive", Key=key, Body=body, Metadata={"origin": "fixture"})
+        tags = {"Tagging": "project=alps&city=Z%C3%BCrich"} if key == "tagged" else {}
+        metadata = {"origin": "fixture"}
+        client.put_object(Bucket="archive", Key=key, Body=body, Metadata=metadata, **tags)
 
     client.copy_object(Bucket="archive", Key="copy", CopySource="archive/chunks/Zürich")
     parts = [generate_periodic_bytes(5 * MIB + 1, seed=2), generate_periodic_bytes(9000, seed=3)]
@@ -78,8 +89,56 @@ def store_revised_file(cluster: Cluster, key: str) -> bytes:
     return body
 
 
+def correct_files(cluster: Cluster) -> str:
+    """Exclude, supersede and withdraw one file each, and return a time before the corrections."""
+    body = generate_miniseed("XE", station_count=2)
+    cluster.create_client().put_object(Bucket="private", Key="withdrawn.mseed", Body=body)
+    time.sleep(1)
+    uncorrected_time = str(UTCDateTime())
+    time.sleep(1)
+    cluster.get_report("waveform", "exclude", "s3://archive/excluded.mseed")
+    urls = ["s3://archive/superseded.mseed", "s3://archive/successor.mseed"]
+    cluster.get_report("waveform", "supersede", *urls)
+    cluster.get_report("withdraw", "s3://private/withdrawn.mseed", "--reason", "fixture")
+    return uncorrected_time
+
+
+def compact_log(cluster: Cluster, group_pattern: str, append_entries: Callable[[], None]) -> None:
+    """Call `append_entries` until every node has purged entries of a group that matches."""
+
+    def has_purged_entries(node: Path) -> bool:
+        paths = node.glob(f"raft/replicas/{group_pattern}/**/*")
+        with suppress(FileNotFoundError):
+            return any(path.is_file() and PURGED_KEY in path.read_bytes() for path in paths)
+        return False
+
+    nodes = list(cluster.directory.glob("data/node-*/"))
+    while not all(map(has_purged_entries, nodes)):
+        for _ in range(500):
+            append_entries()
+
+
+def compact_logs(cluster: Cluster) -> None:
+    """Fill the logs of `cluster` and of one catalog shard with commands that leave no rows."""
+    client = cluster.create_client()
+
+    def toggle_setting() -> None:
+        url = f"{cluster.admin_endpoint}/clast-admin/v1/settings"
+        for is_enabled in [False, True]:
+            body = json.dumps({"rebalance": is_enabled}).encode()
+            headers = {"x-amz-content-sha256": sha256(body).hexdigest()}
+            response = SignedRequest(cluster, "POST", url, headers).send(body)
+            assert response.status == 200, response.data
+
+    def abort_new_upload() -> None:
+        client.abort_multipart_upload(**Upload(client, "private", "open").identity)
+
+    compact_log(cluster, "cluster*", toggle_setting)
+    compact_log(cluster, "catalog*", abort_new_upload)
+
+
 def start_open_upload(client) -> dict:
-    """Leave an upload of "private/open" with one part, and return what completes it."""
+    """Leave an upload of "private/open" with one staged part, and return what completes it."""
     body = generate_periodic_bytes(3000, seed=6)
     name = {"Bucket": "private", "Key": "open"}
     name["UploadId"] = client.create_multipart_upload(**name)["UploadId"]
@@ -94,7 +153,8 @@ def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
     for bucket in ["archive", "private"]:
         client.create_bucket(Bucket=bucket)
     files = store_files(client) | {"revised": store_revised_file(cluster, "revised")}
-    cluster.get_report("waveform", "exclude", "s3://archive/excluded.mseed")
+    uncorrected_time = correct_files(cluster)
+    compact_logs(cluster)
     cluster.get_report("cluster", "set", "--retirement-delay", "3d", "--max-stripe-depth", "4")
     open_upload = start_open_upload(client)
     source = ["s3://archive/plain", "--chunk", "0"]
@@ -105,6 +165,7 @@ def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
         "file_digests": {key: sha256(body).hexdigest() for key, body in files.items()},
         "chunk_digest": sha256(files["plain"]).hexdigest(),
         "open_upload": open_upload,
+        "uncorrected_time": uncorrected_time,
         "restored_bytes": cluster.get_report("status")["repair"]["restored_bytes"],
         "read_key": cluster.create_key("--read", "archive"),
     }
@@ -122,7 +183,10 @@ def main() -> None:
             (directory / "expected.json").write_text(json.dumps(expected, indent=2))
             cluster.run_dev_command("down")
             members = ["cluster/dev.json", "cluster/credentials", "cluster/data", "fragments"]
-            command = ["tar", "--create", "--xz", "--sparse", "expected.json", *members]
+            # The large dictionary of level 9 spans the replicas, which are nearly equal.
+            command = ["tar", "--create", "--use-compress-program=xz -9 -T1", "--sparse"]
+            # A ballast file is random, and a node creates it again.
+            command += ["--exclude=ballast", "expected.json", *members]
             with arguments.output.open("xb") as output:
                 subprocess.run(command, cwd=directory, stdout=output, check=True)
 

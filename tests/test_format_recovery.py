@@ -11,7 +11,16 @@ from botocore.exceptions import ClientError
 from support.cluster import Cluster, wait_until
 from support.format_fixture import FIXTURE_VERSIONS, extract_fixture
 from support.records import recover_cluster
-from support.s3 import read_object
+from support.s3 import expect_error, read_object
+
+
+def assert_attributes_are_recovered(cluster: Cluster) -> None:
+    """Check the tags, the supersession and the withdrawal, which only manifest copies still had."""
+    assert cluster.get_report("stat", "s3://archive/tagged")["tags"]["city"] == "Zürich"
+    entries = {entry["key"]: entry for entry in cluster.get_report("ls", "s3://archive/")}
+    assert entries["superseded.mseed"]["superseded_by"] == "successor.mseed"
+    with expect_error(403, "AccessDenied"):
+        read_object(cluster.create_client(), "private", "withdrawn.mseed")
 
 
 @pytest.mark.parametrize("version", FIXTURE_VERSIONS)
@@ -44,5 +53,7 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
         wait_until(lambda: read_digests() == expected, "every file is listed and readable")
         wait_until(lambda: not has_notice("unreconciled_volumes"), "every volume is reconciled")
         wait_until(lambda: has_notice("unreferenced_ranges"), "the released range is marked")
+        if version >= 15:
+            assert_attributes_are_recovered(cluster)
     finally:
         cluster.run_dev_command("down")

@@ -34,7 +34,10 @@ def expected(fixture_directory):
 def cluster(clast_binary, fixture_directory):
     # A node that starts slowly must not cause a repair, which the scrub test would report.
     options = ["--repair-delay", "10m", "--site-outage-delay", "10m"]
-    with start_cluster(clast_binary, fixture_directory / "cluster", *options) as cluster:
+    # The open upload of a fixture is as old as the fixture.
+    environment = {"CLAST_UPLOAD_EXPIRY": "100years"}
+    directory = fixture_directory / "cluster"
+    with start_cluster(clast_binary, directory, *options, **environment) as cluster:
         cluster.wait_for_latest_format()
         yield cluster
 
@@ -42,6 +45,11 @@ def cluster(clast_binary, fixture_directory):
 @pytest.fixture(scope="class")
 def client(cluster):
     return cluster.create_client()
+
+
+def create_fdsn_client(cluster: Cluster) -> Client:
+    user, password = (cluster.description[name] for name in ["access_key", "secret_key"])
+    return Client(cluster.endpoint, user=user, password=password)
 
 
 def test_format_1_is_read_only_until_a_later_one_is_activated(clast_binary, tmp_path):
@@ -96,10 +104,7 @@ class FixtureTests:
 
     @pytest.mark.parametrize("network", ["XA", "XB"], ids=["inline index", "coded index"])
     def test_time_query_returns_the_stored_samples(self, cluster, network):
-        description = cluster.description
-        client = Client(
-            cluster.endpoint, user=description["access_key"], password=description["secret_key"]
-        )
+        client = create_fdsn_client(cluster)
         start = UTCDateTime("2024-03-01") + 1000
         [trace] = client.get_waveforms(network, "S1", "", "LHZ", start, start + 999)
         assert trace.stats.starttime == start
@@ -160,9 +165,8 @@ class TestFormat1(FixtureTests):
         assert not cluster.get_report("bucket", "waveforms", "later")["waveforms"]
 
 
-class TestFormat2(FixtureTests):
-    version = 2
-    current_index_count = 3
+class Format2Tests(FixtureTests):
+    """The further tests of the fixtures from version 2 on."""
 
     def test_only_the_first_bucket_is_marked(self, cluster):
         assert [row["waveforms"] for row in cluster.get_report("bucket", "list")] == [True, False]
@@ -181,3 +185,41 @@ class TestFormat2(FixtureTests):
         client.complete_multipart_upload(**expected["open_upload"]["completion"])
         digest = sha256(read_object(client, "private", "open")).hexdigest()
         assert digest == expected["open_upload"]["digest"]
+
+
+class TestFormat2(Format2Tests):
+    version = 2
+    current_index_count = 3
+
+
+class TestFormat15(Format2Tests):
+    version = 15
+    current_index_count = 5
+
+    def test_range_of_interleaved_stripes_is_readable(self, cluster, client):
+        stripes = cluster.get_report("stat", "s3://archive/multipart")["stripes"]
+        assert stripes[0]["depth"] == 8
+        expected = read_object(client, "archive", "multipart")[MIB + 7 : 3 * MIB]
+        byte_range = f"bytes={MIB + 7}-{3 * MIB - 1}"
+        assert read_object(client, "archive", "multipart", Range=byte_range) == expected
+
+    def test_tags_are_kept(self, client):
+        tags = client.get_object_tagging(Bucket="archive", Key="tagged")["TagSet"]
+        assert {tag["Key"]: tag["Value"] for tag in tags} == {"project": "alps", "city": "Zürich"}
+
+    def test_supersession_keeps_its_time(self, cluster, expected):
+        start = UTCDateTime("2024-03-01")
+
+        def list_stations(**parameters) -> set[str]:
+            client = create_fdsn_client(cluster)
+            stream = client.get_waveforms("XD", "*", "", "LHZ", start, start + 9, **parameters)
+            return {trace.stats.station for trace in stream}
+
+        assert list_stations() == {"S0", "S1"}
+        assert list_stations(asof=UTCDateTime(expected["uncorrected_time"])) == {"S0", "S1", "S2"}
+
+    def test_withdrawal_stays_until_it_is_undone(self, cluster, client):
+        with expect_error(403, "AccessDenied"):
+            read_object(client, "private", "withdrawn.mseed")
+        cluster.get_report("withdraw", "s3://private/withdrawn.mseed", "--undo")
+        assert read_object(client, "private", "withdrawn.mseed")
