@@ -32,10 +32,4 @@ fails is deallocated. If a checkpoint has already listed a valid range as omitte
 
 The test `a_resumed_transfer_keeps_the_valid_staged_records_of_an_undecodable_range` stops the coordinator between a span and its audit, and then damages the helpers.
 
-## Open after a review of the fix
-
-Both gaps were found by reading, and concern only ranges that are already undecodable.
-
-- After 256 MiB of holes or one invalid proof, `Inspection::apply_audit` treats a timeout as damage to the whole remaining range.
-  Those staged records are then deallocated without an audit (I10, I11).
-- Valid records that a checkpoint has listed as omitted stay unused. If the next transfer omits them again, `replace_slot` does not retain their file (I10).
+A review of this fix found two more gaps: [failed-audit-calls.md](failed-audit-calls.md) and [unused-fragments.md](unused-fragments.md).

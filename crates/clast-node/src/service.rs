@@ -151,6 +151,10 @@ impl StorageNode {
             add_empty_payload(node.get_store()?.delete_slot(slot_file).await)
         });
         self.register_method(router, async |node, _, request: Audit, _| {
+            #[cfg(feature = "fault-injection")]
+            if clast_faults::is_fault_set("refuse_audits") {
+                return Err(SlotError::Timeout);
+            }
             let (report, proof) = node.audit_span(request).await?;
             Ok((report, proof.into()))
         });

@@ -3,81 +3,98 @@
 //! Chains start and end at the edges of damaged ranges, and an honest helper reports a partial
 //! record as damage. A false edge would therefore spread to every slot of the volume. So a damaged
 //! range ends only where a record with a valid tag starts, or at the end of the requested range.
+//!
+//! A call that fails says nothing about the bytes, so it only ends the inspection.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use clast_metadata::{FindingKind, MetadataError};
 use clast_planner::RangeSet;
 use clast_protocol::{AuditReport, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 use clast_rpc::CallError;
-use clast_runtime::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
+use clast_runtime::audit::{
+    AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch, get_batch_length,
+};
 use clast_runtime::cluster::ClusterHandle;
 use tokio::time::Instant;
 
 use super::ObservedSlot;
 
-/// After this many invalid proofs the bisection stops, and the rest of the range counts as damaged.
+/// After this many invalid proofs an inspection ends.
 const MAX_INVALID_PROOF_COUNT: usize = 64;
+/// Lets a hard disk search a whole slot for the end of one run of damage.
+const SEARCH_TIMEOUT: Duration = Duration::from_hours(4);
+/// The timeout restarts after this much progress, because a run of damage can have any length.
+const TIMEOUT_RENEWAL_LENGTH: u64 = MAX_DAMAGE_SEARCH_LENGTH / 2;
 
 /// The condition of a prefix of a range.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub(crate) struct Inspection {
-    /// The end of the prefix, which is a record boundary.
+    /// The end of the prefix. It is a record boundary unless `failure` is set.
     pub end: u64,
     /// The parts of the prefix without a valid proof.
     pub damaged: RangeSet,
     /// The number of answers in which the node vouched for invalid records.
     invalid_proof_count: usize,
+    /// Why the inspection ended early. Nothing is known about the bytes from `end` on.
+    failure: Option<AuditError>,
 }
 
 impl Inspection {
-    /// Applies the audit of a prefix of `self.end..range_end`, and returns the length limit of the
-    /// next audit.
-    fn apply_audit(
-        &mut self,
-        result: Result<AuditReport, AuditError>,
-        range_end: u64,
-    ) -> Result<u64, AuditError> {
+    /// Applies the audit of the bytes from `self.end` on, and returns the highest length limit of
+    /// the next audit.
+    fn apply_audit(&mut self, result: Result<AuditReport, AuditError>) -> u64 {
         self.invalid_proof_count +=
             usize::from(!matches!(result, Ok(_) | Err(AuditError::Call(_))));
-        let bad_range = match result {
+        match result {
             Ok(report) => {
-                report
-                    .damaged
-                    .into_iter()
-                    .for_each(|range| self.damaged.insert(range));
+                self.damaged.extend(report.damaged);
                 self.end = report.end;
-                return Ok(u64::MAX);
+                u64::MAX
             }
             Err(AuditError::InvalidProof {
                 range,
                 record_count,
             }) if self.invalid_proof_count < MAX_INVALID_PROOF_COUNT => {
                 if record_count > 1 {
-                    return Ok((range.end - range.start) / 2);
+                    return (range.end - range.start) / 2;
                 }
-                range
+                self.end = range.end;
+                self.damaged.insert(range);
+                // Invalid records come in runs, and each would otherwise need a bisection.
+                0
             }
-            Err(AuditError::Call(error))
-                if self.invalid_proof_count == 0
-                    && !self.ends_in_long_damage()
-                    && error != CallError::Remote(SlotError::NotFound) =>
-            {
-                return Err(error.into());
+            Err(error) => {
+                self.failure = Some(error);
+                0
             }
-            Err(_) => self.end..range_end,
-        };
-        self.end = bad_range.end;
-        self.damaged.insert(bad_range);
-        Ok(u64::MAX)
+        }
     }
 
-    /// The search for the end of such a run can exceed any timeout. The rest of the range is then
-    /// marked too, and a repair that needs it audits it again.
-    fn ends_in_long_damage(&self) -> bool {
-        let start = self.end.checked_sub(MAX_DAMAGE_SEARCH_LENGTH);
-        start.is_some_and(|start| self.damaged.covers(&(start..self.end)))
+    /// Makes the prefix of an active slot end at a record boundary. Returns whether the node gave
+    /// every answer that the inspection needed.
+    ///
+    /// The rest of the range counts as damaged only if the node has denied having the file, or has
+    /// lied about it. Such a mark destroys nothing, and a repair that needs the range audits it again.
+    fn resolve_failure(&mut self, range_end: u64) -> bool {
+        match self.failure.take() {
+            None => true,
+            Some(AuditError::Call(error)) if error != CallError::Remote(SlotError::NotFound) => {
+                tracing::debug!(%error, "audit failed");
+                let last_range = self.damaged.iter().next_back();
+                if let Some(range) = last_range.filter(|range| range.end == self.end) {
+                    self.end = range.start;
+                    self.damaged.remove(range);
+                }
+                false
+            }
+            Some(_) => {
+                self.damaged.insert(self.end..range_end);
+                self.end = range_end;
+                true
+            }
+        }
     }
 
     /// Ends the prefix before the first damaged range that overlaps `released`.
@@ -97,52 +114,92 @@ impl Inspection {
     }
 }
 
-/// Inspects at least the first `min_length` bytes of `range` through `audit`, which takes a range
-/// and a length limit.
+/// Inspects at least the first `min_length` bytes of `range` through `audit`, which takes a range,
+/// a length limit and a timeout.
 async fn inspect_records<F: Future<Output = Result<AuditReport, AuditError>>>(
     range: Range<u64>,
     min_length: u64,
-    audit: impl Fn(Range<u64>, u64) -> F,
-) -> Result<Inspection, AuditError> {
+    timeout: Duration,
+    audit: impl Fn(Range<u64>, u64, Duration) -> F,
+) -> Inspection {
     let stop_offset = range.start.saturating_add(min_length.max(1));
     let mut inspection = Inspection {
         end: range.start,
         ..Inspection::default()
     };
+    let (mut deadline, mut renewal_offset) = (Instant::now() + timeout, range.start);
     let mut length_limit = min_length;
-    while !inspection.is_complete(stop_offset, range.end) {
+    while inspection.failure.is_none() && !inspection.is_complete(stop_offset, range.end) {
         let start = inspection.end;
-        let result = audit(start..range.end, length_limit).await;
-        let max_length = inspection.apply_audit(result, range.end)?;
-        length_limit = if inspection.end == start {
-            max_length.min(length_limit / 2)
+        if start - renewal_offset >= TIMEOUT_RENEWAL_LENGTH {
+            (deadline, renewal_offset) = (Instant::now() + timeout, start);
+        }
+        let call_timeout = AUDIT_TIMEOUT.min(deadline - Instant::now());
+        let result = audit(start..range.end, length_limit, call_timeout).await;
+        let max_length = inspection.apply_audit(result);
+        length_limit = max_length.min(if inspection.end == start {
+            length_limit / 2
         } else {
             stop_offset.saturating_sub(inspection.end)
-        };
+        });
     }
-    Ok(inspection)
+    inspection
 }
 
-/// Audits at least the first `min_length` bytes of `range` within `timeout`, and commits nothing.
-pub(crate) async fn inspect_file(
+/// Passes the valid parts of `ranges` to `visit` in ascending order, until it returns `Break`. After
+/// an error, nothing is known about the rest.
+async fn visit_valid_records<F: Future<Output = Result<AuditReport, AuditError>>>(
+    ranges: &RangeSet,
+    batch_length: u64,
+    audit: impl Fn(Range<u64>, u64, Duration) -> F,
+    mut visit: impl FnMut(Range<u64>) -> ControlFlow<()>,
+) -> Result<(), AuditError> {
+    for mut range in ranges.iter() {
+        while !range.is_empty() {
+            let inspection =
+                inspect_records(range.clone(), batch_length, SEARCH_TIMEOUT, &audit).await;
+            let valid_ranges = inspection.damaged.find_gaps(range.start..inspection.end);
+            if valid_ranges.into_iter().try_for_each(&mut visit).is_break() {
+                return Ok(());
+            }
+            match inspection.failure {
+                // Valid records may follow any number of invalid ones.
+                Some(AuditError::InvalidProof { .. }) if inspection.end > range.start => {}
+                Some(error) => return Err(error),
+                None => {}
+            }
+            range.start = inspection.end;
+        }
+    }
+    Ok(())
+}
+
+async fn request_report(
     cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     range: Range<u64>,
-    min_length: u64,
+    length_limit: u64,
     timeout: Duration,
-) -> Result<Inspection, AuditError> {
-    let deadline = Instant::now() + timeout;
-    let audit = |range, length_limit| async move {
-        let timeout = AUDIT_TIMEOUT.min(deadline - Instant::now());
-        let result = audit_batch(cluster, subject, range, length_limit, timeout).await;
-        result.map(|(report, _)| report)
-    };
-    inspect_records(range, min_length, audit).await
+) -> Result<AuditReport, AuditError> {
+    let result = audit_batch(cluster, subject, range, length_limit, timeout).await;
+    result.map(|(report, _)| report)
+}
+
+/// Audits `ranges` of any file, and commits nothing. Passes their valid parts to `visit` in ascending
+/// order, until it returns `Break`. After an error, nothing is known about the rest.
+pub(crate) async fn visit_valid_ranges(
+    cluster: &ClusterHandle,
+    subject: &AuditSubject<'_>,
+    ranges: &RangeSet,
+    visit: impl FnMut(Range<u64>) -> ControlFlow<()>,
+) -> Result<(), AuditError> {
+    let audit = |range, limit, timeout| request_report(cluster, subject, range, limit, timeout);
+    visit_valid_records(ranges, get_batch_length(cluster.profile), audit, visit).await
 }
 
 impl ObservedSlot<'_> {
     /// Audits at least the first `min_length` bytes of `range`, both ends of which must be record
-    /// boundaries, and commits any damage and finding. Returns `None` if the node gave no proof.
+    /// boundaries, and commits any damage and finding. Returns `None` if a call failed.
     ///
     /// A concurrent release shortens the inspected prefix, possibly to nothing.
     pub async fn inspect_range(
@@ -159,14 +216,12 @@ impl ObservedSlot<'_> {
             class: self.class,
             ..AuditSubject::for_slot(self.volume, self.slot, node)
         };
-        let mut inspection = inspect_file(self.cluster, subject, range, min_length, timeout)
-            .await
-            .inspect_err(|error| tracing::debug!(node = node.name, %error, "audit failed"))
-            .ok();
-        if let Some(inspection) = &mut inspection {
-            self.commit_inspection(inspection).await?;
-        }
-        Ok(inspection)
+        let audit =
+            |range, limit, timeout| request_report(self.cluster, subject, range, limit, timeout);
+        let mut inspection = inspect_records(range.clone(), min_length, timeout, audit).await;
+        let is_answered = inspection.resolve_failure(range.end);
+        self.commit_inspection(&mut inspection, range).await?;
+        Ok(is_answered.then_some(inspection))
     }
 
     /// Like [`Self::inspect_range`], but does not read what the volume table lists as damaged. The
@@ -192,32 +247,35 @@ impl ObservedSlot<'_> {
         Ok(Some(inspection))
     }
 
-    async fn commit_inspection(&self, inspection: &mut Inspection) -> Result<(), MetadataError> {
-        let (Some(first), Some(last)) = (
-            inspection.damaged.iter().next(),
-            inspection.damaged.iter().next_back(),
-        ) else {
-            return Ok(());
+    async fn commit_inspection(
+        &self,
+        inspection: &mut Inspection,
+        range: Range<u64>,
+    ) -> Result<(), MetadataError> {
+        let damaged = &inspection.damaged;
+        let hull = match damaged.iter().next().zip(damaged.iter().next_back()) {
+            Some((first, last)) => first.start..last.end,
+            None if inspection.invalid_proof_count > 0 => range,
+            None => return Ok(()),
         };
-        // A file that was replaced, or a range that was released, during the audit is not damage.
+        // A file that was replaced or deleted, or a range that was released, during the audit is
+        // not damage.
         let file = self.volume.get_slot_file(self.slot);
         let view = self.cluster.refresh_view().await?;
-        let current = view
-            .get_volume(file.volume)
-            .map_or(self.volume, |volume| volume);
-        inspection.truncate_at_release(&current.released);
+        let current = view.get_volume(file.volume);
+        if let Some(current) = current {
+            inspection.truncate_at_release(&current.released);
+        }
+        let is_current = current.is_some_and(|current| current.get_slot_file(self.slot) == file);
         let known_damage = &self.volume.slots[self.slot.as_usize()].damaged;
         let mut new_ranges = Vec::from_iter(inspection.damaged.iter());
-        new_ranges.retain(|range| {
-            current.get_slot_file(self.slot) == file && !known_damage.covers(range)
-        });
+        new_ranges.retain(|range| is_current && !known_damage.covers(range));
         let kind = match inspection.invalid_proof_count {
             0 if new_ranges.is_empty() => return Ok(()),
             0 => FindingKind::Damage,
             _ => FindingKind::ForgedProof,
         };
-        self.record_finding(self.build_finding(kind, first.start..last.end))
-            .await;
+        self.record_finding(self.build_finding(kind, hull)).await;
         for range in new_ranges {
             self.cluster
                 .metadata
@@ -229,77 +287,4 @@ impl ObservedSlot<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const RECORD_LENGTH: u64 = 1000;
-    const SLOT_LENGTH: u64 = 1024 * RECORD_LENGTH;
-
-    /// Inspects the first half of a slot in which `is_forged` selects the records with a bad tag.
-    async fn inspect_forged_slot(is_forged: fn(u64) -> bool) -> Inspection {
-        let audit = |range: Range<u64>, length_limit: u64| async move {
-            let record_count = length_limit.max(1).div_ceil(RECORD_LENGTH);
-            let range = range.start..range.start + record_count * RECORD_LENGTH;
-            if (range.start / RECORD_LENGTH..range.end / RECORD_LENGTH).any(is_forged) {
-                let record_count = record_count as usize;
-                return Err(AuditError::InvalidProof {
-                    range,
-                    record_count,
-                });
-            }
-            Ok(AuditReport {
-                end: range.end,
-                records: Vec::new(),
-                damaged: Vec::new(),
-            })
-        };
-        inspect_records(0..SLOT_LENGTH, SLOT_LENGTH / 2, audit)
-            .await
-            .unwrap()
-    }
-
-    #[tokio::test]
-    async fn bisection_isolates_forged_records_within_its_budget() {
-        let inspection = inspect_forged_slot(|index| [7, 8, 511].contains(&index)).await;
-        assert_eq!(
-            inspection.damaged,
-            vec![(7000, 9000), (511_000, 512_000)].into()
-        );
-        assert_eq!(inspection.end, 513_000);
-
-        let inspection = inspect_forged_slot(|index| index >= 100).await;
-        assert_eq!(inspection.damaged, vec![(100_000, SLOT_LENGTH)].into());
-        assert_eq!(inspection.invalid_proof_count, MAX_INVALID_PROOF_COUNT);
-    }
-
-    #[tokio::test]
-    async fn a_damaged_range_cannot_end_inside_a_record() {
-        let audit = |range: Range<u64>, _| async move {
-            let damaged = 0..1500;
-            match range.start {
-                0 => Ok(AuditReport {
-                    end: damaged.end,
-                    records: Vec::new(),
-                    damaged: vec![damaged],
-                }),
-                offset => Err(AuditError::InvalidLayout { offset }),
-            }
-        };
-        let inspection = inspect_records(0..SLOT_LENGTH, RECORD_LENGTH, audit)
-            .await
-            .unwrap();
-        assert_eq!(inspection.damaged, vec![(0, SLOT_LENGTH)].into());
-    }
-
-    #[test]
-    fn live_records_after_a_concurrent_release_are_not_damage() {
-        let mut inspection = Inspection {
-            end: SLOT_LENGTH,
-            damaged: vec![(1000, 2000), (5000, SLOT_LENGTH)].into(),
-            invalid_proof_count: 0,
-        };
-        inspection.truncate_at_release(&vec![(2000, 3000), (5000, 9000)].into());
-        assert_eq!(inspection.damaged, vec![(1000, 2000)].into());
-        assert_eq!(inspection.end, 5000);
-    }
-}
+mod tests;

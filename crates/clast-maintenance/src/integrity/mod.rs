@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `inspection` | Audit a range of an active slot, and commit what is wrong with it |
-//! | `findings` | Log, count and commit findings; impose and lift quarantine |
+//! | `findings` | Log, count and commit findings |
 //! | `scrub`, `scrub_schedule`, `scrub_request` | Inspect every slot once per interval, or on request |
 //! | `unreadable`, `lost_ranges` | Name the files that have a chunk in an undecodable range, and what they lack |
 //! | `acknowledgement` | Record the losses that an operator knows of |
@@ -34,7 +34,7 @@ pub use self::acknowledgement::VolumeLoss;
 pub use self::acknowledgement::{AcknowledgementError, AcknowledgementRequest};
 pub use self::findings::FindingCounters;
 pub(crate) use self::findings::ObservedSlot;
-pub(crate) use self::inspection::inspect_file;
+pub(crate) use self::inspection::visit_valid_ranges;
 pub use self::report::describe_retained_files;
 pub use self::report::{
     FindingReport, FindingsReport, QuarantineReport, QuarantineRequest, RetainedFileReport,

@@ -1,15 +1,17 @@
 //! Audits every slot of this gateway's volumes, one batch at a time.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, FindingKind, MetadataError};
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{Node, SlotIndex, Timestamp, Volume, VolumeId};
-use clast_protocol::IoClass;
+use clast_protocol::{IoClass, Probe};
+use clast_rpc::Payload;
 use clast_runtime::audit::{AUDIT_TIMEOUT, get_batch_length};
-use clast_runtime::cluster::{ClusterHandle, is_assigned, wait_for_view};
+use clast_runtime::cluster::{ClusterHandle, get_peer, is_assigned, wait_for_view};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -19,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ObservedSlot;
 use super::findings::FindingCounters;
+use super::inspection::Inspection;
 use super::scrub_schedule::{ScrubSchedule, Selection};
 use crate::pacing::{count_disks_per_gateway, get_scrub_interval};
 
@@ -230,29 +233,23 @@ impl Scrubber {
             };
             let inspections = try_join_all(slots.clone().into_iter().map(|slot| async move {
                 if !is_available(slot) {
-                    return Ok(None);
+                    return Ok(Err(ProofFailure::Unknown));
                 }
-                let timeout = if skipped_slots.contains(&slot) {
-                    RETRY_TIMEOUT
-                } else {
-                    AUDIT_TIMEOUT
-                };
-                let length = get_batch_length(self.cluster.profile);
-                let inspecting =
-                    observe_slot(slot).inspect_unmarked_range(range.clone(), length, timeout);
+                let was_skipped = skipped_slots.contains(&slot);
+                let inspecting = inspect_batch(observe_slot(slot), range, was_skipped);
                 let detect_failure = |view: &ClusterView| {
                     let holder = view.topology().get_node(volume.slots[slot.as_usize()].node);
                     (!holder.is_some_and(Node::is_up)).then_some(())
                 };
                 tokio::select! {
                     result = inspecting => result,
-                    () = wait_for_view(&self.cluster, detect_failure) => Ok(None),
+                    () = wait_for_view(&self.cluster, detect_failure) => Ok(Err(ProofFailure::Unknown)),
                 }
             }))
             .await?;
             let available_count = slots.iter().filter(|&&slot| is_available(slot)).count();
             if available_count >= self.cluster.profile.symbol_count()
-                && inspections.iter().all(Option::is_none)
+                && inspections.iter().all(Result::is_err)
             {
                 // So many holders fail together only while this gateway cannot reach them.
                 sleep(RETRY_TIMEOUT).await;
@@ -260,13 +257,13 @@ impl Scrubber {
             }
             end = range.end;
             for (slot, inspection) in slots.into_iter().zip(inspections) {
-                let Some(inspection) = inspection else {
-                    if pass.skipped_slots.insert(slot) && is_available(slot) {
-                        let observed = observe_slot(slot);
-                        let finding =
-                            observed.build_finding(FindingKind::MissingProof, range.clone());
-                        observed.record_finding(finding).await;
-                    }
+                if matches!(inspection, Err(ProofFailure::Withheld)) {
+                    let observed = observe_slot(slot);
+                    let finding = observed.build_finding(FindingKind::MissingProof, range.clone());
+                    observed.record_finding(finding).await;
+                }
+                let Ok(inspection) = inspection else {
+                    pass.skipped_slots.insert(slot);
                     continue;
                 };
                 end = end.min(inspection.end);
@@ -277,6 +274,49 @@ impl Scrubber {
         }
         Ok((end < volume.committed_length).then_some(end))
     }
+}
+
+/// Why a slot was not inspected.
+enum ProofFailure {
+    /// The holder, its disk or the link to it may have failed.
+    Unknown,
+    /// A second inspection failed too, between two probes that the same process answered.
+    Withheld,
+}
+
+/// Inspects the first batch of `range`. `was_skipped` says whether the pass has skipped the slot before.
+async fn inspect_batch(
+    observed: ObservedSlot<'_>,
+    range: &Range<u64>,
+    was_skipped: bool,
+) -> Result<Result<Inspection, ProofFailure>, MetadataError> {
+    let length = get_batch_length(observed.cluster.profile);
+    let inspect = |timeout| observed.inspect_unmarked_range(range.clone(), length, timeout);
+    if was_skipped {
+        return Ok(inspect(RETRY_TIMEOUT).await?.ok_or(ProofFailure::Unknown));
+    }
+    if let Some(inspection) = inspect(AUDIT_TIMEOUT).await? {
+        return Ok(Ok(inspection));
+    }
+    let Some(boot_id) = probe_holder(observed).await else {
+        return Ok(Err(ProofFailure::Unknown));
+    };
+    Ok(match inspect(AUDIT_TIMEOUT).await? {
+        Some(inspection) => Ok(inspection),
+        None if probe_holder(observed).await == Some(boot_id) => Err(ProofFailure::Withheld),
+        None => Err(ProofFailure::Unknown),
+    })
+}
+
+/// Returns the holder's boot ID if it answers this gateway, and claims to serve the slot.
+async fn probe_holder(observed: ObservedSlot<'_>) -> Option<u64> {
+    let file = observed.volume.get_slot_file(observed.slot);
+    let holder = observed.volume.slots[observed.slot.as_usize()].node;
+    let peer = get_peer(observed.view.topology().get_node(holder)?);
+    let call = (observed.cluster.rpc).call(&peer, &Probe, Payload::empty(), RETRY_TIMEOUT);
+    let (report, _) = call.await.ok()?;
+    (report.ready && !report.down_slots.contains(&file) && !report.lost_slots.contains(&file))
+        .then_some(report.boot_id)
 }
 
 /// One gateway audits all slots of a requested node, because they may be on a single disk.

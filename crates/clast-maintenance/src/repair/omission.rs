@@ -61,7 +61,7 @@ pub(super) async fn audit_omitted_ranges(
 /// Only ranges that the volume table lists as omitted are deallocated, because no coordinator fills those.
 /// Any other may have been filled and committed by one that took over, before this request arrives.
 ///
-/// A node's failure is tolerated, because neither scrub nor repair reads an omitted range.
+/// A node's failure is tolerated, because an omitted range is used only after a new audit.
 pub(super) async fn deallocate_omitted_ranges(
     cluster: &ClusterHandle,
     id: VolumeId,

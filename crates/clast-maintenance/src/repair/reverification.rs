@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use clast_planner::repair::{AuditedFiles, find_ranges_beyond_tolerance};
@@ -13,17 +14,15 @@ use clast_planner::{
     VolumeId,
 };
 use clast_protocol::IoClass;
-use clast_runtime::audit::{AuditError, AuditSubject, get_batch_length};
+use clast_runtime::audit::{AuditError, AuditSubject};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::integrity::inspect_file;
+use crate::integrity::visit_valid_ranges;
 
 /// How long the retries of a repair rely on an earlier audit instead of reading the file again.
 const RESULT_LIFETIME: Duration = Duration::from_hours(1);
-/// Lets a hard disk search a whole slot for the end of one run of damage.
-const SEARCH_TIMEOUT: Duration = Duration::from_hours(4);
 
 /// The marked ranges and superseded files that have passed an audit.
 #[derive(Default)]
@@ -86,9 +85,9 @@ impl Reverifier {
                 .await
         };
         let get_row = |slot: SlotIndex| volume.matrix.row(slot.as_usize()).to_vec();
+        // That includes omitted ranges, which an earlier attempt of the transfer may have filled.
         let slot_audits = volume.iter_slots().map(|(index, slot)| async move {
-            let ranges =
-                get_marked_ranges(volume, slot).difference(&volume.get_omitted_ranges(index));
+            let ranges = get_marked_ranges(volume, slot);
             let audit = audit_file(
                 volume.get_slot_file(index),
                 slot.node,
@@ -99,7 +98,8 @@ impl Reverifier {
         });
         let retained_audits = volume.retained_files.iter().map(|file| async move {
             let (id, row) = (file.get_id(volume.id), get_row(file.slot));
-            let ranges = audit_file(id, file.node, row, file.ranges.clone()).await?;
+            // The file also has the ranges that its slot has lost since it was retained.
+            let ranges = audit_file(id, file.node, row, needed.clone()).await?;
             Some(RetainedFile { ranges, ..*file })
         });
         let salvaged_audits = volume.salvaged_files.iter().map(|file| async move {
@@ -147,27 +147,16 @@ impl Reverifier {
     }
 }
 
-/// Adds the valid parts of `ranges` to `verified`, until the node fails to answer.
+/// Adds the valid parts of `ranges` to `verified`. After an error, nothing is known about the rest.
 pub(super) async fn add_verified_ranges(
     cluster: &ClusterHandle,
     subject: &AuditSubject<'_>,
     ranges: RangeSet,
     verified: &mut RangeSet,
 ) -> Result<(), AuditError> {
-    let batch_length = get_batch_length(cluster.profile);
-    for mut range in ranges.iter() {
-        while !range.is_empty() {
-            let inspection = inspect_file(
-                cluster,
-                subject,
-                range.clone(),
-                batch_length,
-                SEARCH_TIMEOUT,
-            )
-            .await?;
-            verified.extend(inspection.damaged.find_gaps(range.start..inspection.end));
-            range.start = inspection.end;
-        }
-    }
-    Ok(())
+    let add_range = |range| {
+        verified.insert(range);
+        ControlFlow::Continue(())
+    };
+    visit_valid_ranges(cluster, subject, &ranges, add_range).await
 }

@@ -69,7 +69,7 @@ impl ChainPlanner<'_> {
     /// Like [`Self::plan_range`], but also uses `files`, and omits a target that damage makes
     /// unrepairable even so.
     ///
-    /// Fails if the helpers would not suffice even without damage. The whole rest of the slot would
+    /// Fails if the helpers and `files` would not suffice even without damage. The whole rest of the slot would
     /// be omitted then, so the transfer waits for them instead.
     pub fn plan_partial_range(
         &self,
@@ -125,8 +125,7 @@ impl ChainPlanner<'_> {
                         omitted_slots,
                     });
                 }
-                // No slot is damaged in an empty range.
-                Err(error) if self.plan_range(&recoded_targets, 0..0).is_err() => {
+                Err(error) if !self.suffices_without_damage(&recoded_targets, files) => {
                     return Err(error);
                 }
                 Err(error) => {
@@ -135,6 +134,21 @@ impl ChainPlanner<'_> {
                 }
             }
         }
+    }
+
+    fn suffices_without_damage(&self, targets: &[Target], files: &AuditedFiles) -> bool {
+        // No slot is damaged in an empty range, and every file covers it.
+        let (range, mut volume) = (0..0, self.volume.clone());
+        let mut targets = targets.to_vec();
+        targets.retain(|target| self.find_retained_source(target, &range, files).is_none());
+        for source in self.assign_salvaged_files(&range, files) {
+            source.apply_to(&mut volume);
+        }
+        let planner = ChainPlanner {
+            volume: &volume,
+            ..*self
+        };
+        planner.plan_range(&targets, range).is_ok()
     }
 
     /// Returns whether `files` let a transfer produce a range of `slot` that is in `unrepairable`.

@@ -120,3 +120,48 @@ fn a_salvaged_file_with_a_former_row_of_an_intact_slot_restores_its_neighbours()
     partial.substitutions[0].apply_to(&mut cluster.volume);
     assert_eq!(partial.plan, cluster.plan_and_verify(targets, UNDECODABLE));
 }
+
+#[test]
+fn a_record_that_a_returned_file_lacks_is_omitted_although_the_slots_alone_lack_rank() {
+    let mut cluster = Cluster::new(8);
+    cluster.fail_holders((0..16).chain([46, 47]));
+    let targets = &cluster.draw_due_targets(None, 0)[17..];
+    let (slot, node, generation) = (SlotIndex(47), cluster.add_node(5), Generation(0));
+    let ranges = RangeSet::from(vec![(100, VOLUME_LENGTH)]);
+    let retained = crate::RetainedFile {
+        slot,
+        node,
+        generation,
+        ranges: ranges.clone(),
+    };
+    let salvaged = crate::SalvagedFile {
+        id: retained.get_id(cluster.volume.id),
+        node,
+        row: targets[0].row.clone(),
+    };
+    let planner = cluster.get_planner();
+    let result = planner.plan_partial_range(targets, 0..VOLUME_LENGTH, &AuditedFiles::default());
+    assert!(result.is_err());
+    for files in &[
+        AuditedFiles {
+            retained: vec![retained],
+            salvaged: Vec::new(),
+        },
+        AuditedFiles {
+            retained: Vec::new(),
+            salvaged: vec![(salvaged, ranges)],
+        },
+    ] {
+        let partial = planner
+            .plan_partial_range(targets, 0..VOLUME_LENGTH, files)
+            .unwrap();
+        assert_eq!(
+            (partial.plan.range, partial.omitted_slots),
+            (0..100, vec![slot])
+        );
+        let partial = planner
+            .plan_partial_range(targets, 100..VOLUME_LENGTH, files)
+            .unwrap();
+        assert_eq!(partial.omitted_slots, []);
+    }
+}

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use clast_codec::RankTracker;
 use clast_gateway::status::VolumeReport;
+use clast_harness::process::Signal;
 use clast_harness::wait_until;
 use clast_maintenance::integrity::{FindingKind, ScrubReport};
 
@@ -154,5 +155,27 @@ async fn background_scrub_repairs_unread_rot_and_keeps_its_progress_across_resta
     assert!(
         text.contains("damage") && text.contains(&volume.slots[8].node),
         "{text}"
+    );
+}
+
+#[tokio::test]
+async fn only_a_holder_that_answers_probes_gets_a_finding_for_a_missing_proof() {
+    let fixture = Fixture::start_small(1).await;
+    let (cluster, volume) = (&fixture.cluster, &fixture.list_volumes().await[0]);
+    let [crashed_holder, refusing_holder] = [0, 1].map(|index| volume.slots[index].node.as_str());
+    cluster.set_fault(refusing_holder, "refuse_audits", true);
+    // The scrub starts before the node table lists the holder as down.
+    cluster.signal_processes(&[crashed_holder], Signal::KILL);
+    cluster.run_command(&["scrub"]);
+    wait_until("the scrub has ended", async || {
+        let report: ScrubReport = cluster.get_report("scrub", &[]).await;
+        report.oldest_pass_time.is_some()
+    })
+    .await;
+    let findings = fixture.list_findings().findings;
+    let findings = (findings.iter()).map(|finding| (finding.node.as_str(), finding.kind));
+    assert_eq!(
+        BTreeSet::from_iter(findings),
+        [(refusing_holder, FindingKind::MissingProof)].into()
     );
 }
