@@ -37,6 +37,12 @@ impl<M> Volume<M> {
         });
     }
 
+    /// Iterates over the retained and then the salvaged files, with their nodes.
+    pub fn iter_kept_files(&self) -> impl Iterator<Item = (SlotFileId, NodeId)> {
+        let retained = (self.retained_files.iter()).map(|file| (file.get_id(self.id), file.node));
+        retained.chain(self.salvaged_files.iter().map(|file| (file.id, file.node)))
+    }
+
     /// Returns the ranges that were never written to the current file of `slot`.
     pub fn get_omitted_ranges(&self, slot: SlotIndex) -> RangeSet {
         let files = self.retained_files.iter().filter(|file| file.slot == slot);

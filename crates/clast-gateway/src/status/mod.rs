@@ -33,7 +33,7 @@ use clast_maintenance::membership::{describe_stuck_volumes, format_maintenance_e
 use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_objects::Objects;
 use clast_planner::capacity::accepts_data;
-use clast_planner::repair::{RepairDelays, RepairSchedule};
+use clast_planner::repair::{RepairDelays, RepairSchedule, list_needed_files};
 use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
 use clast_recovery::WaitReasons;
 use clast_runtime::cluster::ClusterHandle;
@@ -187,7 +187,7 @@ impl StatusReporter {
         let members = topology
             .nodes()
             .filter(|node| node.membership != Membership::Removed);
-        let nodes = describe_nodes(&self.node_latencies, &view, members);
+        let nodes = describe_nodes(self.cluster.profile, &self.node_latencies, &view, members);
         let unhealthy_volumes =
             Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
         let unavailable_counts: Vec<_> = unhealthy_volumes
@@ -283,13 +283,16 @@ fn get_site_name(topology: &Topology, site: SiteId) -> String {
 
 /// Visits every volume.
 fn describe_nodes<'a>(
+    profile: Profile,
     latencies: &NodeLatencies,
     view: &ClusterView,
     nodes: impl Iterator<Item = &'a Node>,
 ) -> Vec<NodeReport> {
     let mut retained_file_counts = HashMap::new();
-    for file in view.volumes().flat_map(|volume| &volume.retained_files) {
-        *retained_file_counts.entry(file.node).or_default() += 1;
+    for volume in view.volumes() {
+        for (_, node) in list_needed_files(profile, view.topology(), volume) {
+            *retained_file_counts.entry(node).or_default() += 1;
+        }
     }
     Vec::from_iter(nodes.map(|node| describe_node(latencies, view, node, &retained_file_counts)))
 }

@@ -33,9 +33,9 @@ impl StatusReporter {
             nodes.iter().filter(|node| node.is_up()).collect(),
         )
         .await;
-        let latencies = self.node_latencies.clone();
+        let (profile, latencies) = (self.cluster.profile, self.node_latencies.clone());
         let describe = move || {
-            let reports = describe_nodes(&latencies, &view, nodes.iter());
+            let reports = describe_nodes(profile, &latencies, &view, nodes.iter());
             Vec::from_iter(nodes.iter().zip(reports).map(|(node, report)| {
                 let formats = results.remove(&node.id).and_then(Result::ok);
                 NodeListEntry {

@@ -12,7 +12,6 @@ use prometheus_client::registry::Registry;
 
 use super::IntegrityCommands;
 use super::report::{FindingsReport, describe_findings, get_node_name};
-use crate::membership::MembershipError;
 
 /// This gateway's findings, by kind.
 #[derive(Clone)]
@@ -99,28 +98,5 @@ impl IntegrityCommands {
     /// Reports the quarantined nodes and the recent findings. The result is linearizable.
     pub async fn list_findings(&self) -> Result<FindingsReport, MetadataError> {
         Ok(describe_findings(&*self.cluster.refresh_view().await?))
-    }
-
-    /// Imposes or lifts the quarantine of the node `name`. A lift also clears its bad edges.
-    pub async fn set_quarantine(
-        &self,
-        name: &str,
-        is_quarantined: bool,
-    ) -> Result<(), MembershipError> {
-        let metadata = &self.cluster.metadata;
-        let view = self.cluster.refresh_view().await?;
-        let node = view.topology().find_node(name);
-        let node = node.ok_or_else(|| MembershipError::NoSuchNode(name.to_owned()))?;
-        if is_quarantined {
-            metadata.set_node_quarantined(node.id, true).await?;
-        } else {
-            metadata.lift_quarantine(node.id, view.revision()).await?;
-        }
-        tracing::info!(
-            node = name,
-            is_quarantined,
-            "an operator changed a quarantine"
-        );
-        Ok(())
     }
 }

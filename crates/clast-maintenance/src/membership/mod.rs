@@ -5,6 +5,7 @@
 
 mod drain;
 mod maintenance;
+mod quarantine;
 mod report;
 mod retirement;
 mod settings;

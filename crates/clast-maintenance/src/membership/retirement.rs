@@ -1,5 +1,8 @@
 //! Retires empty nodes that are being removed or have long been down. Their probes, table entries
 //! and Raft announcements end with that.
+//!
+//! A node that was only down can return with its files. A removed one cannot, so its removal waits
+//! while it may have needed fragments (I10).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +14,8 @@ use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::Worker;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+
+use crate::repair::may_hold_needed_fragments;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -41,7 +46,20 @@ async fn retire_due_nodes(
         let may_vote = groups
             .iter()
             .any(|group| group.leader.is_none() || group.voters.contains(&node.name));
-        if !may_vote && cluster.metadata.retire_node(node).await? {
+        if may_vote {
+            continue;
+        }
+        let mut examined_files = Vec::new();
+        if node.membership == Membership::Removing {
+            let result = may_hold_needed_fragments(&cluster, &view, node).await;
+            if !matches!(result, Ok(false)) {
+                tracing::debug!(node = node.name, ?result, "a removal waits for fragments");
+                continue;
+            }
+            let files = view.volumes().flat_map(|volume| volume.iter_kept_files());
+            examined_files.extend(files.filter_map(|(file, id)| (id == node.id).then_some(file)));
+        }
+        if cluster.metadata.retire_node(node, &examined_files).await? {
             retirements.inc();
             tracing::info!(node = node.name, membership = ?node.membership, "retired a node");
         }

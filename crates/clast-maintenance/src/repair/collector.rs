@@ -104,7 +104,7 @@ async fn collect_node(cluster: &ClusterHandle, node: &Node) -> Result<Vec<Volume
     let (mut salvaged_volumes, mut last_error) = (Vec::new(), None);
     for summary in summaries {
         // A file that cannot be examined is kept, and does not delay the others.
-        let result = salvage_file(cluster, &view, node, summary).await;
+        let result = salvage_file(cluster, node, summary).await;
         if result.map_err(|error| last_error = Some(error)) != Ok(false) {
             salvaged_volumes.push(summary.slot_file.volume);
             continue;

@@ -21,7 +21,7 @@
 //! | `silence`, `stalls` | Avoid helpers that have stopped answering, or that delay a transfer |
 //! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
-//! | `salvage` | Keep those of them that have fragments of an undecodable range |
+//! | `salvage` | Keep those of them, and their nodes, that have fragments of an undecodable range |
 
 mod collector;
 mod concurrency;
@@ -62,6 +62,7 @@ use prometheus_client::registry::Registry;
 use self::concurrency::ChainWindow;
 use self::metrics::RepairMetrics;
 use self::planning::TargetPlanner;
+pub(crate) use self::salvage::may_hold_needed_fragments;
 use self::throttle::Throttle;
 pub use self::undecodable::create_range_examiner;
 use crate::integrity::FindingCounters;

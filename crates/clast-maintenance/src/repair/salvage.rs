@@ -1,35 +1,36 @@
-//! Examines a superseded file for fragments of undecodable ranges before it is deleted.
+//! Examines a superseded file for fragments of undecodable ranges before it is deleted, or
+//! before its node is removed.
 //!
 //! Its holder may have been replaced while every range was still decodable, so the volume table knows
 //! neither the file nor its row. The node names the row, and an audit proves it.
 
+use std::ops::ControlFlow;
+
 use clast_metadata::{ClusterView, MetadataError};
-use clast_planner::repair::{find_all_undecodable_ranges, find_unrepairable_ranges};
-use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, split_range};
-use clast_protocol::{IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotSummary, SurveySlot};
+use clast_planner::repair::{
+    find_all_undecodable_ranges, find_unrepairable_ranges, list_needed_files,
+};
+use clast_planner::{Node, RangeSet, SalvagedFile, SlotFileId, Volume, split_range};
+use clast_protocol::{
+    IoClass, ListSlots, SURVEY_WINDOW_LENGTH, SlotError, SlotSummary, SurveySlot,
+};
 use clast_rpc::{CallError, Payload, Peer};
 use clast_runtime::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 
 use super::may_omit_ranges;
-use super::reverification::add_verified_ranges;
+use crate::integrity::visit_valid_ranges;
 
 /// Returns whether the file of `summary` on `node` must be kept, and then lists it in its volume.
 pub(super) async fn salvage_file(
     cluster: &ClusterHandle,
-    view: &ClusterView,
     node: &Node,
     summary: SlotSummary,
 ) -> Result<bool, CollectError> {
-    let (id, profile, topology) = (summary.slot_file, cluster.profile, view.topology());
-    let Some(volume) = view.get_volume(id.volume) else {
+    let (id, view) = (summary.slot_file, cluster.get_view());
+    let Some((volume, undecodable)) = find_candidate_ranges(cluster, &view, summary) else {
         return Ok(false);
     };
-    let mut undecodable = find_all_undecodable_ranges(profile, topology, volume);
-    undecodable.remove(summary.length..u64::MAX);
-    if undecodable.is_empty() || summary.lost || id.slot.as_usize() >= profile.slot_count() {
-        return Ok(false);
-    }
     // The files of an unreconciled volume are left to its reconciliation.
     if !may_omit_ranges(cluster)
         || volume.is_unreconciled()
@@ -40,25 +41,14 @@ pub(super) async fn salvage_file(
     {
         return Ok(true);
     }
-    let peer = get_peer(node);
-    let Some(row) = find_row(cluster, &peer, id, &undecodable).await? else {
-        return Ok(false);
+    let Some(row) = find_needed_row(cluster, &view, node, summary).await? else {
+        // An audit can take hours, and says nothing about the ranges that were lost meanwhile.
+        let view = cluster.get_view();
+        return match find_candidate_ranges(cluster, &view, summary) {
+            Some((_, current)) if current != undecodable => Err(CollectError::VolumeChanged),
+            _ => Ok(false),
+        };
     };
-    let subject = AuditSubject {
-        peer,
-        slot_file: id,
-        row: &row,
-        class: IoClass::Repair,
-        volume,
-    };
-    let (needed, mut verified) = (
-        find_unrepairable_ranges(profile, topology, volume, &row),
-        RangeSet::default(),
-    );
-    add_verified_ranges(cluster, &subject, needed, &mut verified).await?;
-    if verified.is_empty() {
-        return Ok(false);
-    }
     cluster
         .metadata
         .add_salvaged_file(SalvagedFile {
@@ -69,6 +59,80 @@ pub(super) async fn salvage_file(
         .await?;
     tracing::info!(node = node.name, slot_file = ?id, "a superseded slot file has fragments of an undecodable range");
     Ok(true)
+}
+
+/// Returns whether `node`, which holds no slot, has a file that the collector would keep, or cannot
+/// show a retained or salvaged one.
+pub(crate) async fn may_hold_needed_fragments(
+    cluster: &ClusterHandle,
+    view: &ClusterView,
+    node: &Node,
+) -> Result<bool, CollectError> {
+    let is_listed = view.volumes().any(|volume| {
+        let files = list_needed_files(cluster.profile, view.topology(), volume);
+        files.iter().any(|&(_, holder)| holder == node.id)
+    });
+    if !node.is_up() {
+        return Ok(is_listed);
+    }
+    if is_listed && (node.disks.entries.iter()).any(|disk| !disk.state.is_serving()) {
+        return Ok(true);
+    }
+    let (summaries, _) = (cluster.rpc)
+        .call(&get_peer(node), &ListSlots, Payload::empty(), AUDIT_TIMEOUT)
+        .await?;
+    for summary in summaries {
+        if (find_needed_row(cluster, view, node, summary).await?).is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the volume of `summary`, and its undecodable ranges within that file, if there are any.
+fn find_candidate_ranges<'a>(
+    cluster: &ClusterHandle,
+    view: &'a ClusterView,
+    summary: SlotSummary,
+) -> Option<(&'a Volume, RangeSet)> {
+    let (id, profile) = (summary.slot_file, cluster.profile);
+    let volume = view.get_volume(id.volume)?;
+    let mut undecodable = find_all_undecodable_ranges(profile, view.topology(), volume);
+    undecodable.remove(summary.length..u64::MAX);
+    (!undecodable.is_empty() && !summary.lost && id.slot.as_usize() < profile.slot_count())
+        .then_some((volume, undecodable))
+}
+
+/// Returns the row of the file of `summary` if it has a valid record that adds to the rank of the usable
+/// slots. `None` is the evidence on which a file is given up, and no failed call leads to it.
+async fn find_needed_row(
+    cluster: &ClusterHandle,
+    view: &ClusterView,
+    node: &Node,
+    summary: SlotSummary,
+) -> Result<Option<Vec<u8>>, CollectError> {
+    let Some((volume, undecodable)) = find_candidate_ranges(cluster, view, summary) else {
+        return Ok(None);
+    };
+    let (peer, slot_file) = (get_peer(node), summary.slot_file);
+    let Some(row) = find_row(cluster, &peer, slot_file, &undecodable).await? else {
+        return Ok(None);
+    };
+    let subject = AuditSubject {
+        peer,
+        slot_file,
+        row: &row,
+        class: IoClass::Repair,
+        volume,
+    };
+    let needed = find_unrepairable_ranges(cluster.profile, view.topology(), volume, &row);
+    let mut has_valid_record = false;
+    visit_valid_ranges(cluster, &subject, &needed, |_| {
+        has_valid_record = true;
+        ControlFlow::Break(())
+    })
+    .await?;
+    Ok(has_valid_record.then_some(row))
 }
 
 /// Returns the row that `peer` claims for `slot_file`, or `None` if it has no record in `ranges`.
@@ -102,7 +166,9 @@ async fn find_row(
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum CollectError {
+pub(crate) enum CollectError {
+    #[error("the undecodable ranges changed during the audit")]
+    VolumeChanged,
     #[error(transparent)]
     Audit(#[from] AuditError),
     #[error(transparent)]

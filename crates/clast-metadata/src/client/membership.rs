@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use clast_planner::{GatewayId, GatewaySession, Node, NodeId, Timestamp, VolumeId};
+use clast_planner::{GatewayId, GatewaySession, Node, NodeId, SlotFileId, Timestamp, VolumeId};
 use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
@@ -55,10 +55,16 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Takes `node` out of the node table, unless its entry has changed or it holds or receives a
-    /// slot. Returns whether it is retired.
-    pub async fn retire_node(&self, node: &Node) -> Result<bool> {
-        let (node, revision) = (node.id, node.revision);
-        self.propose_to_cluster(RetireNode { node, revision }).await
+    /// slot. A node that is being removed also stays while it has a retained or salvaged file outside
+    /// `examined_files`. Returns whether it is retired.
+    pub async fn retire_node(&self, node: &Node, examined_files: &[SlotFileId]) -> Result<bool> {
+        let is_enforced = self.transport.get_active_format() >= FormatVersion::V16;
+        self.propose_to_cluster(RetireNode {
+            node: node.id,
+            revision: node.revision,
+            examined_files: Vec::from(if is_enforced { examined_files } else { &[] }),
+        })
+        .await
     }
 
     /// Ends `session` permanently. Its gateway is not listed until it registers again.

@@ -6,14 +6,14 @@
 use std::net::SocketAddr;
 
 use clast_codec::Profile;
-use clast_planner::{Membership, Node, NodeId};
+use clast_planner::{Membership, Node, NodeId, SlotFileId};
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::{Identity, Role};
+use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, delete_change, record_change};
 use super::nodes::remove_site_member;
-use super::schema::{NODE_VOLUMES, NODES, RETIRED_NODES};
+use super::schema::{NODE_VOLUMES, NODES, RETIRED_NODES, VOLUMES};
 use super::slots::find_node_id;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -22,11 +22,22 @@ use crate::request::{Command, Query};
 pub(crate) struct RetireNode {
     pub node: NodeId,
     pub revision: u64,
+    /// The node's retained and salvaged files in which the gateway found no needed fragment.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub examined_files: Vec<SlotFileId>,
 }
 
 impl Command for RetireNode {
     /// Whether the node is retired afterwards.
     type Response = bool;
+
+    fn get_required_format(&self) -> FormatVersion {
+        if self.examined_files.is_empty() {
+            FormatVersion::V1
+        } else {
+            FormatVersion::V16
+        }
+    }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<bool> {
         let Some(mut node) = NODES.get(transaction, self.node)? else {
@@ -34,6 +45,12 @@ impl Command for RetireNode {
         };
         let first_volume = NODE_VOLUMES.scan_page(transaction, node.id, (), 1)?;
         if node.revision != self.revision || !first_volume.is_empty() {
+            return Ok(false);
+        }
+        if node.membership == Membership::Removing
+            && transaction.get_format_version() >= FormatVersion::V16
+            && self.has_unexamined_file(transaction)?
+        {
             return Ok(false);
         }
         if node.membership != Membership::Removed {
@@ -47,6 +64,20 @@ impl Command for RetireNode {
         delete_change(transaction, &Entity::Node(node.id))?;
         record_change(transaction, Entity::NodeIds)?;
         Ok(true)
+    }
+}
+
+impl RetireNode {
+    /// A removed node can never return its files (I10). Removals are rare, so they have no index.
+    fn has_unexamined_file(&self, view: &ReadView) -> Outcome<bool> {
+        for volume in VOLUMES.scan_prefix(view, (), ())? {
+            if (volume?.iter_kept_files())
+                .any(|(file, node)| node == self.node && !self.examined_files.contains(&file))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -215,14 +215,14 @@ async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
     fixture.create_volume(512).await;
     assert!(
         !client
-            .retire_node(&load_node(&fixture, 1).await)
+            .retire_node(&load_node(&fixture, 1).await, &[])
             .await
             .unwrap()
     );
 
     client.set_node_quarantined(NodeId(4), true).await.unwrap();
     let node = load_node(&fixture, 4).await;
-    assert!(client.retire_node(&node).await.unwrap());
+    assert!(client.retire_node(&node, &[]).await.unwrap());
     assert_eq!(fixture.load_view().await.topology().get_node(node.id), None);
     assert_eq!(
         client
@@ -248,7 +248,7 @@ async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
         .unwrap();
     assert!(
         client
-            .retire_node(&load_node(&fixture, 4).await)
+            .retire_node(&load_node(&fixture, 4).await, &[])
             .await
             .unwrap()
     );
@@ -285,7 +285,7 @@ async fn a_recovery_restores_a_reachable_retired_node_unless_it_was_removed() {
     let mut reachable = Vec::new();
     for (id, site) in [(4, "site-0"), (8, "site-1")] {
         let node = load_node(&fixture, id).await;
-        assert!(client.retire_node(&node).await.unwrap());
+        assert!(client.retire_node(&node, &[]).await.unwrap());
         reachable.push(SurveyedNode {
             name: node.name,
             site: site.to_owned(),

@@ -42,7 +42,7 @@ async fn retired_placeholder_can_hold_a_slot_again() {
         let view = fixture.start_watcher().await.get_view();
         for slot in &restored.slots[..2] {
             let placeholder = view.topology().get_node(slot.node).unwrap();
-            assert!(client.retire_node(placeholder).await.unwrap());
+            assert!(client.retire_node(placeholder, &[]).await.unwrap());
         }
     }
 }

@@ -103,3 +103,34 @@ async fn only_a_range_that_stayed_marked_since_the_search_is_released() {
     let released = set_marks(true).await;
     assert!(released.released == ranges && released.unreferenced.is_empty());
 }
+
+#[tokio::test]
+async fn a_node_is_removed_only_after_each_of_its_kept_files_has_been_examined() {
+    let fixture = Fixture::start().await;
+    let (client, original) = (&fixture.client, fixture.create_volume(2048).await);
+    let (row, holder) = (original.matrix.row(0).to_vec(), original.slots[0].node);
+    let replacement = replace_slot(&fixture, &original, 4, &row, &[(0, 512)]);
+    replacement.await.unwrap();
+    let [retained_id, salvaged_id] = [0, 1].map(|index| original.get_slot_file(SlotIndex(index)));
+    let salvaged = SalvagedFile {
+        id: salvaged_id,
+        node: holder,
+        row,
+    };
+    client.add_salvaged_file(salvaged).await.unwrap();
+    let retire_holder = async |examined_files: &[SlotFileId]| {
+        let view = fixture.load_view().await;
+        let node = view.topology().get_node(holder).unwrap();
+        client.retire_node(node, examined_files).await.unwrap()
+    };
+    // Without a removal, the node can return with its files.
+    assert!(retire_holder(&[]).await);
+    fixture.register_node(holder.0).await;
+
+    let removal = client.set_node_membership(holder, Membership::Removing);
+    removal.await.unwrap();
+    for examined_files in [&[][..], &[retained_id], &[salvaged_id]] {
+        assert!(!retire_holder(examined_files).await);
+    }
+    assert!(retire_holder(&[retained_id, salvaged_id]).await);
+}

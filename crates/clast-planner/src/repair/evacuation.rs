@@ -12,7 +12,7 @@ use super::{
     UnrepairableRange, check_repairable, choose_newcomers, find_all_undecodable_ranges, get_site,
 };
 use crate::capacity::can_store;
-use crate::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
+use crate::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, VolumeId};
 
 /// What leaves one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +46,23 @@ pub enum EvacuationError {
     Unrepairable(#[from] UnrepairableRange),
 }
 
+/// Returns the superseded files that may have fragments which the slots of `volume` lack, with their
+/// nodes. Only an audit of such a file can show that it has none.
+pub fn list_needed_files(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+) -> Vec<(SlotFileId, NodeId)> {
+    let mut files = Vec::from_iter(volume.iter_kept_files());
+    // A salvaged file stays listed until every slot is intact.
+    if !volume.salvaged_files.is_empty()
+        && find_all_undecodable_ranges(profile, topology, volume).is_empty()
+    {
+        files.truncate(volume.retained_files.len());
+    }
+    files
+}
+
 /// Returns whether `node` may have fragments of an undecodable range of `volume` that a drain would
 /// leave behind: it or its disk is down, it has a salvaged file, or its retained file is still
 /// being copied.
@@ -55,29 +72,18 @@ pub fn holds_needed_fragments(
     volume: &Volume,
     node: &Node,
 ) -> bool {
-    let mut retained_files = volume
-        .retained_files
-        .iter()
-        .filter(|file| file.node == node.id);
-    if volume
-        .salvaged_files
-        .iter()
-        .any(|file| file.node == node.id)
-    {
-        return !find_all_undecodable_ranges(profile, topology, volume).is_empty();
-    }
+    let mut files = list_needed_files(profile, topology, volume);
+    files.retain(|&(_, holder)| holder == node.id);
     let has_down_file = (volume.iter_files())
         .any(|(file, holder)| holder == node.id && node.is_disk_down(file.generation));
     if node.is_up() && !has_down_file {
-        return retained_files.any(|file| {
-            volume
-                .transfers
-                .iter()
-                .any(|transfer| transfer.slot == file.slot)
+        return files.iter().any(|&(id, _)| {
+            volume.salvaged_files.iter().any(|file| file.id == id)
+                || (volume.transfers.iter()).any(|transfer| transfer.slot == id.slot)
         });
     }
     let slot = volume.slots.iter().find(|slot| slot.node == node.id);
-    retained_files.next().is_some()
+    !files.is_empty()
         || slot.is_some_and(|slot| {
             !find_all_undecodable_ranges(profile, topology, volume)
                 .difference(&slot.damaged)

@@ -35,7 +35,9 @@ pub use feasibility::{
 };
 
 pub use constraints::ChainConstraints;
-pub use evacuation::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
+pub use evacuation::{
+    Evacuation, EvacuationError, holds_needed_fragments, list_needed_files, plan_evacuation,
+};
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};

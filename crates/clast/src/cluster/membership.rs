@@ -73,6 +73,7 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
                 .find(|node| node.membership == membership)
         };
         let slot_count: usize = nodes.iter().map(|node| node.slot_count).sum();
+        let file_count: usize = nodes.iter().map(|node| node.retained_file_count).sum();
         let voters = status.raft_groups.iter().flat_map(|group| &group.voters);
         let replica_count = voters.filter(|voter| names.contains(voter)).count();
         // The voters of a group without a leader may be unknown.
@@ -81,13 +82,21 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
             if let Some(node) = find_node("active") {
                 anyhow::bail!("node {} was activated again", node.name);
             }
+            if let Some(node) = nodes.iter().find(|node| is_removal_blocked(node)) {
+                anyhow::bail!(
+                    "node {} is down, and may hold the last fragments of an undecodable range. Its \
+                     removal ends after you start it, or upload the files that `clast integrity \
+                     unreadable` lists again and run `clast volume release-unreferenced --all`",
+                    node.name
+                );
+            }
             if slot_count + replica_count + leaderless_count == 0 && find_node("removing").is_none()
             {
                 return Ok(());
             }
         }
         let progress = format!(
-            "{slot_count} slots and {replica_count} Raft replicas left; {} volumes stuck, {leaderless_count} groups without a leader",
+            "{slot_count} slots, {file_count} retained files and {replica_count} Raft replicas left; {} volumes stuck, {leaderless_count} groups without a leader",
             status.stuck_volume_count
         );
         if progress != last_progress {
@@ -96,6 +105,13 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn is_removal_blocked(node: &NodeReport) -> bool {
+    node.membership == "removing"
+        && !node.is_up
+        && node.slot_count == 0
+        && node.retained_file_count > 0
 }
 
 impl Report for MembershipReport {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_planner::placement::place_volume;
-use clast_planner::repair::find_rank_deficient_ranges;
+use clast_planner::repair::{find_rank_deficient_ranges, list_needed_files};
 use clast_planner::{
     Liveness, Membership, Node, NodeId, SlotFileId, SlotState, Timestamp, Topology, Volume,
 };
@@ -195,6 +195,7 @@ impl Observations {
             margins.extend(assessment.loss_margin.map(|margin| (margin, volume.id)));
             if assessment.has_undecodable_range {
                 undecodable_ids.push(volume.id.to_string());
+                self.assess_needed_files(volume, report);
             }
         }
         margins.sort_unstable();
@@ -222,6 +223,29 @@ impl Observations {
                  those ranges out."
                 )),
             );
+        }
+    }
+
+    /// No margin counts these files, and `ignore_undecodable` leaves out their ranges.
+    fn assess_needed_files(&self, volume: &Volume, report: &mut StopReport) {
+        let files = list_needed_files(self.profile, &self.topology, volume).into_iter();
+        let holders = files.filter_map(|(_, node)| self.topology.get_node(node));
+        let holders =
+            holders.filter(|node| node.is_up() && self.request.names.contains(&node.name));
+        if let Some(names) = format_names(BTreeSet::from_iter(holders.map(|node| &node.name))) {
+            // Repair takes what it can use as soon as it finds it. A file that remains may be useless.
+            let is_in_use = !volume.transfers.is_empty();
+            let message = format!(
+                "These nodes have superseded files that may hold the last fragments of an undecodable \
+                 range of volume {}{}: {names}.",
+                volume.id,
+                if is_in_use {
+                    ", which is being repaired"
+                } else {
+                    ""
+                }
+            );
+            report.add_finding(is_in_use, Undecodable.with_message(message));
         }
     }
 

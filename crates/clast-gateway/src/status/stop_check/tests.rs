@@ -150,6 +150,31 @@ fn ignoring_an_undecodable_range_still_protects_the_rest() {
 }
 
 #[test]
+fn the_holder_of_a_salvaged_file_keeps_running_during_the_repair() {
+    let mut fixture = Fixture::new(Profile::SMALL);
+    fixture.observations.request.ignore_undecodable = true;
+    let volume = &mut fixture.volume;
+    for slot in &mut volume.slots[3..] {
+        slot.damaged.insert(0..10);
+    }
+    let (id, row) = (volume.get_slot_file(SlotIndex(3)), Vec::new());
+    let node = NodeId(9);
+    (volume.salvaged_files).push(clast_planner::SalvagedFile { id, node, row });
+    volume.transfers.push(Transfer {
+        slot: SlotIndex(3),
+        node: NodeId(3),
+        generation: Generation(2),
+        row: Vec::new(),
+        audited_length: 0,
+        omitted: Default::default(),
+    });
+    assert_eq!(fixture.list_reasons(&["node-9"]), [Undecodable]);
+    assert_eq!(fixture.list_reasons(&["node-10"]), []);
+    fixture.volume.transfers.clear();
+    assert_eq!(fixture.list_reasons(&["node-9"]), []);
+}
+
+#[test]
 fn both_voter_sets_of_a_membership_change_keep_their_margin() {
     let mut fixture = Fixture::new(Profile::SMALL);
     assert_eq!(fixture.list_reasons(&["node-11", "node-12"]), []);

@@ -88,6 +88,24 @@ impl Fixture {
         assert_eq!(self.list_unreadable_keys(), ["0"]);
     }
 
+    /// Returns five slots, among them slot 1, without which the others have full rank only with slot 0.
+    fn list_surplus_slots(&self, volume: &VolumeReport) -> Vec<usize> {
+        let mut span = RankTracker::new(self.profile.symbol_count());
+        let get_row = |index: usize| hex::decode(&volume.slots[index].coefficients).unwrap();
+        let indices = [0, 3, 4, 5, 6, 7, 8, 1, 2].into_iter();
+        Vec::from_iter(indices.filter(|&index| !span.insert(&get_row(index))))
+    }
+
+    /// Restarts the holders of `slots` without those files, which no repair can then read.
+    fn delete_slot_files(&self, volume: &VolumeReport, slots: &[usize]) {
+        let holders = Vec::from_iter(slots.iter().map(|&slot| &volume.slots[slot].node));
+        self.cluster.run_dev("kill", &holders);
+        for &slot in slots {
+            fs::remove_file(self.get_slot_path(volume, slot)).unwrap();
+        }
+        self.cluster.run_dev("start", &holders);
+    }
+
     fn list_unreadable_keys(&self) -> Vec<String> {
         let output = self
             .cluster
@@ -366,4 +384,76 @@ async fn a_pending_key_with_an_undecodable_chunk_is_named() {
     fixture.invert_record_byte(&original, &[0, 1, 2, 3, 4, 5], 0);
     fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
     assert_eq!(fixture.list_unreadable_keys(), ["0", "copy"]);
+}
+
+#[tokio::test]
+async fn a_removal_waits_for_the_fragments_that_its_own_repair_retains() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let (cluster, holder) = (&fixture.cluster, original.slots[0].node.as_str());
+    // Only the repair discovers this damage.
+    fixture.invert_record_byte(&original, &fixture.list_surplus_slots(&original), 0);
+    cluster.run_dev("kill", &[holder]);
+    let arguments = ["cluster", "remove", "--wait", holder];
+    fixture.assert_command_fails(&arguments, "may hold the last fragments");
+    assert_eq!(fixture.list_unreadable_keys(), ["0"]);
+
+    // An audit shows that the retained file of slot 1 is not needed.
+    cluster.run_command(&["cluster", "drain", "--wait", &original.slots[1].node]);
+    cluster.run_command(&["cluster", "remove", "--wait", &original.slots[1].node]);
+
+    cluster.run_dev("start", &[holder]);
+    fixture.wait_until_safe().await;
+    fixture.verify_objects().await;
+    wait_until("the holder is removed", async || {
+        let status: StatusReport = cluster.get_report("status", &[]).await;
+        status.nodes.iter().all(|node| node.name != holder)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_returning_holder_restores_a_volume_around_a_record_that_it_lacks() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let (cluster, holder) = (&fixture.cluster, &original.slots[0].node);
+    cluster.run_dev("kill", &[holder]);
+    // The holder's file is retained for the first record only.
+    fixture.invert_record_byte(&original, &Vec::from_iter(0..9), 0);
+    cluster.wait_until_repaired().await;
+    // No slot is rewritten once all damage is known.
+    fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
+    let volume = fixture.reload_volume(&original).await;
+    let lost_slots = [vec![0], fixture.list_surplus_slots(&volume)].concat();
+    fixture.delete_slot_files(&volume, &lost_slots);
+    wait_until("both objects are unreadable", async || {
+        fixture.list_unreadable_keys() == ["0", "1"]
+    })
+    .await;
+
+    cluster.run_dev("start", &[holder]);
+    wait_until("object 1 is restored", async || {
+        fixture.list_unreadable_keys() == ["0"]
+    })
+    .await;
+    let body = cluster.create_client(0).get_object(BUCKET, "1").await;
+    assert!(body.unwrap() == fixture.objects[1]);
+}
+
+#[tokio::test]
+async fn valid_records_in_an_omitted_range_of_a_current_file_are_used() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let cluster = &fixture.cluster;
+    let length = fixture.get_records(&original)[0].length();
+    let record = read_records(&fixture.get_slot_path(&original, 0)).slice(..length);
+    fixture.invert_record_byte(&original, &fixture.list_surplus_slots(&original), 0);
+    cluster.run_dev("destroy", &[&original.slots[0].node]);
+    cluster.wait_until_repaired().await;
+    assert_eq!(fixture.list_unreadable_keys(), ["0"]);
+
+    // An attempt of the transfer could have left this before a checkpoint listed it as omitted.
+    let volume = fixture.reload_volume(&original).await;
+    overwrite_records(&fixture.get_slot_path(&volume, 0), 0, &record);
+    cluster.run_dev("kill", &["gateway-0", "gateway-1"]);
+    cluster.run_dev("start", &["gateway-0", "gateway-1"]);
+    fixture.wait_until_safe().await;
+    fixture.verify_objects().await;
 }
