@@ -8,9 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use clast_codec::{Hash, Matrix, Profile};
-use clast_common::task::run_blocking;
 use quick_cache::sync::Cache;
-use tokio::sync::Semaphore;
+
+use crate::compute::JobLimit;
 
 const CACHED_VERDICT_COUNT: usize = 16_384;
 const CORES_PER_CERTIFIER_THREAD: usize = 4;
@@ -19,7 +19,7 @@ const CORES_PER_CERTIFIER_THREAD: usize = 4;
 pub struct Certifier {
     profile: Profile,
     verdicts: Cache<Hash, bool>,
-    thread_permits: Arc<Semaphore>,
+    job_limit: JobLimit,
 }
 
 impl Certifier {
@@ -29,9 +29,7 @@ impl Certifier {
         Self {
             profile,
             verdicts: Cache::new(CACHED_VERDICT_COUNT),
-            thread_permits: Arc::new(Semaphore::new(
-                core_count.div_ceil(CORES_PER_CERTIFIER_THREAD),
-            )),
+            job_limit: JobLimit::new(core_count.div_ceil(CORES_PER_CERTIFIER_THREAD)),
         }
     }
 
@@ -69,13 +67,7 @@ impl Certifier {
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let permit = Arc::clone(&self.thread_permits).acquire_owned().await;
-        // The thread owns the permit, because it keeps running if the caller is cancelled.
-        run_blocking(move || {
-            let _permit = permit;
-            compute()
-        })
-        .await
+        self.job_limit.run_job(compute).await
     }
 }
 
@@ -85,7 +77,7 @@ mod tests {
 
     #[tokio::test]
     async fn verdicts_are_cached_by_matrix() {
-        let certifier = Certifier::new(Profile::SMALL);
+        let mut certifier = Certifier::new(Profile::SMALL);
         let certified = certifier.draw_certified_matrix().await;
         let mut duplicated = Matrix::clone(&certified);
         duplicated.set_row(0, certified.row(1));
@@ -102,7 +94,7 @@ mod tests {
                 .await
         );
 
-        certifier.thread_permits.forget_permits(usize::MAX);
+        certifier.job_limit = JobLimit::new(0);
         for (matrix, expected) in [
             (duplicated, false),
             (swapped, true),

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use clast_common::task::start_task;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
 use http::header::CONTENT_TYPE;
@@ -13,6 +14,8 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use s3s::{Body, HttpResponse, StdError};
 use tokio::time::timeout;
+
+use crate::accounting::share_record;
 
 /// Below the usual read timeouts of clients, which are 15 s or more.
 const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(12);
@@ -27,6 +30,8 @@ pub(super) async fn run_with_keep_alive(
     if let Ok(response) = timeout(KEEP_ALIVE_DELAY, &mut operation).await {
         return response;
     }
+    // The body is not polled while the client's socket is full, and `operation` holds shared permits.
+    let operation = Box::pin(start_task(share_record(operation)));
     let later_buffers = stream::unfold(Some(operation), |operation| async {
         let mut operation = operation?;
         Some(match timeout(KEEP_ALIVE_INTERVAL, &mut operation).await {
@@ -53,6 +58,18 @@ mod tests {
     use s3s::s3_error;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn operation_finishes_although_the_body_is_not_polled() {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let response = run_with_keep_alive(async move {
+            tokio::time::sleep(2 * KEEP_ALIVE_DELAY).await;
+            sender.send(()).unwrap();
+            HttpResponse::default()
+        });
+        let _response = response.await;
+        assert_eq!(timeout(2 * KEEP_ALIVE_DELAY, receiver).await, Ok(Ok(())));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn early_and_late_errors_are_documents_with_one_declaration() {
