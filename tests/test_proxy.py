@@ -1,5 +1,6 @@
 """S3 and FDSN behind nginx, with the shipped configuration and with nginx's own Host header."""
 
+import signal
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from support.cluster import (
     iterate_free_addresses,
     wait_until,
 )
+from support.processes import stop_process
 from support.s3 import MIB, NO_RETRIES, Upload, expect_error, generate_bytes, read_object
 from support.waveforms import ALL_TIMES, Archive, generate_samples
 
@@ -96,6 +98,19 @@ def test_shipped_configuration_passes_signed_requests(cluster, bucket, tmp_path)
         auth = HTTPDigestAuth(*archive.credentials)
         response = requests.get(url, {"net": "10"} | ALL_TIMES, auth=auth, **options)
         assert response.content == b"".join(records)
+
+
+def test_rolling_restart_of_the_gateways_fails_no_request(cluster, bucket, tmp_path):
+    """nginx avoids a gateway for 10 s after a refused connection, which outlasts its restart."""
+    with start_nginx(cluster, tmp_path) as proxy:
+        client = cluster.create_client(config=NO_RETRIES, **proxy)
+        for gateway in cluster.description["gateways"]:
+            stop_process(cluster, gateway["name"], signal.SIGTERM)
+            try:
+                for _ in range(4):
+                    client.head_bucket(Bucket=bucket)
+            finally:
+                cluster.run_dev_command("start", gateway["name"])
 
 
 def test_signature_error_names_the_replaced_host(cluster, bucket, tmp_path):
