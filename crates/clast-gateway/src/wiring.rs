@@ -7,7 +7,7 @@ use clast_maintenance::membership::MembershipCommands;
 use clast_maintenance::release::RangeReleaser;
 use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
-use clast_objects::Objects;
+use clast_objects::{HolderMonitor, Objects};
 use clast_recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
@@ -81,6 +81,7 @@ pub(crate) fn start_gateway(
     let objects = Objects::new(
         cluster.clone(),
         history.clone(),
+        HolderMonitor::new(peer_health.clone()),
         damage_reporter,
         writer.clone(),
         reader.clone(),

@@ -51,6 +51,8 @@ impl CheckLimits {
 pub(crate) struct UnknownRedundancy {
     node: String,
     cause: CallError<SlotError>,
+    /// Whether the holder sent no response at all, not even one that reports an overload.
+    pub is_silent: bool,
 }
 
 impl From<UnknownRedundancy> for ObjectError {
@@ -85,9 +87,12 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
     let attempts = async {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut is_silent = true;
         loop {
             let retry_delay = backoff.draw_delay();
-            match send_request(deadline - Instant::now()).await {
+            let result = send_request(deadline - Instant::now()).await;
+            is_silent &= !matches!(result, Err(CallError::Remote(_)));
+            match result {
                 Ok((response, _)) => return Ok(Some(response)),
                 Err(cause) if proves_absence(&cause) => {
                     tracing::debug!(node = node.name, %cause, "a holder lacks its records");
@@ -95,7 +100,11 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
                 }
                 Err(cause) if Instant::now() + retry_delay >= deadline => {
                     let node = node.name.clone();
-                    return Err(UnknownRedundancy { node, cause });
+                    return Err(UnknownRedundancy {
+                        node,
+                        cause,
+                        is_silent,
+                    });
                 }
                 Err(_) => sleep(retry_delay).await,
             }

@@ -11,7 +11,6 @@ use clast_stripes::read::ReadError;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::redundancy::Evidence;
 use crate::{ObjectError, Objects};
 
 /// Bounds the duration of one request: 1 GiB in the default profile.
@@ -88,7 +87,7 @@ impl Objects {
         let next_chunk = (page.len() > PAGE_CHUNK_COUNT).then(|| first_chunk + PAGE_CHUNK_COUNT);
         page.truncate(PAGE_CHUNK_COUNT);
         let chunks = [&page[..], copy_chunks.as_deref().unwrap_or_default()].concat();
-        let degraded = self.find_degraded_chunks(chunks, Evidence::None).await?;
+        let degraded = self.inspect_redundancy(chunks).await?;
         page.retain(|chunk| degraded.contains(&chunk.address));
         Ok(InspectionReport {
             durable: degraded.is_empty() && copy_chunks.is_some(),
@@ -132,7 +131,7 @@ impl Objects {
             }));
         }
         let chunks = states.iter().flat_map(KeyState::iter_chunks).collect();
-        let degraded = self.find_degraded_chunks(chunks, Evidence::None).await?;
+        let degraded = self.inspect_redundancy(chunks).await?;
         states.retain(|state| {
             state
                 .iter_chunks()

@@ -23,6 +23,7 @@ mod manifest_copy;
 mod multipart;
 mod proposal;
 mod publication;
+mod reachability;
 mod redundancy;
 mod relocation;
 mod restoration;
@@ -60,6 +61,7 @@ pub use self::inspection::{
 };
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{Assembly, Completion, validate_part_number};
+pub use self::reachability::HolderMonitor;
 pub use self::restoration::{RestorationReport, RestorationRequest};
 
 /// The highest part number, as in S3.
@@ -93,6 +95,7 @@ pub struct Objects {
     indexer: Arc<dyn Indexer>,
     manifests: Arc<ManifestCache>,
     check_limits: Arc<holders::CheckLimits>,
+    holder_monitor: Arc<HolderMonitor>,
     stripe_read_permits: Arc<Semaphore>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
@@ -100,9 +103,11 @@ pub struct Objects {
 
 impl Objects {
     /// Creates the object layer on top of the write and read paths, and starts its background work.
+    #[expect(clippy::too_many_arguments)]
     pub fn new(
         cluster: Arc<ClusterHandle>,
         history: HistoryGuard,
+        holder_monitor: HolderMonitor,
         damage_reporter: DamageReporter,
         writer: Arc<Writer>,
         reader: Reader,
@@ -120,6 +125,7 @@ impl Objects {
             indexer,
             manifests: Arc::new(ManifestCache::new()),
             check_limits: Arc::default(),
+            holder_monitor: Arc::new(holder_monitor),
             stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),
         };
         objects.spawn_maintenance(tasks);

@@ -6,6 +6,8 @@
 //! | Degraded | Some holder lacks its record, or is down | The chunk is written again |
 //! | Unknown | Neither | [`UnknownRedundancy`], so that the client retries |
 //!
+//! A write also treats a chunk as degraded if this gateway cannot reach one of its holders.
+//!
 //! The view lags behind failures and knows nothing of undetected bit rot, so it can only show that a
 //! chunk is degraded. That a chunk is complete must come from each of its holders.
 
@@ -46,8 +48,26 @@ pub(crate) enum Evidence<'chunks> {
     Partial(&'chunks HashSet<ChunkRef>, Instant),
 }
 
+/// What a check concludes about a holder that is listed as up, but unreachable from this gateway.
+#[derive(Clone, Copy)]
+enum UnreachableHolder {
+    Unknown,
+    Degraded,
+}
+
 impl Objects {
-    /// Returns the addresses of the degraded ones among `chunks`. All others are complete.
+    /// Returns the addresses of those among `chunks` that are known to be degraded. All others are
+    /// complete.
+    pub(crate) async fn inspect_redundancy(
+        &self,
+        chunks: Vec<ChunkRef>,
+    ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
+        self.verify_records(chunks, UnreachableHolder::Unknown)
+            .await
+    }
+
+    /// Returns the addresses of those among `chunks` that a write must store again. All others are
+    /// complete.
     ///
     /// Fails if the result for any chunk stays unknown.
     pub(crate) async fn find_degraded_chunks(
@@ -56,7 +76,10 @@ impl Objects {
         evidence: Evidence<'_>,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         match evidence {
-            Evidence::None => self.verify_records(chunks).await,
+            Evidence::None => {
+                self.verify_records(chunks, UnreachableHolder::Degraded)
+                    .await
+            }
             Evidence::ConfirmedSince(time) => self.probe_holders(&chunks, time).await,
             Evidence::Partial(confirmed_chunks, time) => {
                 let (confirmed, unknown): (Vec<_>, _) = chunks
@@ -64,7 +87,7 @@ impl Objects {
                     .partition(|chunk| confirmed_chunks.contains(chunk));
                 let checks = try_join(
                     self.probe_holders(&confirmed, time),
-                    self.verify_records(unknown),
+                    self.verify_records(unknown, UnreachableHolder::Degraded),
                 );
                 checks.await.map(|(left, right)| &left | &right)
             }
@@ -121,8 +144,9 @@ impl Objects {
             .filter_map(|&id| view.topology().get_node(id))
         {
             probes.push(async move {
-                let report = probe_holder(&self.cluster, node).await?;
-                Ok(report.map(|report| (node.id, report)))
+                let probe = probe_holder(&self.cluster, node);
+                let report = self.holder_monitor.query_if_reachable(node, probe).await?;
+                Ok(report.flatten().map(|report| (node.id, report)))
             });
         }
         Ok(try_join_all(probes).await?.into_iter().flatten().collect())
@@ -131,6 +155,7 @@ impl Objects {
     async fn verify_records(
         &self,
         mut chunks: Vec<ChunkRef>,
+        unreachable: UnreachableHolder,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         if chunks.is_empty() {
             return Ok(BTreeSet::new());
@@ -145,7 +170,7 @@ impl Objects {
         chunks.sort_by_key(|chunk| chunk.address);
         chunks.dedup();
         let runs = split_runs(profile, &chunks).into_iter();
-        let checks = Vec::from_iter(runs.map(|run| self.find_complete_chunks(run)));
+        let checks = Vec::from_iter(runs.map(|run| self.find_complete_chunks(run, unreachable)));
         let mut results = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_RUNS);
         while let Some(complete_chunks) = results.try_next().await? {
             for chunk in complete_chunks {
@@ -159,6 +184,7 @@ impl Objects {
     async fn find_complete_chunks(
         &self,
         run: &[ChunkRef],
+        unreachable: UnreachableHolder,
     ) -> Result<Vec<ChunkRef>, UnknownRedundancy> {
         let cluster = &*self.cluster;
         let view = cluster.get_view();
@@ -167,15 +193,19 @@ impl Objects {
             return Ok(Vec::new());
         };
         let mut checks = FuturesUnordered::new();
-        for (slot, _) in volume.iter_slots() {
-            checks.push(find_valid_records(
-                cluster,
-                &self.damage_reporter,
-                &self.check_limits,
-                volume,
-                slot,
-                run,
-            ));
+        for (index, slot) in volume.iter_slots() {
+            let holder = view.topology().get_node(slot.node);
+            checks.push(async move {
+                let (reporter, limits) = (&self.damage_reporter, &self.check_limits);
+                let check = find_valid_records(cluster, reporter, limits, volume, index, run);
+                match (holder, unreachable) {
+                    (Some(holder), UnreachableHolder::Degraded) => {
+                        let result = self.holder_monitor.query_if_reachable(holder, check).await;
+                        result.map(Option::unwrap_or_default)
+                    }
+                    _ => check.await,
+                }
+            });
         }
         let mut complete_chunks = run.to_vec();
         while !complete_chunks.is_empty()

@@ -219,6 +219,11 @@ impl PeerHealth {
         self.start_probing(node, &record);
     }
 
+    /// Probes `node` in the background, which makes it suspect for as long as it does not answer.
+    pub fn probe_node(&self, node: &Node) {
+        self.start_probing(node, &self.get_record(node.id));
+    }
+
     /// Completes when `node` is unreachable, and never while it is only busy. Waiters share probes.
     pub async fn wait_until_suspect(&self, node: &Node) {
         let record = self.get_record(node.id);

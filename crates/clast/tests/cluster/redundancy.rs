@@ -1,10 +1,10 @@
 //! A holder that does not answer makes the redundancy of a file unknown, and one that is down makes
-//! it degraded.
+//! it degraded. Neither fails a write.
 
 use std::time::Duration;
 
 use clast_client::{Client, ClientConfig, ClientError, Request};
-use clast_gateway::status::{StatReport, StatusReport};
+use clast_gateway::status::StatusReport;
 use clast_harness::{TestCluster, wait_until};
 use clast_load::Content;
 use clast_objects::InspectionReport;
@@ -48,36 +48,41 @@ async fn copy_source(client: &Client) -> String {
 }
 
 #[tokio::test]
-async fn a_silent_holder_that_is_up_is_not_reported_as_damage_and_causes_no_rewrite() {
+async fn a_silent_holder_that_is_up_is_not_reported_as_damage_and_fails_no_write() {
     let (cluster, holder) = start_cluster().await;
     let client = cluster.create_client(0);
+    let bytes = Content::new(1).generate_bytes(1000);
+    client
+        .put_object(BUCKET, "repeated", bytes.clone())
+        .await
+        .unwrap();
     // The other gateway still reaches the holder, so no majority lists it as down.
     let rules = json!([{"senders": ["gateway-0"], "is_blocked": true}]);
     cluster.set_fault(&holder, "network", rules);
     // The holder reloads its faults every 20 ms.
     tokio::time::sleep(Duration::from_millis(50)).await;
     let (inspection, copy) = tokio::join!(inspect_source(&client), copy_source(&client));
-    for answer in [inspection.unwrap_err().to_string(), copy] {
-        assert!(
-            answer.contains("ServiceUnavailable") && answer.contains(&holder),
-            "{answer}"
-        );
-    }
+    let answer = inspection.unwrap_err().to_string();
+    assert!(
+        answer.contains("ServiceUnavailable") && answer.contains(&holder),
+        "{answer}"
+    );
+    assert!(copy.contains("<CopyObjectResult"), "{copy}");
+    assert!(!cluster.get_holders(BUCKET, "copy").await.contains(&holder));
+    client.put_object(BUCKET, "repeated", bytes).await.unwrap();
 
     cluster.clear_fault(&holder, "network");
-    wait_until("the copy succeeds", async || {
-        copy_source(&client).await.contains("<CopyObjectResult")
+    wait_until("the holder answers", async || {
+        inspect_source(&client).await.is_ok()
     })
     .await;
     assert!(inspect_source(&client).await.unwrap().durable);
-    let list_volumes = async |key| {
-        let query = [("bucket", BUCKET), ("key", key)];
+    assert!(
         cluster
-            .get_report::<StatReport>("stat", &query)
+            .get_holders(BUCKET, "source")
             .await
-            .volumes
-    };
-    assert_eq!(list_volumes("copy").await, list_volumes("source").await);
+            .contains(&holder)
+    );
 }
 
 #[tokio::test]
