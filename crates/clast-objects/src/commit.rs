@@ -16,6 +16,7 @@ use clast_planner::Timestamp;
 use clast_stripes::pending::PendingChunk;
 use clast_stripes::write::{Content, StoredIndex};
 
+use crate::convergence::StripeCopies;
 use crate::indexer::Indexer;
 use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
@@ -94,23 +95,22 @@ impl Objects {
                 .iter()
                 .map(PendingChunk::get_reference),
         );
-        let mut evidence = Evidence::Partial(&written_chunks, start_time);
+        let evidence = Evidence::Partial(&written_chunks, start_time);
         // P1 holds at the acknowledgement, which can be hours after the first chunk was stored.
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let (chunks, check_time) = (proposal.manifest.iter_chunks().collect(), Instant::now());
-            let degraded = self.find_degraded_chunks(chunks, evidence).await?;
-            if degraded.is_empty() {
-                // A client that disconnects now does not delay the publication or a restoration.
-                let commit = self
-                    .clone()
-                    .commit_proposal(proposal, check_time, completion);
-                return start_detached_task(commit).await;
-            }
-            evidence = Evidence::ConfirmedSince(check_time);
-            let relocation = self.relocate_chunks(&mut proposal.manifest, &degraded, None);
-            proposal.owned_chunks.extend(relocation.await?);
+        let chunks = Vec::from_iter(proposal.manifest.iter_chunks());
+        let mut check_time = Instant::now();
+        let degraded = self.find_degraded_chunks(chunks.clone(), evidence).await?;
+        if !degraded.is_empty() {
+            let copies = StripeCopies::new(proposal.manifest, chunks, evidence, degraded);
+            let complete = self.replace_degraded_stripes(copies, None).await?;
+            (proposal.manifest, check_time) = (complete.manifest, complete.check_time);
+            proposal.owned_chunks.extend(complete.new_chunks);
         }
-        Err(describe_exhausted_attempts())
+        // A client that disconnects now does not delay the publication or a restoration.
+        let commit = self
+            .clone()
+            .commit_proposal(proposal, check_time, completion);
+        start_detached_task(commit).await
     }
 
     /// `check_time` is the start of the last check of the chunks, which can take minutes.

@@ -9,6 +9,7 @@ mod cache;
 mod commit;
 mod comparison;
 mod concatenation;
+mod convergence;
 mod copy;
 mod correction;
 mod error;

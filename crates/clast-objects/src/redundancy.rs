@@ -48,6 +48,17 @@ pub(crate) enum Evidence<'chunks> {
     Partial(&'chunks HashSet<ChunkRef>, Instant),
 }
 
+impl Evidence<'_> {
+    /// Returns whether each holder has stored or verified `chunk`.
+    pub(crate) fn covers_chunk(self, chunk: &ChunkRef) -> bool {
+        match self {
+            Self::None => false,
+            Self::ConfirmedSince(_) => true,
+            Self::Partial(confirmed_chunks, _) => confirmed_chunks.contains(chunk),
+        }
+    }
+}
+
 /// What a check concludes about a holder that is listed as up, but unreachable from this gateway.
 #[derive(Clone, Copy)]
 enum UnreachableHolder {
@@ -99,12 +110,22 @@ impl Objects {
         chunks: &[ChunkRef],
         confirmed_since: Instant,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
-        let (cluster, profile) = (&self.cluster, self.cluster.profile);
-        let view = cluster.get_view();
+        let (view, profile) = (self.cluster.get_view(), self.cluster.profile);
         let is_complete = |chunk| get_complete_volume(profile, &view, chunk).is_some();
         if confirmed_since.elapsed() < PROBE_EXEMPTION_PERIOD && chunks.iter().all(is_complete) {
             return Ok(BTreeSet::new());
         }
+        self.probe_all_holders(chunks).await
+    }
+
+    /// Returns the addresses of the degraded ones among `chunks`, each of which every holder has
+    /// stored or verified.
+    pub(crate) async fn probe_all_holders(
+        &self,
+        chunks: &[ChunkRef],
+    ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
+        let (cluster, profile) = (&self.cluster, self.cluster.profile);
+        let view = cluster.get_view();
         let collect_holders = |view: &ClusterView| -> BTreeSet<NodeId> {
             (chunks.iter())
                 .filter_map(|chunk| get_complete_volume(profile, view, chunk))

@@ -48,6 +48,8 @@ impl Objects {
             chunk_count,
             "writing degraded chunks again"
         );
+        #[cfg(feature = "fault-injection")]
+        crate::faults::wait_while_set("pause_relocation").await;
         let mut copies = Vec::new();
         for attachment in &mut manifest.attachments {
             let content = StripeList::from_plain_chunks(attachment.chunks.iter().copied());

@@ -3,16 +3,18 @@
 //! Degraded chunks are written again, and a *revision* of the manifest names their new addresses.
 
 use std::collections::{BTreeSet, HashMap};
+use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use clast_metadata::{FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
+use clast_metadata::{ChunkRef, FileName, KeyState, KeyVersion, Manifest, Stripe, StripeList};
 use clast_planner::ChunkAddress;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_stripes::pending::PendingChunk;
 use serde::{Deserialize, Serialize};
 
+use crate::convergence::StripeCopies;
 use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
 use crate::relocation::has_same_chunks;
@@ -147,23 +149,41 @@ impl Objects {
                 evidence = Evidence::None;
             }
             let chunks = state.manifest.iter_chunks().take(page.end).skip(page.start);
-            let chunks = chunks.chain(state.copy_chunks.iter().copied()).collect();
+            let chunks = Vec::from_iter(chunks);
             // A revision can take stripes from `source`, which this check does not cover.
             let check_time =
                 (source.as_ref()).map_or_else(Instant::now, |source| source.check_time);
-            let degraded = self.find_degraded_chunks(chunks, evidence).await?;
+            let all_chunks = [&chunks[..], &state.copy_chunks].concat();
+            let degraded = self.find_degraded_chunks(all_chunks, evidence).await?;
             if degraded.is_empty() {
                 return Ok(state);
             }
-            evidence = Evidence::ConfirmedSince(check_time);
+            let check_evidence = replace(&mut evidence, Evidence::ConfirmedSince(check_time));
             evidence_version = state.get_version();
             if (state.manifest.iter_chunks()).all(|chunk| !degraded.contains(&chunk.address)) {
                 state.copy_chunks = Arc::default();
                 continue;
             }
             let (name, expected) = (state.manifest.get_name(), state.get_version());
-            let revision = self.revise_manifest(state.clone(), degraded, source.as_mut());
-            let insert = self.build_insert(&mut revision.await?);
+            let is_copy_degraded =
+                (state.copy_chunks.iter()).any(|chunk| degraded.contains(&chunk.address));
+            let revision = self.revise_manifest(
+                state.clone(),
+                chunks,
+                check_evidence,
+                degraded,
+                source.as_mut(),
+            );
+            let mut revision = revision.await?;
+            if (revision.manifest.iter_chunks()).eq(state.manifest.iter_chunks()) {
+                // The holders have returned, so the key needs no revision.
+                state = self.load_state(&name).await?;
+                if is_copy_degraded {
+                    state.copy_chunks = Arc::default();
+                }
+                continue;
+            }
+            let insert = self.build_insert(&mut revision);
             evidence_version = KeyVersion::new(&insert.manifest, &state.exclusion);
             let metadata = &self.cluster.metadata;
             let reservation = metadata.reserve_change(expected, insert, state.exclusion);
@@ -172,9 +192,12 @@ impl Objects {
         Err(describe_exhausted_attempts())
     }
 
+    /// A check of `checked_chunks` with `evidence` has found `degraded`.
     async fn revise_manifest(
         &self,
         state: KeyState,
+        checked_chunks: Vec<ChunkRef>,
+        evidence: Evidence<'_>,
         mut degraded: BTreeSet<ChunkAddress>,
         mut source: Option<&mut RepeatedWrite<'_>>,
     ) -> Result<Proposal, ObjectError> {
@@ -213,8 +236,10 @@ impl Objects {
             owned_chunks.extend(index.pending_chunks);
             manifest.attachment_revision = manifest.revision;
         }
-        let relocation = self.relocate_chunks(&mut manifest, &degraded, source);
-        owned_chunks.extend(relocation.await?);
+        let copies = StripeCopies::new(manifest, checked_chunks, evidence, degraded);
+        let complete = self.replace_degraded_stripes(copies, source).await?;
+        let manifest = complete.manifest;
+        owned_chunks.extend(complete.new_chunks);
         let directory = self.indexer.read_directory(&manifest).await?;
         Ok(Proposal {
             manifest,
