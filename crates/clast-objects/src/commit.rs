@@ -209,7 +209,9 @@ impl Objects {
             .ensure_durability(state, evidence, Some(source))
             .await?;
         if let Some(CompletionRequest { completed, .. }) = completion {
-            // The key is taken, so this only closes the upload and releases its chunks.
+            // The key is taken, so this only closes the upload and releases its chunks. The catalog
+            // would reject the stripes that a revision has taken from `owned_chunks`.
+            proposal.manifest.stripes = StripeList::default();
             let (metadata, insert) = (&self.cluster.metadata, self.build_insert(&mut proposal));
             metadata
                 .complete_upload(&completed.upload, completed.parts, insert)
