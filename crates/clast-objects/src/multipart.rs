@@ -3,6 +3,7 @@
 //! Each part is cut into stripes by itself, so parts can arrive in any order and have any size, and
 //! a completion concatenates their lists of stripes. It rewrites short parts, which are staged.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use crc_fast::{CrcAlgorithm, checksum_combine};
 
 use crate::commit::{CompletionRequest, NewObject};
 use crate::comparison::Fingerprint;
+use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
 use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
 
@@ -171,7 +173,63 @@ impl Objects {
         attributes: ObjectAttributes,
         requires_absent_key: bool,
     ) -> Result<Committed, ObjectError> {
-        let (upload, parts, size) = (&assembly.upload.to_ref(), &assembly.parts, assembly.size);
+        let upload = &assembly.upload.to_ref();
+        let mut parts = Cow::from(&assembly.parts);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let (etag, attributes) = (etag.clone(), attributes.clone());
+            let commit = self.commit_parts(
+                assembly,
+                &parts,
+                etag.clone(),
+                attributes,
+                requires_absent_key,
+            );
+            match commit.await {
+                // A client's retry can replace a part by an equal one at any time.
+                Err(ObjectError::InvalidPart { .. }) => {}
+                result => return result,
+            }
+            parts = match self.reload_parts(upload, &parts).await {
+                Ok(parts) => parts.into(),
+                Err(error) => return self.resolve_failed_completion(upload, &etag, error).await,
+            };
+        }
+        Err(describe_exhausted_attempts())
+    }
+
+    /// Returns the current parts with the numbers and ETags of `parts`, which must have their content.
+    async fn reload_parts(
+        &self,
+        upload: &UploadRef,
+        parts: &[Part],
+    ) -> Result<Vec<Part>, ObjectError> {
+        let listing = self.list_parts(upload, 0, MAX_PART_NUMBER as usize).await?;
+        let listed_parts =
+            Vec::from_iter(parts.iter().map(|part| (part.number, part.etag.clone())));
+        let current_parts = select_parts(listing.parts, &listed_parts)?;
+        let get_content = |part: &Part| (part.get_section_hashes(), part.checksum.clone());
+        match (parts.iter().zip(&current_parts))
+            .find(|(part, current)| get_content(part) != get_content(current))
+        {
+            // The request's checksums were verified against the previous part.
+            Some((part, _)) => Err(ObjectError::Unavailable(format!(
+                "part {} was replaced during the completion",
+                part.number
+            ))),
+            None => Ok(current_parts),
+        }
+    }
+
+    /// Stores `parts`, which have the content of those of `assembly`, unless one has been replaced.
+    async fn commit_parts(
+        &self,
+        assembly: &Assembly,
+        parts: &[Part],
+        etag: String,
+        attributes: ObjectAttributes,
+        requires_absent_key: bool,
+    ) -> Result<Committed, ObjectError> {
+        let (upload, size) = (&assembly.upload.to_ref(), assembly.size);
         if size > MAX_CHUNK_COUNT as u64 * self.cluster.profile.chunk_size() as u64 {
             return Err(ObjectError::ObjectTooLarge { size });
         }
