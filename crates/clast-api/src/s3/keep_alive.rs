@@ -21,6 +21,11 @@ use crate::accounting::share_record;
 const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(12);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+const ERROR_END_TAG: &[u8] = b"</Error>";
+/// minio-go, and so `mc`, parses any document with status 200 as the result of a copy, whatever its
+/// root element. A `LastModified` that is no time makes it fail, with this text in its error.
+const INVALID_TIME_ELEMENT: &[u8] =
+    b"<LastModified>the request failed after status 200; repeat it</LastModified>";
 
 /// Returns the response of `operation`, whose body must be an XML document.
 pub(super) async fn run_with_keep_alive(
@@ -50,7 +55,11 @@ pub(super) async fn run_with_keep_alive(
 
 async fn read_root_element(body: Body) -> Result<Bytes, StdError> {
     let document = BodyExt::collect(body).await?.to_bytes();
-    Ok(document.slice_ref(document.strip_prefix(XML_DECLARATION).unwrap_or(&document)))
+    let element = document.strip_prefix(XML_DECLARATION).unwrap_or(&document);
+    Ok(match element.strip_suffix(ERROR_END_TAG) {
+        Some(start) => [start, INVALID_TIME_ELEMENT, ERROR_END_TAG].concat().into(),
+        None => document.slice_ref(element),
+    })
 }
 
 #[cfg(test)]
@@ -86,9 +95,15 @@ mod tests {
                 .to_bytes();
             let content = document.strip_prefix(XML_DECLARATION).unwrap();
             assert_eq!(content.starts_with(b" "), status == 200);
+            let start = b"<Error><Code>NoSuchUpload</Code><Message>text</Message>";
+            let suffix = if status == 200 {
+                INVALID_TIME_ELEMENT
+            } else {
+                b""
+            };
             assert_eq!(
                 content.trim_ascii_start(),
-                b"<Error><Code>NoSuchUpload</Code><Message>text</Message></Error>"
+                [start, suffix, ERROR_END_TAG].concat()
             );
         }
     }
