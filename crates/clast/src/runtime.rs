@@ -49,12 +49,29 @@ pub fn create_shutdown_token() -> std::io::Result<CancellationToken> {
     Ok(shutdown)
 }
 
-/// Runs `command` to completion. A termination signal drops it, so that its destructors clean up.
+/// Resolves on SIGHUP, unless the process ignores that signal, as it does under `nohup`.
+fn watch_hangup() -> std::io::Result<impl Future<Output = ()>> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored_mask = (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
+        .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    let kind = SignalKind::hangup();
+    let is_fatal = ignored_mask.is_some_and(|mask| mask & 1 << (kind.as_raw_value() - 1) == 0);
+    let hangup = is_fatal.then(|| signal(kind)).transpose()?;
+    Ok(async move {
+        match hangup {
+            Some(mut hangup) => hangup.recv().await.unwrap_or_default(),
+            None => std::future::pending().await,
+        }
+    })
+}
+
+/// Runs `command` to completion. SIGHUP or a termination signal drops it, so that its destructors clean up.
 pub fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         tokio::select! {
             () = watch_termination()? => bail!("interrupted"),
+            () = watch_hangup()? => bail!("interrupted"),
             result = command => result,
         }
     });

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::File;
 use std::io::{self, Write};
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -137,6 +139,7 @@ async fn compare_file(
         .await?
         .is_none()
     {
+        File::open(&file.path).with_context(|| format!("cannot read {:?}", file.path))?;
         return Ok((FileState::Absent, None));
     }
     if !has_same_content(&file.path, &url.fetch_stat(client).await?).await? {

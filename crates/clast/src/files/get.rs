@@ -1,8 +1,7 @@
 //! `clast get`.
 
-use std::fs::Permissions;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,10 +9,13 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use clast_client::Client;
 use clast_planner::{RangeSet, split_range};
+use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::RwLock;
 use tokio::task::spawn_blocking;
 
 use super::content_hash::has_same_content;
+use super::output_file::OutputFile;
 use super::salvage::{Salvager, create_probe_client};
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use crate::object_url::ObjectUrl;
@@ -57,7 +59,7 @@ impl GetArguments {
                 .get_object_size(&self.source.bucket, &self.source.key)
                 .await?
         };
-        let files = match object_size {
+        let mut files = match object_size {
             Some(size) => vec![Ok(self.plan_file(size)?)],
             None => self.plan_directory(&client).await?,
         };
@@ -65,7 +67,17 @@ impl GetArguments {
             .salvage
             .then(|| create_probe_client(&client))
             .transpose()?;
+        // A path with a link may lead to the file of another key, so it waits for all other paths.
+        files.sort_by_cached_key(|file| {
+            file.as_ref()
+                .is_ok_and(|file| self.find_link(&file.path).is_some())
+        });
+        let link_lock = RwLock::new(());
         let download_missing = async |context: &TransferContext, file: &FileTransfer| {
+            let _guard = match self.find_link(&file.path) {
+                None => Either::Left(link_lock.read().await),
+                Some(_) => Either::Right(link_lock.write().await),
+            };
             if self.range.is_none()
                 && file.path.is_file()
                 && has_same_content(
@@ -78,13 +90,40 @@ impl GetArguments {
             }
             let salvager = (probe_client.as_ref())
                 .map(|probe_client| Salvager::new(&context.client, probe_client, &file.url));
-            download_file(context, file, salvager)
+            let is_whole = object_size.is_none_or(|size| size == file.size());
+            let download = async {
+                let output = self.create_output(&file.path)?;
+                download_file(context, file, output, salvager, is_whole).await
+            };
+            download
                 .await
                 .with_context(|| format!("cannot download to {:?}", file.path))
         };
         self.transfer
             .transfer_files(client, files, download_missing)
             .await
+    }
+
+    /// Returns the first symbolic link in the part of `path` that comes from a key.
+    fn find_link<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let paths = path
+            .ancestors()
+            .take_while(|&path| path != self.destination);
+        paths.filter(|path| path.is_symlink()).last()
+    }
+
+    /// Only a link that the user has named may redirect a write to an existing file.
+    fn create_output(&self, path: &Path) -> anyhow::Result<OutputFile> {
+        if path == self.destination {
+            return OutputFile::create(path);
+        }
+        if let Some(link) = self.find_link(path).filter(|&link| link != path) {
+            ensure!(
+                path.symlink_metadata().is_err(),
+                "it has other content, and lies behind the symbolic link {link:?}; remove the link or the file"
+            );
+        }
+        OutputFile::create_without_following(path)
     }
 
     fn plan_file(&self, size: u64) -> anyhow::Result<FileTransfer> {
@@ -155,36 +194,16 @@ fn join_key(directory: &Path, relative_key: &str) -> anyhow::Result<PathBuf> {
     Ok(directory.join(relative_key))
 }
 
-/// Creates a file that can replace `destination`, and returns it with the path to persist it at.
-pub fn create_temporary_file(
-    destination: &Path,
-) -> anyhow::Result<(tempfile::NamedTempFile, PathBuf)> {
-    ensure!(
-        destination.is_file() || !destination.exists(),
-        "the destination is not a regular file"
-    );
-    let path = destination
-        .canonicalize()
-        .or_else(|_| std::path::absolute(destination))?;
-    let directory = path
-        .parent()
-        .context("the destination has no parent directory")?;
-    std::fs::create_dir_all(directory)?;
-    let file = tempfile::Builder::new()
-        .prefix(".clast-")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(directory)?;
-    Ok((file, path))
-}
-
+/// Fills and persists `output`. If `transfer` `is_whole`, compares it with the content hash first.
 async fn download_file(
     context: &TransferContext,
     transfer: &FileTransfer,
+    output: OutputFile,
     salvager: Option<Salvager<'_>>,
+    is_whole: bool,
 ) -> anyhow::Result<Outcome> {
-    let (file, path) = create_temporary_file(&transfer.path)?;
-    let (file, temporary_path) = file.into_parts();
-    let (file, ObjectUrl { bucket, key }) = (Arc::new(file), &transfer.url);
+    let (file, ObjectUrl { bucket, key }) =
+        (Arc::new(output.as_file().try_clone()?), &transfer.url);
     let download_part = async |part: Range<u64>| {
         let _permit = context.part_permits.acquire().await?;
         let extents = match &salvager {
@@ -220,18 +239,30 @@ async fn download_file(
             .await?,
     );
     let size = transfer.size();
+    // Syncing here keeps the long wait outside `persist`, during which a signal cannot delete the file.
     spawn_blocking(move || file.set_len(size).and_then(|()| file.sync_data())).await??;
-    if gaps.is_empty() {
-        temporary_path.persist(path)?;
-        return Ok(Outcome::Transferred);
+    if is_whole && gaps.is_empty() {
+        let stat = transfer.url.fetch_cached_stat(&context.client).await?;
+        ensure!(
+            has_same_content(output.get_temporary_path(), &stat).await?,
+            "the received bytes do not match the content hash {}; they changed after they left the gateway",
+            stat.content_hash
+        );
     }
     ensure!(
-        !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+        gaps.is_empty()
+            || !transfer
+                .path
+                .metadata()
+                .is_ok_and(|metadata| metadata.len() > 0),
         "{} bytes are unreadable, and the existing file may have them; choose another destination",
         gaps.total_length()
     );
-    temporary_path.persist(path)?;
-    Ok(Outcome::Salvaged(gaps))
+    spawn_blocking(move || output.persist()).await??;
+    Ok(match gaps.is_empty() {
+        true => Outcome::Transferred,
+        false => Outcome::Salvaged(gaps),
+    })
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use clap::Args;
 use walkdir::{DirEntry, WalkDir};
 use wildmatch::WildMatch;
 
+use super::output_file::is_temporary_name;
 use super::transfer::FileTransfer;
 use crate::object_url::ObjectUrl;
 
@@ -14,7 +15,14 @@ use crate::object_url::ObjectUrl;
 pub struct SelectionArguments {
     /// Omit the files and directories whose name or relative path matches; * and ? are wildcards. Repeatable
     #[arg(long = "exclude", value_name = "PATTERN", value_parser = parse_pattern)]
-    exclusion_patterns: Vec<WildMatch>,
+    exclusion_patterns: Vec<ExclusionPattern>,
+}
+
+#[derive(Clone)]
+struct ExclusionPattern {
+    matcher: WildMatch,
+    /// Whether it began with `./`, and so matches only relative paths.
+    is_anchored: bool,
 }
 
 impl SelectionArguments {
@@ -49,14 +57,16 @@ impl SelectionArguments {
     fn is_excluded(&self, relative_path: &Path) -> bool {
         relative_path.file_name().is_some_and(|name| {
             let (name, path) = (name.to_string_lossy(), relative_path.to_string_lossy());
-            (self.exclusion_patterns.iter())
-                .any(|pattern| pattern.matches(&name) || pattern.matches(&path))
+            (self.exclusion_patterns.iter()).any(|pattern| {
+                pattern.matcher.matches(&path)
+                    || !pattern.is_anchored && pattern.matcher.matches(&name)
+            })
         })
     }
 }
 
 /// Refuses the patterns that would silently match nothing, because an upload cannot be undone.
-fn parse_pattern(text: &str) -> anyhow::Result<WildMatch> {
+fn parse_pattern(text: &str) -> anyhow::Result<ExclusionPattern> {
     ensure!(
         !text.starts_with('/'),
         "expected a name, or a path relative to the directory"
@@ -65,9 +75,10 @@ fn parse_pattern(text: &str) -> anyhow::Result<WildMatch> {
         !text.contains(['[', '{']) && !text.contains("**"),
         "the only wildcards are * and ?; use ? to match [ or {{"
     );
-    Ok(WildMatch::new(
-        text.trim_start_matches("./").trim_end_matches('/'),
-    ))
+    Ok(ExclusionPattern {
+        matcher: WildMatch::new(text.trim_start_matches("./").trim_end_matches('/')),
+        is_anchored: text.starts_with("./"),
+    })
 }
 
 fn plan_file(
@@ -78,6 +89,11 @@ fn plan_file(
     ensure!(
         entry.file_type().is_file(),
         "{:?} is not a regular file",
+        entry.path()
+    );
+    ensure!(
+        entry.depth() == 0 || !is_temporary_name(entry.file_name()),
+        "{:?} has the name of an unfinished download; delete it, exclude it, or name it by itself",
         entry.path()
     );
     let build_url = |relative_path: &Path| {

@@ -1,14 +1,9 @@
 //! `clast put`.
 
-use std::fs::File;
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
-use bytes::Bytes;
+use anyhow::ensure;
 use clap::Args;
 use clast_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,6 +13,7 @@ use super::content_hash::{has_content_hash, has_same_content};
 use super::corrections::supersede_file;
 use super::durability::{BatchInspector, ensure_durability};
 use super::local::SelectionArguments;
+use super::source_file::SourceFile;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
 use crate::object_url::ObjectUrl;
 use crate::waveform_service::UnservedDetector;
@@ -107,30 +103,6 @@ impl PutArguments {
     }
 }
 
-/// An open file that must not change during its upload: keys are write-once, so a torn copy would be permanent.
-struct SourceFile {
-    file: File,
-    size: u64,
-    modification_time: SystemTime,
-}
-
-impl SourceFile {
-    async fn read_part(self: Arc<Self>, range: Range<u64>) -> anyhow::Result<Bytes> {
-        tokio::task::spawn_blocking(move || {
-            let mut buffer = vec![0; (range.end - range.start) as usize];
-            let result = self.file.read_exact_at(&mut buffer, range.start);
-            let metadata = self.file.metadata()?;
-            ensure!(
-                metadata.len() == self.size && metadata.modified()? == self.modification_time,
-                "the file changed during the upload"
-            );
-            result?;
-            Ok(buffer.into())
-        })
-        .await?
-    }
-}
-
 /// Returns `None` if the file must be uploaded.
 async fn check_stored_file(
     client: &Client,
@@ -192,18 +164,12 @@ async fn upload_file(
 ) -> anyhow::Result<Outcome> {
     let client = &context.client;
     let ObjectUrl { bucket, key } = &transfer.url;
-    let file =
-        File::open(&transfer.path).with_context(|| format!("cannot open {:?}", transfer.path))?;
-    let source = Arc::new(SourceFile {
-        size: transfer.size(),
-        modification_time: file.metadata()?.modified()?,
-        file,
-    });
+    let source = SourceFile::open(&transfer.path, transfer.size())?;
     if source.size < 2 * MIN_PART_SIZE {
         let _permit = context.part_permits.acquire().await?;
-        client
-            .put_object(bucket, key, source.read_part(transfer.range.clone()).await?)
-            .await?;
+        let (body, digest) = source.read_part(transfer.range.clone()).await?;
+        source.confirm_part(digest).await?;
+        client.put_object(bucket, key, body).await?;
         context.progress.inc(transfer.size());
         return Ok(Outcome::Transferred);
     }
@@ -236,19 +202,26 @@ async fn upload_parts(
         };
         (number - 1) * part_size..end
     });
-    let mut parts: Vec<_> = stream::iter(ranges.zip(1..))
+    let (mut parts, digests): (Vec<_>, Vec<_>) = stream::iter(ranges.zip(1..))
         .map(async |(range, part_number)| {
             let _permit = context.part_permits.acquire().await?;
-            let body = source.clone().read_part(range.clone()).await?;
+            let (body, digest) = source.read_part(range.clone()).await?;
             let part = context
                 .client
                 .upload_part(&url.bucket, &url.key, upload_id, part_number, body)
                 .await?;
             context.progress.inc(range.end - range.start);
-            anyhow::Ok(part)
+            anyhow::Ok((part, digest))
         })
         .buffer_unordered(context.concurrency)
         .try_collect()
+        .await?;
+    stream::iter(digests)
+        .map(Ok)
+        .try_for_each_concurrent(context.concurrency, async |digest| {
+            let _permit = context.part_permits.acquire().await?;
+            source.confirm_part(digest).await
+        })
         .await?;
     parts.sort_by_key(|part| part.part_number);
     Ok(context

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use anyhow::Context;
 use bytes::Bytes;
 use clast_client::{Client, ClientConfig, ClientError};
 use clast_gateway::status::StatReport;
@@ -19,10 +20,10 @@ const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
 /// A range of a file, with its bytes unless it is a gap.
 pub(super) type Extent = (Range<u64>, Option<Bytes>);
 
-/// Returns a client like `client` that retries once, because a file may have thousands of lost blocks.
+/// Returns a client like `client` that does not retry, because a file may have thousands of lost blocks.
 pub(super) fn create_probe_client(client: &Client) -> Result<Client, ClientError> {
     Client::new(ClientConfig {
-        max_attempts: 2,
+        max_attempts: 1,
         ..client.config().clone()
     })
 }
@@ -60,26 +61,47 @@ impl<'a> Salvager<'a> {
         let stat = (self.stat).get_or_try_init(|| self.url.fetch_stat(self.client));
         let reads =
             stream::iter(split_blocks(stat.await?, range)).map(|block| self.read_block(block));
-        Ok(reads
+        reads
             .buffer_unordered(MAX_CONCURRENT_BLOCK_COUNT)
             .try_collect()
-            .await?)
+            .await
     }
 
-    /// Only the gateway's answer that it cannot supply `block` makes a gap. Overload and connection
+    /// A gap needs the gateway's answer that it cannot supply `block`, both before and after it has shown
+    /// that it reaches the cluster.
+    async fn read_block(&self, block: Range<u64>) -> anyhow::Result<Extent> {
+        let mut bytes = self.request_block(&block).await?;
+        if bytes.is_none() {
+            self.check_connection().await?;
+            bytes = self.request_block(&block).await?;
+        }
+        if bytes.is_none() {
+            self.check_connection().await?;
+        }
+        Ok((block, bytes))
+    }
+
+    /// Fails unless the gateway reaches a quorum of every catalog shard, which a listing needs.
+    async fn check_connection(&self) -> anyhow::Result<()> {
+        let mut pages = Box::pin(self.client.list_pages(&self.url.bucket, &self.url.key));
+        (pages.try_next().await).map(drop).context(
+            "the gateway does not reach the cluster, so it cannot tell which bytes are lost",
+        )
+    }
+
+    /// Returns `None` if the gateway answers that it cannot supply `block`. Overload and connection
     /// failures get the usual retries, and then fail the file.
-    async fn read_block(&self, block: Range<u64>) -> Result<Extent, ClientError> {
+    async fn request_block(&self, block: &Range<u64>) -> Result<Option<Bytes>, ClientError> {
         let ObjectUrl { bucket, key } = self.url;
         let read_with_client =
             async |client: &Client| match client.get_range(bucket, key, block.clone()).await {
                 Err(ClientError::Status { code, .. }) if code == "ServiceUnavailable" => Ok(None),
                 result => result.map(Some),
             };
-        let bytes = match read_with_client(self.probe_client).await {
+        match read_with_client(self.probe_client).await {
             Err(error) if error.is_retryable() => read_with_client(self.client).await,
             result => result,
-        };
-        Ok((block, bytes?))
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use clap::Args;
 use clast_codec::Hash;
+use http::StatusCode;
 use serde::Serialize;
 
 use super::comparison::{ComparisonScope, FileState, compare_files};
@@ -79,13 +80,26 @@ impl VerifyArguments {
             has_same_content(&self.file, &stat),
             self.url.inspect_chunks(&client)
         )?;
+        // An administrator gets the reports of a withdrawn key, but not its bytes.
+        let is_withdrawn = match client
+            .get_object_size(&self.url.bucket, &self.url.key)
+            .await
+        {
+            Err(error) if error.status() == Some(StatusCode::FORBIDDEN) => true,
+            result => result.map(|_| false)?,
+        };
         self.transfer.report.output.print_report(&VerifyReport {
             matches,
             content_hash: stat.content_hash,
-            readable: inspection.read_error.is_none(),
+            readable: inspection.read_error.is_none() && !is_withdrawn,
             durable: inspection.durable,
         })?;
         ensure!(matches, "{:?} differs from {}", self.file, self.url);
+        ensure!(
+            !is_withdrawn,
+            "{} is withdrawn, so every read gets 403",
+            self.url
+        );
         if let Some(cause) = inspection.read_error {
             bail!(
                 "{} is unreadable: {cause}. Keep {:?}, and restore the key with `clast put`",

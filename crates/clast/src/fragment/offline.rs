@@ -13,6 +13,7 @@ use clast_protocol::fragment::{
 use serde::Serialize;
 
 use super::describe_stripe;
+use crate::files::refuse_descriptor;
 use crate::output::{OutputArguments, Report};
 use crate::private_file::write_private_file;
 
@@ -99,6 +100,7 @@ impl CombineArguments {
     }
 
     fn write_output(&self, contents: &[u8]) -> anyhow::Result<()> {
+        refuse_descriptor(&self.output_path)?;
         let name = self.output_path.display();
         let Ok(existing) = self.output_path.canonicalize() else {
             ensure!(

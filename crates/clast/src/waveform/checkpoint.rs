@@ -11,7 +11,7 @@ use clast_client::Client;
 use clast_waveform::ReindexOutcome;
 use serde::{Deserialize, Serialize};
 
-use crate::files::create_temporary_file;
+use crate::files::OutputFile;
 use crate::object_url::ObjectUrl;
 
 /// The outcomes of a run and of those that it has resumed.
@@ -80,10 +80,9 @@ impl Checkpoint {
     /// Replaces the file `path` atomically.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let write_file = || {
-            let (mut file, path) = create_temporary_file(path)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
-            file.as_file().sync_data()?;
-            anyhow::Ok(file.into_temp_path().persist(path)?)
+            let file = OutputFile::create(path)?;
+            file.as_file().write_all(&serde_json::to_vec(self)?)?;
+            anyhow::Ok(file.persist()?)
         };
         write_file().with_context(|| format!("cannot write {path:?}; pass another --checkpoint"))
     }

@@ -15,7 +15,7 @@ use clast_waveform::{ExclusionCommand, IndexReport};
 use http::Method;
 use serde::Serialize;
 
-use crate::files::{SupersedeArguments, create_temporary_file};
+use crate::files::{OutputFile, SupersedeArguments};
 use crate::object_url::ObjectUrl;
 use crate::operator::parse_bucket;
 use crate::output::{Report, ReportArguments};
@@ -130,8 +130,8 @@ impl GetArguments {
         let request = Request::for_admin(Method::GET, &resource, &query);
         let client = self.report.connection.create_client()?;
         let describe_write = || format!("cannot write {}", self.file.display());
-        let (file, path) = create_temporary_file(&self.file).with_context(describe_write)?;
-        let mut output = BufWriter::new(file);
+        let file = OutputFile::create(&self.file).with_context(describe_write)?;
+        let mut output = BufWriter::new(file.as_file());
         let mut written = Ok(0);
         let write_bytes = |bytes: &[u8]| {
             if let Ok(size) = written {
@@ -147,9 +147,9 @@ impl GetArguments {
             self.start,
             self.end
         );
-        let file = output.into_inner().with_context(describe_write)?;
-        file.as_file().sync_data().with_context(describe_write)?;
-        file.persist(path).with_context(describe_write)?;
+        output.flush().with_context(describe_write)?;
+        drop(output);
+        file.persist().with_context(describe_write)?;
         let file = self.file.display().to_string();
         self.report
             .output

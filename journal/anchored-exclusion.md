@@ -1,0 +1,6 @@
+# `--exclude ./tmp` omitted every `tmp`
+
+Found by an independent tester (a model): `put` and `verify` exited with 0 although `station/tmp` was not archived. The parser dropped `./`, and the rest then
+matched names at any depth. Such a pattern now matches only relative paths.
+
+`test_exclusion_with_a_leading_dot_matches_only_at_the_top` in `tests/test_local_files.py` failed without the fix.
