@@ -41,4 +41,4 @@ pub use convert::{ConversionError, convert_record, convert_to_version2};
 pub use indexer::{Indexer, index_bytes};
 pub use span::{TimeSpan, join_spans, merge_spans};
 pub use time::{Interval, InvalidTime, Time};
-pub use trim::trim_record;
+pub use trim::{TrimmedRecords, trim_record};

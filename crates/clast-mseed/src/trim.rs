@@ -14,40 +14,76 @@ use crate::{Header, Interval, Record, Time, parse_header};
 
 /// The length of blockette 1001, which has the microseconds of the start time.
 const EXTENSION_LENGTH: usize = 8;
+/// Parsing a header may examine padding, but none beyond this offset.
+const MAX_PARSED_LENGTH: usize = 128 << 10;
 
-/// Returns one record for each run of the samples of `record` in `windows`, which are ascending and
-/// disjoint. Returns `None` if `record` must be used as it is.
-pub fn trim_record(record: Record<'_>, windows: &[Interval]) -> Option<Vec<Vec<u8>>> {
-    let interval = record.header.get_span().interval;
-    if interval.intersect_all(windows).next() == Some(interval) {
-        return None;
-    }
-    // `record` may have been parsed by the rules of an old index.
-    let (bytes, header) = (record.bytes, parse_header(record.bytes).ok()?);
+/// The next results of trimming one record. They can be far longer than it, so they come in steps.
+#[derive(Default)]
+pub struct TrimmedRecords {
+    /// Each record with its start time. Without the last, they are shorter than their source.
+    pub records: Vec<(Time, Vec<u8>)>,
+    /// The start time of the following record, if there is one.
+    pub next_start: Option<Time>,
+}
+
+/// Builds one record for each run of the samples of the record `bytes` in `windows`, which are
+/// ascending and disjoint. Returns `None` if `bytes` must be used as they are.
+///
+/// `resume_time` is `None` at first, and then the `next_start` of the previous result. Only the first
+/// call can return `None`.
+pub fn trim_record(
+    bytes: &[u8],
+    windows: &[Interval],
+    resume_time: Option<Time>,
+) -> Option<TrimmedRecords> {
+    let header = parse_header(bytes).ok()?;
     let sample_count = header.sample_count as usize;
     let end = header.get_sample_time(sample_count.checked_sub(1)?);
     // Readers and recorders disagree on the times of the samples after a leap second.
     if header.sample_rate == 0.0 || end.has_leap_second_since(header.start) {
         return None;
     }
-    let ranges = find_sample_ranges(&header, end, windows);
-    match &ranges[..] {
-        [] => return Some(Vec::new()),
-        [range] if range.len() == sample_count => return None,
-        _ => {}
+    let start = resume_time.unwrap_or(header.start);
+    let mut ranges = iter_sample_ranges(header, Interval { start, end }, windows).peekable();
+    match ranges.peek() {
+        None => return Some(TrimmedRecords::default()),
+        Some(range) if range.len() == sample_count => return None,
+        Some(_) => {}
     }
     let layout = Layout::parse(Record { header, bytes })?;
-    let payloads = layout.split_payload(sample_count, &ranges)?;
-    let records = ranges.iter().zip(payloads).map(|(range, payload)| {
+    let payload = layout.decode_payload(sample_count)?;
+    let (mut trimmed, mut total_length) = (TrimmedRecords::default(), 0);
+    for range in ranges {
         let start = header.get_sample_time(range.start);
-        let output = match header.version {
-            2 => layout.build_version2(start, range.len(), &payload)?,
-            _ => layout.build_version3(start, range.len(), &payload),
+        if total_length >= bytes.len() {
+            trimmed.next_start.get_or_insert(start);
+            // The first call goes on to check that all later records can be built.
+            if resume_time.is_some() {
+                break;
+            }
+        }
+        let samples = payload.extract_samples(range.clone());
+        let (mut output, length) = match header.version {
+            2 => layout.build_version2(start, range.len(), &samples)?,
+            _ => {
+                let output = layout.build_version3(start, range.len(), &samples);
+                let length = output.len();
+                (output, length)
+            }
         };
+        output.resize(length.min(MAX_PARSED_LENGTH).max(output.len()), 0);
         // The new start may be in a year that a header cannot have.
-        (parse_header(&output).ok()?.start == start).then_some(output)
-    });
-    records.collect()
+        if parse_header(&output).ok()?.start != start {
+            return None;
+        }
+        if trimmed.next_start.is_none() {
+            output.resize(length, 0);
+            output.shrink_to_fit();
+            total_length += length;
+            trimmed.records.push((start, output));
+        }
+    }
+    Some(trimmed)
 }
 
 impl Header<'_> {
@@ -69,23 +105,62 @@ impl Header<'_> {
     }
 }
 
-/// Returns the sample indices to keep, as nonempty ranges with gaps between them.
-fn find_sample_ranges(header: &Header<'_>, end: Time, windows: &[Interval]) -> Vec<Range<usize>> {
-    let mut ranges: Vec<Range<usize>> = Vec::new();
-    let start = header.start;
-    for window in (Interval { start, end }).intersect_all(windows) {
-        let range = header.count_samples(|time| time < window.start)
-            ..header.count_samples(|time| time <= window.end);
-        let has_exact_start =
-            header.version == 3 || header.get_sample_time(range.start).0 % 1000 == 0;
-        match ranges.last_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if last.end == range.start || !has_exact_start => last.end = range.end,
-            None if !has_exact_start => ranges.push(0..range.end),
-            _ => ranges.push(range),
+/// Yields the sample indices to keep in `interval`, as nonempty ranges with gaps between them.
+fn iter_sample_ranges(
+    header: Header<'_>,
+    interval: Interval,
+    windows: &[Interval],
+) -> impl Iterator<Item = Range<usize>> {
+    let has_exact_start = move |range: &Range<usize>| {
+        header.version == 3 || header.get_sample_time(range.start).0 % 1000 == 0
+    };
+    let ranges = interval.intersect_all(windows).map(move |window| {
+        header.count_samples(|time| time < window.start)
+            ..header.count_samples(|time| time <= window.end)
+    });
+    let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
+    std::iter::from_fn(move || {
+        let mut range = ranges.next()?;
+        // Only the first range can lack one, because a later one is joined to its predecessor.
+        if !has_exact_start(&range) {
+            range.start = 0;
+        }
+        while let Some(next) =
+            ranges.next_if(|next| next.start == range.end || !has_exact_start(next))
+        {
+            range.end = next.end;
+        }
+        Some(range)
+    })
+}
+
+/// The samples of a record.
+enum Payload<'a> {
+    Compressed {
+        steim: Steim,
+        frames: &'a [u8],
+        samples: Vec<i32>,
+    },
+    Uncompressed {
+        width: usize,
+        bytes: &'a [u8],
+    },
+}
+
+impl Payload<'_> {
+    /// Returns a payload in the same encoding that has the samples in `range`.
+    fn extract_samples(&self, range: Range<usize>) -> Vec<u8> {
+        match self {
+            Self::Compressed {
+                steim,
+                frames,
+                samples,
+            } => steim.trim_frames(frames, samples, range),
+            Self::Uncompressed { width, bytes } => {
+                bytes[range.start * width..range.end * width].to_vec()
+            }
         }
     }
-    ranges
 }
 
 /// The positions of the fields that trimming changes.
@@ -145,9 +220,9 @@ impl<'a> Layout<'a> {
         Some(layout)
     }
 
-    /// Returns the payload of each of `ranges`, unless the encoding is unknown or the data invalid.
-    fn split_payload(&self, sample_count: usize, ranges: &[Range<usize>]) -> Option<Vec<Vec<u8>>> {
-        let (payload, ranges) = (&self.fields.bytes[self.payload_offset..], ranges.iter());
+    /// Returns `None` if the encoding is unknown or the data invalid.
+    fn decode_payload(&self, sample_count: usize) -> Option<Payload<'a>> {
+        let payload = &self.fields.bytes[self.payload_offset..];
         Some(match self.encoding {
             TEXT => return None,
             STEIM1 | STEIM2 => {
@@ -155,17 +230,16 @@ impl<'a> Layout<'a> {
                     is_steim2: self.encoding == STEIM2,
                     is_big_endian: self.is_payload_big_endian,
                 };
-                let samples = steim.decode_samples(payload, sample_count)?;
-                Vec::from_iter(
-                    ranges.map(|range| steim.trim_frames(payload, &samples, range.clone())),
-                )
+                Payload::Compressed {
+                    steim,
+                    frames: payload,
+                    samples: steim.decode_samples(payload, sample_count)?,
+                }
             }
             encoding => {
                 let width = get_sample_width(encoding)?;
-                let payload = payload.get(..sample_count * width)?;
-                Vec::from_iter(
-                    ranges.map(|range| payload[range.start * width..range.end * width].to_vec()),
-                )
+                let bytes = payload.get(..sample_count * width)?;
+                Payload::Uncompressed { width, bytes }
             }
         })
     }
@@ -180,8 +254,14 @@ impl<'a> Layout<'a> {
         record
     }
 
-    /// The record keeps its length, unless a new blockette or a split Steim-1 word does not fit.
-    fn build_version2(&self, start: Time, sample_count: usize, payload: &[u8]) -> Option<Vec<u8>> {
+    /// Returns a record without its padding, and its padded length. That is the length of the source,
+    /// unless a new blockette or a split Steim-1 word does not fit.
+    fn build_version2(
+        &self,
+        start: Time,
+        sample_count: usize,
+        payload: &[u8],
+    ) -> Option<(Vec<u8>, usize)> {
         let mut record = self.fields.bytes[..self.payload_offset].to_vec();
         let correction = read_pending_correction(self.fields).ok()?;
         let [time @ .., microseconds] = start.add_nanoseconds(-correction).encode_version2();
@@ -208,8 +288,7 @@ impl<'a> Layout<'a> {
             length = record.len().next_power_of_two();
             record[self.find_blockette(1000)? + 6] = length.ilog2() as u8;
         }
-        record.resize(length, 0);
-        Some(record)
+        Some((record, length))
     }
 
     /// Returns the offset of the last blockette of `kind`, which is the one that applies.

@@ -109,7 +109,8 @@ fn check_trimming(record: Record<'_>) {
             .start
             .add_seconds(fraction * interval.get_duration())
     });
-    for bytes in trim_record(record, &[Interval { start, end }]).unwrap_or_default() {
+    let trimmed = trim_record(record.bytes, &[Interval { start, end }], None).unwrap_or_default();
+    for (_, bytes) in trimmed.records {
         let header = parse_header(&bytes).unwrap();
         assert_eq!(header.length.unwrap_or(record.bytes.len()), bytes.len());
         assert_eq!(header.sample_rate, record.header.sample_rate);

@@ -93,8 +93,8 @@ impl QueryMemory {
 }
 
 impl QueryPermit {
-    /// Accounts for a parsed request of `byte_count` bytes.
-    pub(crate) fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
+    /// Accounts for `byte_count` bytes of the request, until the query ends.
+    pub fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
         let permit = self
             .admission
             .small_pool
@@ -150,6 +150,18 @@ impl QueryPermit {
         Ok(())
     }
 
+    /// Like [`Self::reserve_memory`], but the query can use the bytes again once the result is dropped.
+    pub(crate) fn reserve_temporary_memory(
+        &self,
+        byte_count: usize,
+    ) -> Result<TemporaryMemory<'_>, WaveformError> {
+        self.reserve_memory(byte_count)?;
+        Ok(TemporaryMemory {
+            permit: self,
+            byte_count,
+        })
+    }
+
     /// Sets the query's memory to `byte_count`, unless it would have to wait.
     pub(crate) fn resize_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
         self.shrink_memory(byte_count);
@@ -169,6 +181,19 @@ impl QueryPermit {
             *byte_count -= released_bytes;
             *byte_count > 0
         });
+    }
+}
+
+/// A part of a query's memory.
+pub(crate) struct TemporaryMemory<'a> {
+    permit: &'a QueryPermit,
+    byte_count: usize,
+}
+
+impl Drop for TemporaryMemory<'_> {
+    fn drop(&mut self) {
+        let mut memory = self.permit.memory.lock();
+        memory.used_bytes = memory.used_bytes.saturating_sub(self.byte_count);
     }
 }
 

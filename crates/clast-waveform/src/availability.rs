@@ -84,7 +84,7 @@ impl Waveforms {
                 None => sources_with_gaps.push(entry),
             }
         }
-        let mut loads = self.load_sections(sources_with_gaps, &search.permit.access_key);
+        let mut loads = self.load_sections(sources_with_gaps, &search.permit);
         while let Some(loaded) = loads.try_next().await? {
             for (entry, series) in loaded.sections {
                 add_spans(entry, &series.spans)?;

@@ -162,8 +162,7 @@ impl Waveforms {
         channels: &BTreeMap<Channel, ChannelMatch>,
         permit: &QueryPermit,
     ) -> Result<(Vec<Candidates>, PlannedFiles), WaveformError> {
-        let mut loads =
-            self.load_sections(ChannelSource::list_sources(channels), &permit.access_key);
+        let mut loads = self.load_sections(ChannelSource::list_sources(channels), permit);
         let mut files = PlannedFiles::new();
         let mut candidates = Vec::from_iter(channels.iter().map(|_| Candidates::default()));
         let (mut span_count, mut block_count, mut byte_count) = (0, 0, 0);

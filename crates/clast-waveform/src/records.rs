@@ -4,11 +4,11 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use clast_common::task::start_task;
-use clast_mseed::{Record, parse_header, split_block, trim_record};
+use clast_mseed::split_block;
 use clast_objects::ObjectError;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesOrdered};
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
@@ -57,26 +57,30 @@ impl Waveforms {
         };
         let reader = Arc::new(BlockReader {
             waveforms: self.clone(),
-            permit: permit.clone(),
+            permit,
             files,
             options,
             mode,
         });
         let read_ahead = ReadAhead {
-            reader: reader.clone(),
+            reader,
             batches: first_batches.into_iter().chain(batches).peekable(),
             pending: FuturesOrdered::new(),
             shared_permits: Vec::new(),
         };
-        let mut merger = Merger::default();
-        let records = stream::unfold(read_ahead, |mut read_ahead| async {
-            Some((read_ahead.receive_batch().await?, read_ahead))
+        let state = (read_ahead, Merger::default());
+        let records = stream::try_unfold(state, |(mut read_ahead, mut merger)| async move {
+            loop {
+                let BlockReader { files, permit, .. } = &*read_ahead.reader;
+                if let Some(run) = merger.take_run(files, permit)? {
+                    return Ok(Some((run, (read_ahead, merger))));
+                }
+                match read_ahead.receive_batch().await {
+                    Some(blocks) => merger.add_batch(blocks?),
+                    None => return Ok(None),
+                }
+            }
         });
-        let records = records
-            .and_then(move |blocks| {
-                future::ready(merger.merge_blocks(blocks, &reader.files, &permit))
-            })
-            .try_filter(|run| future::ready(!run.bytes.is_empty()));
         Ok(records.boxed())
     }
 }
@@ -202,25 +206,13 @@ impl BlockRead {
             ));
             return Err(file.describe_failure(&self.filter.channel, cause));
         };
-        let mut selected = Vec::new();
-        for record in records {
-            if !self
-                .filter
+        let selected = records.into_iter().filter(|record| {
+            self.filter
                 .is_selected(quality, record.header.get_span().interval)
-            {
-                continue;
-            }
-            if options.trims_records
-                && let Some(pieces) = trim_record(record, &self.filter.windows)
-            {
-                for bytes in &pieces {
-                    let header = parse_header(bytes).expect("trim_record checks its headers");
-                    selected.push(SelectedRecord::new(Record { header, bytes }, options)?);
-                }
-            } else {
-                selected.push(SelectedRecord::new(record, options)?);
-            }
-        }
-        Ok(selected)
+        });
+        let windows = &self.filter.windows;
+        Ok(selected
+            .map(|record| SelectedRecord::new(record, windows, options))
+            .collect())
     }
 }

@@ -2,12 +2,12 @@
 
 use std::cmp::Ordering;
 
-use bytes::Bytes;
 use clast_gateway::Gateway;
 use clast_mseed::{Channel, Interval, join_spans, merge_spans};
 use clast_waveform::{AvailableSpan, Search};
 use s3s::HttpResponse;
 
+use super::admitted::attach_permit;
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
@@ -127,25 +127,6 @@ impl Options {
     }
 }
 
-/// Returns `text` as a buffer that keeps `permit` until it has been sent.
-fn attach_permit(text: String, permit: impl Send + 'static) -> Bytes {
-    Bytes::from_owner(AdmittedText {
-        text,
-        _permit: permit,
-    })
-}
-
-struct AdmittedText<P> {
-    text: String,
-    _permit: P,
-}
-
-impl<P> AsRef<[u8]> for AdmittedText<P> {
-    fn as_ref(&self) -> &[u8] {
-        self.text.as_bytes()
-    }
-}
-
 /// Returns the spans or extents of `search`, or `None` if there are none.
 pub(super) async fn list_availability(
     gateway: &Gateway,
@@ -173,20 +154,4 @@ pub(super) async fn list_availability(
     tokio::task::spawn_blocking(build_response)
         .await
         .map_err(FdsnError::from_unavailable)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-
-    #[test]
-    fn unsent_text_keeps_its_permit() {
-        let permit = Arc::new(());
-        let unsent = attach_permit("answer".into(), permit.clone()).slice(1..);
-        assert_eq!(Arc::strong_count(&permit), 2);
-        drop(unsent);
-        assert_eq!(Arc::strong_count(&permit), 1);
-    }
 }

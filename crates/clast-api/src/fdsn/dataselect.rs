@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_waveform::{RecordOptions, RecordSource, RecordStream, Search};
+use clast_waveform::{QueryPermit, RecordOptions, RecordSource, RecordStream, Search};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::Version;
 use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse};
 
+use super::admitted::attach_permit;
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
@@ -38,11 +39,12 @@ pub(super) async fn select_records(
     };
     query.finish()?;
     let mut records = gateway.waveforms().read_records(search, options).await?;
-    let (mut buffer, mut sources) = (Vec::new(), Vec::new());
+    let (mut runs, mut length, mut sources) = (Vec::new(), 0, Vec::new());
     while let Some(run) = records.try_next().await? {
-        buffer.extend_from_slice(&run.bytes);
+        length += run.bytes.len();
+        runs.push(run.bytes);
         sources.extend(run.sources);
-        if buffer.len() <= BUFFER_LENGTH {
+        if length <= BUFFER_LENGTH {
             continue;
         }
         if http_version < Version::HTTP_11 {
@@ -50,10 +52,12 @@ pub(super) async fn select_records(
                 "an answer above {BUFFER_LENGTH} bytes needs HTTP/1.1, which can signal truncation"
             )));
         }
-        let body = stream_records(buffer.into(), records);
+        let body = stream_records(runs, records, search.permit.clone());
         return Ok(Some(create_record_response(body, sources)));
     }
-    Ok((!buffer.is_empty()).then(|| create_record_response(buffer.into(), sources)))
+    search.permit.shrink_memory(length);
+    let answer = attach_permit(runs.concat(), search.permit.clone());
+    Ok((length > 0).then(|| create_record_response(answer.into(), sources)))
 }
 
 /// The `sources` of the buffered records stay with the response, because it may be discarded.
@@ -63,14 +67,19 @@ fn create_record_response(body: Body, sources: Vec<RecordSource>) -> HttpRespons
     response
 }
 
-fn stream_records(first_records: Bytes, later_records: RecordStream) -> Body {
+fn stream_records(
+    first_runs: Vec<Bytes>,
+    later_records: RecordStream,
+    permit: Arc<QueryPermit>,
+) -> Body {
     let later_records = later_records.map_ok(|run| {
         update_record(|record| record.add_sources(run.sources));
         run.bytes
     });
-    let frames = stream::iter([Ok(first_records)])
+    let frames = stream::iter(first_runs)
+        .map(Ok)
         .chain(later_records)
-        .map_ok(Frame::data)
+        .map_ok(move |bytes| Frame::data(attach_permit(bytes, permit.clone())))
         .inspect_err(|error| tracing::warn!(%error, "aborting a dataselect response"));
     Body::http_body_unsync(StreamBody::new(frames))
 }

@@ -13,6 +13,9 @@ use super::service::Service;
 use super::{TEXT_TYPE, create_response, format_timestamp};
 use crate::request_id::RequestId;
 
+/// A detail may quote the request, and no budget covers an error response.
+const MAX_DETAIL_LENGTH: usize = 8 << 10;
+
 #[derive(Debug)]
 pub(super) struct FdsnError {
     status: StatusCode,
@@ -24,7 +27,7 @@ impl FdsnError {
     pub(super) fn new(status: StatusCode, detail: impl Display) -> Self {
         Self {
             status,
-            detail: detail.to_string(),
+            detail: shorten_detail(detail.to_string()),
             challenge: None,
         }
     }
@@ -87,6 +90,17 @@ impl FdsnError {
         }
         response
     }
+}
+
+/// Omits the middle of a long `detail`. Its start names the input, and its end says what was expected.
+fn shorten_detail(detail: String) -> String {
+    if detail.len() <= MAX_DETAIL_LENGTH {
+        return detail;
+    }
+    let head = &detail[..detail.floor_char_boundary(MAX_DETAIL_LENGTH / 2)];
+    let tail = &detail[detail.ceil_char_boundary(detail.len() - MAX_DETAIL_LENGTH / 2)..];
+    let omitted_length = detail.len() - head.len() - tail.len();
+    format!("{head}[{omitted_length} bytes omitted]{tail}")
 }
 
 impl From<WaveformError> for FdsnError {

@@ -1,5 +1,6 @@
 //! The FDSN web services: dataselect, availability, and a proxy for station.
 
+mod admitted;
 mod availability;
 mod buckets;
 mod dataselect;
@@ -147,7 +148,7 @@ impl FdsnServices {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
         let permit = self.gateway.waveforms().admit_query(access_key)?;
         let http_version = request.version();
-        let mut query = Query::receive(request).await?;
+        let mut query = Query::receive(request, &permit).await?;
         let no_data_status = query.take_choice(
             "nodata",
             &[

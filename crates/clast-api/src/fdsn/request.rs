@@ -10,21 +10,26 @@ use clast_mseed::{Interval, Time};
 use clast_planner::Timestamp;
 use clast_waveform::{QueryPermit, Search, Selector};
 use http::{Method, StatusCode};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use s3s::HttpRequest;
+use http_body_util::BodyExt;
+use s3s::{Body, HttpRequest};
 
 use super::error::FdsnError;
 use crate::query::parse_parameters;
 
 const MAX_BODY_LENGTH: usize = 4 << 20;
+/// The base reservation of a query covers this much of its body.
+const UNRESERVED_BODY_LENGTH: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_LINE_COUNT: usize = 50_000;
 const MAX_PATTERN_LENGTH: usize = 64;
 const MAX_LIST_LENGTH: usize = 1000;
 const MAX_PATTERN_COUNT: usize = 8 * MAX_LINE_COUNT;
 
-/// Returns the body of a POST request, or `None` for a GET request.
-pub(super) async fn receive_body(request: HttpRequest) -> Result<Option<Bytes>, FdsnError> {
+/// Returns the body of a POST request, or `None` for a GET request. Charges it to `permit`.
+pub(super) async fn receive_body(
+    request: HttpRequest,
+    permit: Option<&QueryPermit>,
+) -> Result<Option<Bytes>, FdsnError> {
     match *request.method() {
         Method::GET | Method::HEAD => return Ok(None),
         Method::POST => {}
@@ -35,20 +40,40 @@ pub(super) async fn receive_body(request: HttpRequest) -> Result<Option<Bytes>, 
             ));
         }
     }
-    let body = Limited::new(request.into_body(), MAX_BODY_LENGTH).collect();
+    let body = collect_body(request.into_body(), permit);
     match tokio::time::timeout(BODY_TIMEOUT, body).await {
-        Ok(Ok(collected)) => Ok(Some(collected.to_bytes())),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(FdsnError::from_too_large(
-            format!("the request body exceeds {MAX_BODY_LENGTH} bytes"),
-        )),
-        Ok(Err(error)) => Err(FdsnError::from_invalid(format!(
-            "cannot read the request body: {error}"
-        ))),
+        Ok(result) => result.map(Some),
         Err(_) => Err(FdsnError::new(
             StatusCode::REQUEST_TIMEOUT,
             format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
         )),
     }
+}
+
+async fn collect_body(mut body: Body, permit: Option<&QueryPermit>) -> Result<Bytes, FdsnError> {
+    let (mut buffer, mut reserved_length) = (Vec::new(), UNRESERVED_BODY_LENGTH);
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| {
+            FdsnError::from_invalid(format!("cannot read the request body: {error}"))
+        })?;
+        let data = frame.into_data().unwrap_or_default();
+        let length = buffer.len() + data.len();
+        if length > MAX_BODY_LENGTH {
+            return Err(FdsnError::from_too_large(format!(
+                "the request body exceeds {MAX_BODY_LENGTH} bytes"
+            )));
+        }
+        let capacity = length.next_power_of_two();
+        if let Some(permit) = permit
+            && capacity > reserved_length
+        {
+            permit.reserve_request(capacity - reserved_length)?;
+            reserved_length = capacity;
+        }
+        buffer.reserve_exact(capacity - buffer.len());
+        buffer.extend_from_slice(&data);
+    }
+    Ok(buffer.into())
 }
 
 /// A request's input. A service takes the parameters that it knows, then calls [`Self::finish`].
@@ -60,12 +85,15 @@ pub(super) struct Query {
 }
 
 impl Query {
-    pub(super) async fn receive(request: HttpRequest) -> Result<Self, FdsnError> {
+    pub(super) async fn receive(
+        request: HttpRequest,
+        permit: &QueryPermit,
+    ) -> Result<Self, FdsnError> {
         let mut query = Self::default();
         for (name, value) in parse_parameters(request.uri()) {
             query.add_parameter(&name, &value)?;
         }
-        if let Some(body) = receive_body(request).await? {
+        if let Some(body) = receive_body(request, Some(permit)).await? {
             let text = str::from_utf8(&body);
             query.add_body(
                 text.map_err(|_| FdsnError::from_invalid("the request body is not UTF-8 text"))?,
@@ -175,11 +203,9 @@ impl Query {
         choices: [&str; N],
     ) -> Result<[bool; N], FdsnError> {
         let flags = self.take_with(name, &format!("any of {}", choices.join(",")), |text| {
-            let items = Vec::from_iter(text.split(',').map(str::trim));
-            items
-                .iter()
-                .all(|item| choices.contains(item))
-                .then(|| choices.map(|choice| items.contains(&choice)))
+            let items = text.split(',').map(str::trim);
+            (items.clone().all(|item| choices.contains(&item)))
+                .then(|| choices.map(|choice| items.clone().any(|item| item == choice)))
         })?;
         Ok(flags.unwrap_or([false; N]))
     }

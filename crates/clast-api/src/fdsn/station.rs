@@ -72,7 +72,7 @@ impl StationProxy {
             self.service_url,
             query.unwrap_or_default()
         );
-        let body = receive_body(request).await?;
+        let body = receive_body(request, None).await?;
         let upstream_request = Request::builder()
             .method(if body.is_some() {
                 Method::POST
