@@ -14,4 +14,4 @@ The cost is a longer audit of a retained file while its volume is beyond the tol
 
 The tests are `valid_records_in_an_omitted_range_of_a_current_file_are_used`, `a_returning_holder_restores_a_volume_around_a_record_that_it_lacks` and, in the
 planner, `a_record_that_a_returned_file_lacks_is_omitted_although_the_slots_alone_lack_rank`.
-The first failed without the fix.
+The first two failed without the fix.

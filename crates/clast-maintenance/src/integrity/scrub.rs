@@ -301,6 +301,7 @@ async fn inspect_batch(
     let Some(boot_id) = probe_holder(observed).await else {
         return Ok(Err(ProofFailure::Unknown));
     };
+    // A holder that has lost the file in the first audit now says so, which is damage.
     Ok(match inspect(AUDIT_TIMEOUT).await? {
         Some(inspection) => Ok(inspection),
         None if probe_holder(observed).await == Some(boot_id) => Err(ProofFailure::Withheld),
@@ -308,15 +309,14 @@ async fn inspect_batch(
     })
 }
 
-/// Returns the holder's boot ID if it answers this gateway, and claims to serve the slot.
+/// Returns the holder's boot ID if it answers this gateway, and the slot's disk is up.
 async fn probe_holder(observed: ObservedSlot<'_>) -> Option<u64> {
     let file = observed.volume.get_slot_file(observed.slot);
     let holder = observed.volume.slots[observed.slot.as_usize()].node;
     let peer = get_peer(observed.view.topology().get_node(holder)?);
     let call = (observed.cluster.rpc).call(&peer, &Probe, Payload::empty(), RETRY_TIMEOUT);
     let (report, _) = call.await.ok()?;
-    (report.ready && !report.down_slots.contains(&file) && !report.lost_slots.contains(&file))
-        .then_some(report.boot_id)
+    (report.ready && !report.down_slots.contains(&file)).then_some(report.boot_id)
 }
 
 /// One gateway audits all slots of a requested node, because they may be on a single disk.
