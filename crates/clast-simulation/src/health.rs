@@ -198,13 +198,6 @@ impl Schedule {
             );
         }
         for volume in view.volumes() {
-            // Undecodable marked ranges that fill a volume keep it from being repaired.
-            if volume.get_referenced_length() == 0
-                && !volume.unreferenced.is_empty()
-                && !volume.has_all_slots(view.topology())
-            {
-                self.release_unreferenced_ranges().await?;
-            }
             let is_intact = volume.has_all_slots(view.topology())
                 && volume.transfers.is_empty()
                 && volume

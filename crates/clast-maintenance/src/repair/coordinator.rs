@@ -95,7 +95,7 @@ impl Coordinator {
         let has_due_slots = !due_slots.is_empty();
         let (slots, reverified) = self
             .planner
-            .select_repairable_slots(view.topology(), volume, due_slots)
+            .select_repairable_slots(&view, volume, due_slots)
             .await?;
         let is_move = slots.is_empty();
         let planned = if !is_move {

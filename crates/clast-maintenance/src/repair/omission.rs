@@ -4,7 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use clast_metadata::{MetadataError, Rejection};
+use clast_codec::Profile;
+use clast_metadata::{ClusterView, MetadataError, Rejection};
+use clast_planner::repair::find_all_undecodable_ranges;
 use clast_planner::{Generation, RangeSet, SlotState, Volume, VolumeId};
 use clast_protocol::{Deallocate, IoClass};
 use clast_rpc::Payload;
@@ -87,6 +89,20 @@ pub(super) async fn deallocate_omitted_ranges(
         }
     }
     Ok(())
+}
+
+/// Returns whether all of `volume` is undecodable, and each part is acknowledged as lost or marked as
+/// unreferenced. Its missing slots are then replaced by files that omit everything, so that it is
+/// not stuck and its holders can be drained. The old files are retained.
+pub(super) fn is_written_off(profile: Profile, view: &ClusterView, volume: &Volume) -> bool {
+    let undecodable = find_all_undecodable_ranges(profile, view.topology(), volume);
+    let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
+    // The reconciliation of a volume waits for its holders.
+    !volume.is_unreconciled()
+        && undecodable.total_length() >= volume.get_stored_length()
+        && (undecodable.difference(&volume.unreferenced))
+            .difference(&acknowledged)
+            .is_empty()
 }
 
 /// Returns whether every transfer of `volume` only rewrote a slot on its holder with the same damage.

@@ -18,6 +18,7 @@ use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::PeerHealth;
 use parking_lot::Mutex;
 
+use super::omission::is_written_off;
 use super::receivers::ReceiverLoads;
 use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
@@ -124,14 +125,14 @@ impl TargetPlanner {
     /// Fails if there are none although one of `slots` is blocked as a whole.
     pub async fn select_repairable_slots(
         &self,
-        topology: &Topology,
+        view: &ClusterView,
         volume: &Volume,
         mut slots: Vec<SlotIndex>,
     ) -> Result<(Vec<SlotIndex>, ReverifiedRanges), RepairError> {
         if slots.is_empty() {
             return Ok((slots, ReverifiedRanges::default()));
         }
-        let (cluster, profile) = (&self.cluster, self.cluster.profile);
+        let (cluster, profile, topology) = (&self.cluster, self.cluster.profile, view.topology());
         let reverified = self
             .reverifier
             .audit_volume(cluster, topology, volume)
@@ -143,6 +144,7 @@ impl TargetPlanner {
             volume: &cleared,
             constraints: &ChainConstraints::default(),
         };
+        let is_written_off = is_written_off(profile, view, &cleared);
         let can_improve = |index: SlotIndex| {
             let (slot, row) = (
                 &volume.slots[index.as_usize()],
@@ -152,7 +154,9 @@ impl TargetPlanner {
             if planner.can_restore_range(index, &unrepairable, &reverified.files) {
                 return Ok(true);
             }
-            check_repairable(profile, topology, &cleared, index)?;
+            if !is_written_off {
+                check_repairable(profile, topology, &cleared, index)?;
+            }
             if !unrepairable.is_empty() && !may_omit_ranges(cluster) {
                 return Err(RepairError::FormatInactive);
             }

@@ -125,12 +125,21 @@ impl Scheduler {
             if has_new_checkpoint(volume, previous) {
                 self.stuck_reasons.lock().remove(&id);
             }
-            if has_new_damage(volume, previous) || volume.salvaged_files != previous.salvaged_files
+            if has_new_damage(volume, previous)
+                || volume.salvaged_files != previous.salvaged_files
+                || volume.unreferenced != previous.unreferenced
             {
                 self.queue.clear_backoff(id);
                 for attempt in self.running_volumes.values_mut() {
                     attempt.is_outdated |= attempt.volume == id;
                 }
+            }
+        }
+        // A volume that is written off has a repair.
+        for id in self.view.list_acknowledged_volumes() {
+            if self.view.get_acknowledged_loss(id) != previous.get_acknowledged_loss(id) {
+                self.queue.clear_backoff(id);
+                volumes.insert(id);
             }
         }
         let mut changed_nodes = diff_node_states(&self.view, &previous);

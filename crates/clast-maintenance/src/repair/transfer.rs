@@ -26,7 +26,7 @@ use futures::future::OptionFuture;
 
 use super::diagnosis::Diagnosis;
 use super::failures::{count_failed_peers, exclude_suspect};
-use super::omission::{Omissions, audit_omitted_ranges, deallocate_omitted_ranges};
+use super::omission::{Omissions, audit_omitted_ranges, deallocate_omitted_ranges, is_written_off};
 use super::reverification::ReverifiedRanges;
 use super::silence::is_silent;
 use super::span::{RepairSpan, SpanFailure, StreamReport};
@@ -293,6 +293,14 @@ impl<'a> GroupTransfer<'a> {
             .map(PartialPlan::from)
             .or_else(|error| {
                 if may_omit_ranges(cluster) {
+                    let constraints = &ChainConstraints {
+                        skips_missing_helpers: is_written_off(cluster.profile, view, volume),
+                        ..self.constraints.clone()
+                    };
+                    let planner = ChainPlanner {
+                        constraints,
+                        ..planner
+                    };
                     planner.plan_partial_range(targets, range, &self.reverified.files)
                 } else {
                     Err(error)

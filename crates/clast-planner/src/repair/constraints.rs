@@ -15,6 +15,8 @@ pub struct ChainConstraints {
     pub ranges: BTreeMap<SlotIndex, RangeSet>,
     /// Whether every hop must combine, so that each has one sender.
     pub excludes_sources: bool,
+    /// Whether a transfer omits the rest of a slot instead of waiting for more helpers.
+    pub skips_missing_helpers: bool,
     /// Nodes that receive the fragments of sources only if no other helper of their site can.
     pub busy_receivers: BTreeSet<NodeId>,
 }

@@ -110,6 +110,12 @@ pub fn plan_evacuation<'a>(
             .filter(|(_, slot)| !topology.get_node(slot.node).is_some_and(Node::is_writable))
             .map(|(index, _)| index)
             .collect();
+        // A move waits until the volume has all its slots.
+        for (index, slot) in volume.iter_slots() {
+            if !slot.is_available(topology) {
+                check_repairable(profile, topology, volume, index)?;
+            }
+        }
         let newcomers = choose_newcomers(
             profile,
             topology,
@@ -127,9 +133,6 @@ pub fn plan_evacuation<'a>(
                     site_limit: topology.get_site_slot_limit(profile),
                 });
             };
-            if !volume.is_healthy(topology) {
-                check_repairable(profile, topology, volume, slot)?;
-            }
             *slot_counts.entry(newcomer.node).or_default() += 1;
             *received_bytes.entry(newcomer.node).or_default() += length;
             let holder = volume.slots[slot.as_usize()].node;

@@ -125,7 +125,10 @@ impl ChainPlanner<'_> {
                         omitted_slots,
                     });
                 }
-                Err(error) if !self.suffices_without_damage(&recoded_targets, files) => {
+                Err(error)
+                    if !self.constraints.skips_missing_helpers
+                        && !self.suffices_without_damage(&recoded_targets, files) =>
+                {
                     return Err(error);
                 }
                 Err(error) => {

@@ -5,7 +5,7 @@ use std::fs;
 
 use clast_client::Request;
 use clast_codec::RankTracker;
-use clast_gateway::status::{Loss, Safety, StatusReport, VolumeReport};
+use clast_gateway::status::{Loss, Safety, SlotStatus, StatusReport, VolumeReport};
 use clast_harness::wait_until;
 use clast_maintenance::integrity::UnreadableFile;
 use clast_protocol::record::{ChunkKind, parse_records};
@@ -456,4 +456,32 @@ async fn valid_records_in_an_omitted_range_of_a_current_file_are_used() {
     cluster.run_dev("start", &["gateway-0", "gateway-1"]);
     fixture.wait_until_safe().await;
     fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn the_holders_of_a_lost_volume_can_leave_once_its_loss_is_acknowledged() {
+    let (fixture, volume) = start_cluster("systematic").await;
+    let cluster = &fixture.cluster;
+    fixture.delete_slot_files(&volume, &[0, 1, 2, 3, 4, 5]);
+    let count_lost_slots = async || {
+        let slots = fixture.reload_volume(&volume).await.slots.into_iter();
+        slots.filter(|slot| slot.state == SlotStatus::Lost).count()
+    };
+    wait_until("six slots are lost", async || count_lost_slots().await == 6).await;
+    let [lost_holder, intact_holder] = [0, 8].map(|index| volume.slots[index].node.as_str());
+    fixture.assert_command_fails(&["cluster", "drain", intact_holder], "do not span");
+
+    fixture.acknowledge_loss("0");
+    fixture.acknowledge_loss("1");
+    wait_until("the lost slots are replaced", async || {
+        let status: StatusReport = cluster.get_report("status", &[]).await;
+        status.stuck_volume_count + count_lost_slots().await == 0
+    })
+    .await;
+    cluster.run_command(&["cluster", "drain", "--wait", lost_holder, intact_holder]);
+    assert_eq!(
+        fixture.reload_volume(&volume).await.slots[8].damaged_bytes,
+        0
+    );
+    assert_eq!(fixture.list_unreadable_keys(), ["0", "1"]);
 }
