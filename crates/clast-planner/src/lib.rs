@@ -15,6 +15,7 @@ pub mod rendezvous;
 pub mod repair;
 mod retained;
 pub mod simulation;
+mod site_limit;
 pub mod spread;
 pub mod stripe;
 mod timestamp;
@@ -30,6 +31,7 @@ pub use ids::{
     VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
+pub use site_limit::{get_site_slot_limit, is_site_limit_strict};
 pub use timestamp::Timestamp;
-pub use topology::{Liveness, Membership, Node, Topology, get_site_slot_limit};
+pub use topology::{Liveness, Membership, Node, Topology};
 pub use volume_class::VolumeClass;

@@ -5,7 +5,6 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use clast_codec::Profile;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -214,18 +213,6 @@ impl Topology {
     pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
         self.site_names.get(&site).map(String::as_str)
     }
-
-    /// Returns [`get_site_slot_limit`] for these nodes, in linear time.
-    pub fn get_site_slot_limit(&self, profile: Profile) -> usize {
-        let mut member_counts = BTreeMap::<SiteId, usize>::new();
-        for node in self
-            .nodes()
-            .filter(|node| node.membership != Membership::Removed)
-        {
-            *member_counts.entry(node.site).or_default() += 1;
-        }
-        get_site_slot_limit(profile, member_counts.into_values())
-    }
 }
 
 impl FromIterator<Node> for Topology {
@@ -235,40 +222,5 @@ impl FromIterator<Node> for Topology {
             .into_iter()
             .for_each(|node| topology.insert_node(node));
         topology
-    }
-}
-
-/// Returns how many slots of one volume a site may hold (I3).
-///
-/// The limit is the profile's tolerance, so that a volume survives the loss of a site. There is no
-/// limit if `member_counts`, each site's nodes that are not removed, cannot hold a volume that way.
-pub fn get_site_slot_limit(
-    profile: Profile,
-    member_counts: impl IntoIterator<Item = usize>,
-) -> usize {
-    let usable_counts = member_counts
-        .into_iter()
-        .map(|count| count.min(profile.tolerance()));
-    if usable_counts.sum::<usize>() >= profile.slot_count() {
-        profile.tolerance()
-    } else {
-        profile.slot_count()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn site_limit_applies_once_a_volume_can_satisfy_it() {
-        assert_eq!(
-            get_site_slot_limit(Profile::DEFAULT, [20, 20, 20, 20, 7]),
-            48
-        );
-        assert_eq!(
-            get_site_slot_limit(Profile::DEFAULT, [20, 20, 20, 20, 8]),
-            10
-        );
     }
 }

@@ -250,17 +250,19 @@ fn advise_on_unreadable_data(report: &StatusReport) -> Option<String> {
 }
 
 fn count_missing_writable_nodes(report: &StatusReport) -> usize {
-    report
-        .profile
-        .slot_count()
-        .saturating_sub(report.writable_node_count)
+    (-report.count_spare_nodes()).max(0) as usize
 }
 
 fn advise_on_writes(report: &StatusReport) -> Option<String> {
     let count = count_missing_writable_nodes(report);
+    let mut site_clause = String::new();
+    if report.writable_node_count + count > report.profile.slot_count() {
+        let limit = report.profile.tolerance();
+        site_clause = format!(", in sites that have fewer than {limit}");
+    }
     (count > 0).then(|| {
         format!(
-            "To accept uploads, restart or add at least {} with free space.",
+            "To accept uploads, restart or add at least {} with free space{site_clause}.",
             format_count(count, "node")
         )
     })

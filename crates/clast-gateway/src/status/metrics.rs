@@ -45,7 +45,7 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("nodes_down", Gauge, "Member nodes that are down", |status| status.nodes_down as f64),
     Definition("nodes_quarantined", Gauge, "Member nodes in quarantine", |status| status.nodes_quarantined as f64),
     Definition("faulty_disks", Gauge, "Disks that are not healthy, or have failed and are not replaced", |status| status.faulty_disks.len() as f64),
-    Definition("spare_nodes", Gauge, "Nodes that accept data, minus the slots of one volume", |status| status.writable_node_count as f64 - status.profile.slot_count() as f64),
+    Definition("spare_nodes", Gauge, "Nodes that can fail before a new volume cannot be placed", |status| status.count_spare_nodes() as f64),
     Definition("repair_restored_bytes", Counter, "Slot bytes that repair committed", |status| status.repair.restored_bytes as f64),
     Definition("repair_transferred_bytes", Counter, "Bytes sent in recode chains", |status| status.repair.transferred_bytes as f64),
     Definition("repair_cross_site_bytes", Counter, "Bytes sent between sites in recode chains", |status| status.repair.cross_site_bytes as f64),

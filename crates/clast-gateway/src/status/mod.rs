@@ -229,6 +229,8 @@ impl StatusReporter {
             verdict: Verdict::default(),
             notices: notices::list_notices(self, &view),
             durability,
+            site_spare_node_count: topology
+                .count_spare_nodes_within_site_limit(self.cluster.profile),
             writable_node_count: topology.nodes().filter(|node| accepts_data(node)).count(),
             write_error,
             traffic: None,

@@ -29,6 +29,9 @@ pub struct StatusReport {
     pub durability: DurabilityReport,
     /// The number of nodes that accept new data.
     pub writable_node_count: usize,
+    /// If the site limit is strict, the number of those nodes that can fail before it stops writes.
+    #[serde(default)]
+    pub site_spare_node_count: Option<i64>,
     /// Why this gateway refuses writes although the metadata may answer.
     #[serde(default)]
     pub write_error: Option<String>,
@@ -96,6 +99,12 @@ pub struct StatusReport {
 }
 
 impl StatusReport {
+    /// Returns how many nodes can fail before writes stop, or minus the number that writes lack.
+    pub(super) fn count_spare_nodes(&self) -> i64 {
+        let surplus = self.writable_node_count as i64 - self.profile.slot_count() as i64;
+        self.site_spare_node_count.unwrap_or(surplus)
+    }
+
     /// Returns the Raft groups for which no leader answered.
     pub fn iter_leaderless_groups(&self) -> impl Iterator<Item = &RaftGroupReport> {
         self.raft_groups

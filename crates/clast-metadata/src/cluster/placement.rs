@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Profile;
-use clast_planner::{Node, NodeId, SiteId, get_site_slot_limit};
+use clast_planner::{Node, NodeId, SiteId, get_site_slot_limit, is_site_limit_strict};
 use clast_raft::ReadView;
 use clast_rpc::FormatVersion;
 
@@ -31,7 +31,13 @@ pub(super) fn check_placement(
         return reject_placement(format!("node {node} would hold two slots"));
     }
     let sites = SITES.scan_all(view, ())?;
-    let limit = get_site_slot_limit(profile, sites.iter().map(|site| site.member_count));
+    let member_counts = Vec::from_iter(sites.iter().map(|site| site.member_count));
+    let limit = get_site_slot_limit(profile, member_counts.iter().copied());
+    if view.get_format_version() >= FormatVersion::V16
+        && !is_site_limit_strict(profile, member_counts)
+    {
+        return Ok(());
+    }
     let previous_counts = count_slots_by_site(view, previous_holders)?;
     for (site, count) in count_slots_by_site(view, holders)? {
         if count > limit.max(previous_counts.get(&site).copied().unwrap_or(0)) {

@@ -244,8 +244,27 @@ async fn volume_placed_before_the_site_limit_applied_stays_repairable() {
         .place_volume(&[1, 2, 3, 4, 5, 6, 7, 9, 10])
         .await
         .unwrap();
+    // With one node, the new site would not make the limit strict.
     fixture.register_node(13).await;
+    fixture.register_node(14).await;
     let rejection = expect_rejection(begin_repair(&fixture, &volume, &[(0, 8)]).await);
     assert!(matches!(rejection, Rejection::InvalidPlacement(_)));
     begin_repair(&fixture, &volume, &[(4, 8)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_growing_cluster_may_exceed_the_site_limit() {
+    let fixture = Fixture::start().await;
+    let holders = [1, 2, 3, 4, 5, 6, 7, 9, 10];
+    let rejection = expect_rejection(fixture.place_volume(&holders).await);
+    assert!(matches!(rejection, Rejection::InvalidPlacement(_)));
+    // The first two sites then have three spare nodes, and the third has one.
+    for index in 0..4 {
+        let (name, site) = (format!("added-{index}"), format!("site-{}", index % 2));
+        let node = connect_client(&fixture.groups, clast_rpc::Role::Node, &name, &site);
+        node.register_node(build_registration(20 + index))
+            .await
+            .unwrap();
+    }
+    fixture.place_volume(&holders).await.unwrap();
 }
