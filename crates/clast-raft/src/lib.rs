@@ -34,7 +34,7 @@ pub use client::{GroupDescription, MAX_COMMAND_LENGTH, RaftClient, RaftError, Re
 pub use config::{HostConfig, NodeData, Timing};
 pub use fjall::Slice;
 pub use group::GroupId;
-pub use host::{HostError, RaftHost, is_host_directory};
+pub use host::{HostError, RaftHost, is_host_directory, is_unused_host_directory};
 pub use local::LocalMachine;
 pub use machine::{Candidate, MachineError, Machines, StateMachine};
 pub use plan::space::SpaceUsage;

@@ -19,7 +19,7 @@ use crate::storage::{
 use crate::types::collect_voters;
 use crate::{GroupId, StoreError};
 
-const DAMAGED_DIRECTORY: &str = "damaged";
+pub(super) const DAMAGED_DIRECTORY: &str = "damaged";
 /// Holds the description of the damage, in the directory of a damaged replica.
 const CAUSE_FILE: &str = "cause";
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -65,7 +65,7 @@ impl Host {
     /// Moves the damaged replica in `directory` to the damaged directory, and creates its empty
     /// replacement if that can take part in a cold start. Otherwise a leader creates one.
     ///
-    /// If the disk is full, this continues in the background, and [`Self::check_storage`] fails meanwhile.
+    /// After a transient error this continues in the background, and [`Self::check_storage`] fails meanwhile.
     pub(super) async fn replace_directory(
         self: &Arc<Self>,
         directory: &Path,
@@ -78,7 +78,7 @@ impl Host {
         };
         let result = self.advance_replacement(&mut replacement).await;
         match (result, self.parse_group(directory)) {
-            (Err(error), Some(group)) if error.may_lack_space() => {
+            (Err(error), Some(group)) if error.may_be_transient() => {
                 tracing::error!(%group, %error, "cannot replace a damaged replica yet");
                 self.peers.mark_cluster_seen();
                 (self.disk.pending_replacements.write()).insert(group, error.to_string());
@@ -90,7 +90,7 @@ impl Host {
         }
     }
 
-    /// Finishes `replacement` as soon as the disk has space.
+    /// Finishes `replacement` as soon as no transient error prevents that.
     fn spawn_replacement(self: &Arc<Self>, group: GroupId, mut replacement: Replacement) {
         let host = self.clone();
         self.spawn_task(async move {
@@ -102,7 +102,9 @@ impl Host {
                 };
                 match attempt.await {
                     Ok(()) => return drop(host.disk.pending_replacements.write().remove(&group)),
-                    Err(error) if error.may_lack_space() => tokio::time::sleep(POLL_INTERVAL).await,
+                    Err(error) if error.may_be_transient() => {
+                        tokio::time::sleep(POLL_INTERVAL).await
+                    }
                     Err(error) => return host.report_failure(format!("group {group}: {error}")),
                 }
             }
@@ -114,6 +116,7 @@ impl Host {
         self: &Arc<Self>,
         replacement: &mut Replacement,
     ) -> Result<(), StoreError> {
+        self.check_directory_identity().await?;
         let directory = &*replacement.directory;
         let group = self.parse_group(directory);
         let parent = self.config.directory.join(DAMAGED_DIRECTORY);

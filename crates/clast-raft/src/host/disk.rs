@@ -24,6 +24,8 @@ const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) struct DiskState {
     /// Whether start-up has tried to open every stored replica.
     pub is_open: AtomicBool,
+    /// Whether start-up has failed for a cause that may end by itself.
+    pub has_transient_failure: AtomicBool,
     /// Why each stored replica that is not open is closed. It must not look like an empty disk.
     pub closed_replicas: RwLock<BTreeMap<GroupId, String>>,
     /// The error that delays the replacement of each damaged replica.

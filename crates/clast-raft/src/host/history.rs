@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -33,6 +34,7 @@ struct HistoryRecord {
 #[derive(Default)]
 pub(super) struct StoredHistory {
     origin: Mutex<Option<u64>>,
+    is_member: AtomicBool,
     /// The data directories that were opened after the start.
     added_directories: Mutex<HashSet<PathBuf>>,
     /// The files that are being written.
@@ -60,7 +62,13 @@ impl RaftHost {
     /// Records that the node's data belongs to the cluster that the client has found.
     pub async fn record_membership(&self) {
         *self.0.history.origin.lock() = self.0.client.discovery.get_origin();
+        self.0.history.is_member.store(true, Ordering::Release);
         self.0.store_history().await;
+    }
+
+    /// Returns whether [`Self::record_membership`] has been called.
+    pub fn has_recorded_membership(&self) -> bool {
+        self.0.history.is_member.load(Ordering::Acquire)
     }
 
     /// Gives a `history` file to a data `directory` that was opened after
@@ -69,8 +77,12 @@ impl RaftHost {
         let (host, path) = (&self.0, directory.join(HISTORY_FILE));
         let file_path = path.clone();
         let task = (host.runtime).spawn_blocking(move || read_file::<HistoryRecord>(&file_path));
-        // As at start-up, an unreadable file is replaced.
-        if let Ok(Ok(Some(record))) = task.await {
+        let record = match task.await {
+            Ok(Err(error)) if error.may_be_transient() => return Err(error.into()),
+            // As at start-up, a damaged file is replaced.
+            result => result.ok().and_then(|result| result.ok()?),
+        };
+        if let Some(record) = record {
             let origins = host.history.get_origin().zip(record.origin);
             if origins.is_some_and(|(origin, earlier)| !continues_origin(origin, earlier)) {
                 return Err(HostError::ForeignHistory(path));

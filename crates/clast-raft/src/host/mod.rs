@@ -9,6 +9,7 @@ mod disk;
 mod execute;
 mod handlers;
 mod history;
+mod identity;
 mod leader;
 mod leadership;
 mod monitor;
@@ -32,7 +33,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, MutexGuard, SetOnce};
 use tokio_util::sync::CancellationToken;
 
-pub use self::startup::is_host_directory;
+pub use self::startup::{is_host_directory, is_unused_host_directory};
 use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{LogSummary, Refusal, StartReplica, Tombstone};
@@ -86,10 +87,11 @@ impl RaftHost {
         machines: Machines,
         router: &mut Router,
     ) -> Result<Self, HostError> {
-        let (tombstones, failure) = match startup::open_directory(&config, bundle).await {
-            Err(HostError::Store(error)) => (BTreeMap::new(), Some(error.to_string())),
-            result => (result?, None),
+        let (opened, failure) = match startup::open_directory(&config, bundle).await {
+            Err(HostError::Store(error)) => (None, Some(error.to_string())),
+            result => (Some(result?), None),
         };
+        let (directory_identity, tombstones) = opened.unzip();
         let get_path = |name| failure.is_none().then(|| config.directory.join(name));
         let identity = bundle.identity();
         let profile = bundle.parameters().profile;
@@ -110,7 +112,8 @@ impl RaftHost {
             slot_count: profile.slot_count(),
             client: RaftClient::with_peers(peers.clone(), bundle, get_path("peers")),
             replicas_directory: config.directory.join(REPLICAS_DIRECTORY),
-            tombstones: RwLock::new(tombstones),
+            tombstones: RwLock::new(tombstones.unwrap_or_default()),
+            directory_identity,
             config,
             peers,
             machines,
@@ -168,6 +171,8 @@ struct Host {
     client: RaftClient,
     history: history::StoredHistory,
     machines: Machines,
+    /// `None` if the directory could not be opened.
+    directory_identity: Option<identity::DirectoryIdentity>,
     replicas_directory: PathBuf,
     replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,
     tombstones: RwLock<BTreeMap<GroupId, Tombstone>>,
@@ -280,6 +285,7 @@ impl Host {
         self: &Arc<Self>,
         identity: ReplicaIdentity,
     ) -> Result<Arc<Replica>, StoreError> {
+        self.check_directory_identity().await?;
         // The name is unique, because a deleted replica's database may still be open.
         let directory = self.replicas_directory.join(format!(
             "{}.{:08x}",

@@ -1,14 +1,14 @@
 //! Reopens a replica after a failed write, if its files are intact and its disk works.
 //!
-//! The replica is not rebuilt, because the cause, such as a disk that was briefly full, can affect
-//! every voter at once. It rejoins with its log, as it does after a restart of the node.
+//! The replica is not rebuilt, because the cause, such as a brief lack of space or descriptors, can
+//! affect every voter at once. It rejoins with its log, as it does after a restart of the node.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_common::task::run_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Host;
 use crate::plan::space::{MAX_FLUSH_SIZE, compute_opening_size};
@@ -16,11 +16,9 @@ use crate::replica::Replica;
 use crate::storage::{measure_allocated_size, probe_write, release_ballast};
 use crate::{GroupId, StoreError};
 
-/// Longer than the requests in progress, which keep the database open.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns whether a write to the store of `replica` has failed, and its disk works or is only full.
+/// Returns whether a write to the store of `replica` has failed, and its disk works or has a transient error.
 pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
     let store = replica.store.clone();
     if !run_blocking(move || store.needs_reopen()).await {
@@ -28,7 +26,7 @@ pub(super) async fn can_reopen(host: &Host, replica: &Replica) -> bool {
     }
     // A smaller write could succeed on a disk that fails every flush.
     let result = probe_disk(host, &replica.directory, MAX_FLUSH_SIZE).await;
-    result.err().is_none_or(|error| error.may_lack_space())
+    result.err().is_none_or(|error| error.may_be_transient())
 }
 
 /// Writes and syncs `size` bytes in `directory`, and releases the ballast if they do not fit.
@@ -59,13 +57,11 @@ pub(super) async fn reopen_replica(host: &Arc<Host>, replica: Arc<Replica>) {
     let store_closed = replica.store.closed.clone();
     drop(replica);
     drop(guard);
-    match timeout(CLOSE_TIMEOUT, store_closed.cancelled()).await {
-        Ok(()) => host.spawn_task(open_when_writable(host.clone(), group, directory)),
-        Err(_) => host.report_failure(format!("cannot close the replica of group {group}")),
-    }
+    store_closed.cancelled().await;
+    host.spawn_task(open_when_writable(host.clone(), group, directory));
 }
 
-/// Opens the closed replica of `group` in `directory` as soon as its disk has space.
+/// Opens the closed replica of `group` in `directory` as soon as no transient error prevents that.
 pub(super) async fn open_when_writable(host: Arc<Host>, group: GroupId, directory: PathBuf) {
     loop {
         let attempt = async {
@@ -77,7 +73,7 @@ pub(super) async fn open_when_writable(host: Arc<Host>, group: GroupId, director
         };
         match attempt.await {
             Ok(()) => return drop(host.disk.closed_replicas.write().remove(&group)),
-            Err(error) if error.may_lack_space() => {
+            Err(error) if error.may_be_transient() => {
                 (host.disk.closed_replicas.write()).insert(group, error.to_string());
             }
             Err(error) => {

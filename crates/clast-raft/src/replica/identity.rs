@@ -9,8 +9,10 @@ use crate::storage::{read_acknowledged_log_id, read_file, write_file};
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, StoreError};
 
-/// A replica directory without this file is the remains of an interrupted creation or deletion.
+/// It is written before the first log entry.
 pub(super) const IDENTITY_FILE: &str = "identity";
+/// The name that the identity file gets when the deletion of its replica begins.
+pub(super) const DELETION_FILE: &str = "deleted";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReplicaIdentity {

@@ -32,11 +32,12 @@ use crate::peers::Peers;
 use crate::protocol::{DiskReport, LogSummary, Refusal, ReplicaReport};
 use crate::storage::{
     LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, evict_file,
+    has_logged_entries,
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};
 pub(crate) use identity::ReplicaIdentity;
-use identity::{ComparisonResult, IDENTITY_FILE};
+use identity::{ComparisonResult, DELETION_FILE, IDENTITY_FILE};
 pub(crate) use instance::{Instance, LEADER_LEASE};
 use members::KnownMembers;
 pub(crate) use members::is_in_best_log;
@@ -71,13 +72,23 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    /// Opens the replica in `directory`, or deletes the directory if it is incomplete.
+    /// Opens the replica in `directory`, or deletes the remains of an interrupted creation or deletion.
     pub(crate) async fn open(
         directory: PathBuf,
         machines: &Machines,
         peers: Arc<Peers>,
     ) -> Result<Option<Self>, StoreError> {
         let Some(identity) = ReplicaIdentity::read(&directory)? else {
+            let marker_path = directory.join(DELETION_FILE);
+            let is_deleted =
+                (marker_path.try_exists()).map_err(StoreError::for_path(&marker_path))?;
+            if !is_deleted && has_logged_entries(&directory.join(STORE_DIRECTORY))? {
+                let message = format!(
+                    "{} has a log, but no {IDENTITY_FILE} file",
+                    directory.display()
+                );
+                return Err(StoreError::Corrupt(message));
+            }
             let removal = tokio::fs::remove_dir_all(&directory).await;
             return removal
                 .map(|()| None)

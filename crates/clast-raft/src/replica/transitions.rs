@@ -3,9 +3,9 @@
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 
-use super::{IDENTITY_FILE, Replica};
+use super::{DELETION_FILE, IDENTITY_FILE, Replica};
 use crate::protocol::{LogSummary, Refusal, ReplicaReport, Resume};
-use crate::storage::remove_file;
+use crate::storage::move_directory;
 use crate::types::{Entry, LogId, Members, Membership, ReplicaId, Vote};
 
 const MAX_INCARNATION_COUNT: usize = 32;
@@ -138,9 +138,12 @@ impl Replica {
         if !is_obsolete(&self.summarize_log().await?) {
             return Ok(false);
         }
-        remove_file(&self.directory.join(IDENTITY_FILE))
-            .await
-            .map_err(Refusal::from_transient)?;
+        move_directory(
+            &self.directory.join(IDENTITY_FILE),
+            &self.directory.join(DELETION_FILE),
+        )
+        .await
+        .map_err(Refusal::from_transient)?;
         self.closed.cancel();
         let (store_closed, directory) = (self.store.closed.clone(), self.directory.clone());
         tokio::spawn(async move {

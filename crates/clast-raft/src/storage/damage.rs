@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use clast_common::io_error::{FaultKind, classify_error, find_error_number};
 use fjall::LsmError;
 use rustix::io::Errno;
 
@@ -35,7 +36,7 @@ impl StoreError {
         use fjall::Error::{Io, KeyspaceDeleted, Locked, Poisoned, Storage};
         match self {
             Self::File(_, error) | Self::Engine(Io(error) | Storage(LsmError::Io(error))) => {
-                is_damage_error(error) && !self.may_lack_space()
+                is_damage_error(error) && !self.may_be_transient()
             }
             Self::Engine(KeyspaceDeleted | Locked | Poisoned)
             | Self::UnknownCommand { .. }
@@ -56,6 +57,19 @@ impl StoreError {
         }
     }
 
+    /// Whether the error says nothing about the files or their disk, so that a later attempt may
+    /// succeed: a lack of space, descriptors or permission, or a database that is still open.
+    pub(crate) fn may_be_transient(&self) -> bool {
+        use fjall::Error::{Io, Locked, Storage};
+        self.may_lack_space()
+            || match self {
+                Self::File(_, error) | Self::Engine(Io(error) | Storage(LsmError::Io(error))) => {
+                    classify_error(error) != FaultKind::Failure
+                }
+                error => matches!(error, Self::Engine(Locked)),
+            }
+    }
+
     pub(super) fn is_missing_file(&self) -> bool {
         matches!(self, Self::File(_, error) if error.kind() == io::ErrorKind::NotFound)
     }
@@ -65,7 +79,7 @@ impl StoreError {
 /// `EEXIST` from creating a database over one that has lost its `version` file.
 fn is_damage_error(error: &io::Error) -> bool {
     matches!(
-        Errno::from_io_error(error),
+        find_error_number(error),
         None | Some(
             Errno::IO | Errno::NOENT | Errno::EXIST | Errno::INVAL | Errno::BADMSG | Errno::UCLEAN
         )
@@ -117,10 +131,13 @@ impl Store {
         });
     }
 
-    /// Records the `error` of a read as damage of `severity`, if it is damage.
+    /// Records the `error` of a read as damage of `severity`, if it is damage. A transient error
+    /// that stops the Raft instance makes the store need a reopening instead.
     pub(crate) fn record_read_error(&self, severity: Severity, error: &StoreError) {
         if error.is_damage() {
             self.record_damage(severity, error.to_string());
+        } else if severity == Severity::Unusable && error.may_be_transient() {
+            self.record_failed_write();
         }
     }
 }

@@ -98,7 +98,7 @@ pub(crate) async fn create_directory(path: &Path) -> Result<(), StoreError> {
     change_entry(path, |path| std::fs::create_dir_all(path)).await
 }
 
-/// Durably renames the directory `source` to `target`.
+/// Durably renames the directory or file `source` to `target`.
 pub(crate) async fn move_directory(source: &Path, target: &Path) -> Result<(), StoreError> {
     let source_path = source.to_owned();
     change_entry(target, |target| std::fs::rename(source_path, target)).await?;

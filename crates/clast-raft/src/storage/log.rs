@@ -146,7 +146,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     /// the entries and the next leader can send them. openraft retries after an empty result.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         match self.read_entries(start..end, REPLICATION_BATCH_SIZE).await {
-            Err(error) if error.is_damage() => {
+            Err(error) if error.is_damage() || error.may_be_transient() => {
                 self.store.record_read_error(Severity::Unreadable, &error);
                 tokio::time::sleep(UNREADABLE_ENTRY_RETRY_DELAY).await;
                 Ok(Vec::new())

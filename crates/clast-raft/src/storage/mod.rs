@@ -39,4 +39,4 @@ pub(crate) use store::Store;
 pub use store::StoreError;
 pub(crate) use uncached::evict_file;
 pub use view::{ReadView, Transaction};
-pub(crate) use watermark::read_acknowledged_log_id;
+pub(crate) use watermark::{has_logged_entries, read_acknowledged_log_id};

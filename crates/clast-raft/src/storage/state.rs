@@ -49,7 +49,7 @@ impl StateStore {
     ) -> io::Result<T> {
         let state = self.clone();
         let result = run_blocking(move || operation(&state)).await;
-        if result.as_ref().is_err_and(StoreError::may_lack_space) {
+        if result.as_ref().is_err_and(StoreError::may_be_transient) {
             self.store.record_failed_write();
         }
         Ok(result?)

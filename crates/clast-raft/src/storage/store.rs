@@ -146,7 +146,7 @@ impl Store {
         }
         let log_sequence = BatchSequence::open(log.clone(), LOG_RING_PREFIX)?;
         let batch_count = log_sequence.get_batch_count();
-        let mut watermark = Watermark::read(&directory).unwrap_or_default();
+        let mut watermark = Watermark::read(&directory)?.unwrap_or_default();
         let durable_count = watermark.batch_count;
         if batch_count < durable_count {
             return Err(StoreError::Corrupt(format!(

@@ -45,8 +45,11 @@ pub(super) struct Watermark {
 
 impl Watermark {
     /// Returns `None` if the file is absent or damaged, which alone loses no write.
-    pub(super) fn read(directory: &Path) -> Option<Self> {
-        read_file(&directory.join(FILE_NAME)).ok()?
+    pub(super) fn read(directory: &Path) -> Result<Option<Self>, StoreError> {
+        match read_file(&directory.join(FILE_NAME)) {
+            Err(error) if !error.may_be_transient() => Ok(None),
+            result => result,
+        }
     }
 }
 
@@ -55,12 +58,17 @@ fn read_mount_id(directory: &Path) -> Option<u64> {
     (status.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(status.stx_mnt_id)
 }
 
+/// Returns whether the store in `directory` is known to have had a log entry.
+pub(crate) fn has_logged_entries(directory: &Path) -> Result<bool, StoreError> {
+    Ok(Watermark::read(directory)?.is_some_and(|watermark| watermark.log_id.is_some()))
+}
+
 /// Returns an upper bound of the entries that the store in `directory` has acknowledged, if known.
 pub(crate) fn read_acknowledged_log_id(directory: &Path) -> Option<LogId> {
     // This reports a failed writeback, after which the kernel may have evicted the latest value.
     let file = File::open(directory.join(FILE_NAME)).ok()?;
     file.sync_data().ok()?;
-    let watermark = Watermark::read(directory)?;
+    let watermark = Watermark::read(directory).ok()??;
     let is_same_mount = (BOOT_ID.is_some() && watermark.boot_id == *BOOT_ID)
         && (watermark.mount_id.is_some() && watermark.mount_id == read_mount_id(directory));
     (watermark.log_id).filter(|_| watermark.is_final || is_same_mount)

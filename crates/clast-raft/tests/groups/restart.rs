@@ -1,9 +1,12 @@
 //! Invariant I7: restarts with intact, empty and old disks.
 
+use std::path::Path;
+use std::process::Command;
+
 use clast_raft::GroupId;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, GROUPS, SEED_COUNT, VOTER_COUNT};
+use crate::cluster::{CATALOG, Cluster, GROUPS, SEED_COUNT, VOTER_COUNT, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn full_restart_survives_new_addresses_empty_disks_and_absent_voters() {
@@ -66,4 +69,60 @@ async fn overlapping_restarts_lose_nothing() {
     for round in 0..12 {
         cluster.assert_marker(&format!("round-{round}")).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_several_replicas_of_a_group_the_most_advanced_one_is_kept() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    cluster.stop_nodes([4]).await;
+    cluster.back_up_disk(4);
+    cluster.start_nodes([4]).await;
+    cluster.write_marker("later").await;
+    wait_until(
+        "node 4 has rejoined, which takes further entries",
+        async || {
+            let survey = cluster.client.survey_voters(CATALOG, |_| false).await;
+            (survey.voter_sets.iter())
+                .all(|voters| voters.get("node-4") == Some(&true))
+                .then_some(())
+        },
+    )
+    .await;
+    cluster.stop_nodes(0..9).await;
+
+    let current = cluster.find_replica(4, CATALOG);
+    let backup = cluster.get_directory(4).with_extension("old");
+    let outdated = backup.join("replicas").join(current.file_name().unwrap());
+    let copy_replica = |source: &Path, target: &Path| {
+        let status = Command::new("cp").arg("-R").args([source, target]).status();
+        assert!(status.unwrap().success());
+    };
+    // In any order of the directory's entries, the current replica is unlikely to be the first.
+    let latest = current.with_extension("latest");
+    for index in 0..6 {
+        copy_replica(&outdated, &current.with_extension(index.to_string()));
+        if index == 3 {
+            std::fs::rename(&current, &latest).unwrap();
+        }
+    }
+    cluster.start_nodes([4]).await;
+    wait_until("one replica of each group is left", async || {
+        (cluster.count_replicas(4) == GROUPS.len()).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.find_replica(4, CATALOG), latest);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_has_lost_its_identity_file_is_kept_as_damaged() {
+    let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    let (leader, _) = cluster.wait_for_voters(CATALOG, |_| true).await;
+    cluster.stop_nodes(0..9).await;
+    std::fs::remove_file(cluster.find_replica(leader, CATALOG).join("identity")).unwrap();
+    cluster.start_nodes([leader]).await;
+    wait_until("the replica has left its directory", async || {
+        (cluster.count_replicas(leader) < GROUPS.len()).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.list_damaged_replicas(leader).len(), 1);
 }

@@ -26,7 +26,7 @@ pub(super) fn prepare_recovery(directory: &Path) -> Result<(), StoreError> {
     for path in journal::list_journals(directory)? {
         evict_file(&path)?;
     }
-    let watermark = Watermark::read(directory);
+    let watermark = Watermark::read(directory)?;
     if let Some(torn_write) = journal::verify_journals(directory, watermark.as_ref(), &|_| Ok(()))?
     {
         let journal::TornWrite { path, offset } = torn_write;
@@ -49,7 +49,7 @@ pub(crate) fn verify_files(directory: &Path, throttle: Throttle) -> Result<(), S
         return Err(describe_corruption(&path, "has an unknown header"));
     }
     // Without a watermark, a batch that is being appended could be taken for damage.
-    let watermark = Watermark::read(directory).unwrap_or_default();
+    let watermark = Watermark::read(directory)?.unwrap_or_default();
     journal::verify_journals(directory, Some(&watermark), throttle)?;
     (list_directory(&directory.join(tables::KEYSPACES_DIRECTORY))?.iter())
         .try_for_each(|keyspace| tables::verify_tables(keyspace, throttle))
