@@ -61,6 +61,48 @@ def test_second_start_fails_before_it_registers(
     assert list_open_volumes(cluster) >= open_volumes
 
 
+def test_second_node_process_that_starts_without_a_leader_fails_once_there_is_one(cluster):
+    majority = [f"node-{index}" for index in range(4, 9)]
+    cluster.run_dev_command("kill", *majority)
+    command = [cluster.binary, "node", "--config=config/node-3.toml", "--listen=127.0.0.1:0"]
+    log_path = cluster.directory / "logs/second.log"
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen(
+            [*command, "--data-directory=data/second"], cwd=cluster.directory, stderr=log
+        ) as process,
+    ):
+        try:
+            wait_until(
+                lambda: process.poll() is not None or "cannot register" in log_path.read_text(),
+                "the second process waits for a leader",
+            )
+            cluster.run_dev_command("start", *majority)
+            wait_until(
+                lambda: process.poll() is not None or "node is ready" in log_path.read_text(),
+                "the second process has exited or registered",
+            )
+            assert "already running" in log_path.read_text()
+        finally:
+            process.kill()
+    wait_until(lambda: cluster.run_command("bucket", "create", "later").returncode == 0, "it works")
+    wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "every node is up")
+
+
+def test_removed_node_exits_with_the_status_that_its_unit_does_not_restart(cluster):
+    cluster.run_dev_command("add", "--site=site-0")
+    name = cluster.description["nodes"][-1]["name"]
+    wait_until(
+        lambda: cluster.run_command("cluster", "remove", name, "--wait").returncode == 0,
+        "the node is removed",
+    )
+    cluster.run_dev_command("kill", name)
+    status, log = start_again(cluster, name)
+    unit = ConfigParser()
+    unit.read(REPOSITORY_ROOT / "deploy/systemd/clast-node.service")
+    assert str(status) == unit["Service"]["RestartPreventExitStatus"], log
+
+
 @pytest.mark.parametrize("name", ["gateway-0", "node-0"])
 def test_reload_signals_are_logged_and_end_no_server(cluster, client, bucket, name):
     for reload_signal in [signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2]:

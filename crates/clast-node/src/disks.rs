@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use clast_common::task::run_blocking;
 use clast_metadata::MetadataClient;
-use clast_protocol::ReplaceDisk;
+use clast_protocol::{ReplaceDisk, SlotError};
 use clast_raft::{RaftClient, RaftHost};
 use clast_rpc::{Payload, Router};
-use futures::future::join_all;
+use futures::future::select_all;
 use tokio::time::{sleep, timeout};
 
 use crate::metadata::MetadataService;
@@ -81,12 +81,11 @@ pub(crate) async fn maintain_disk_list(node: &StorageNode, path: &Path) -> Infal
     }
 }
 
-/// Opens and closes directories, from the restart check on.
-pub(crate) async fn follow_disks(node: &StorageNode, service: &MetadataService) -> Infallible {
+/// Opens and closes directories. Returns after opening one before the Raft host has joined the
+/// cluster, because that host must start again to read the directory's history.
+pub(crate) async fn follow_disks(node: &StorageNode, service: &MetadataService) {
     let entries = node.store.entries().iter();
-    let tasks = Vec::from_iter(entries.map(|entry| follow_disk(node, service, entry)));
-    join_all(tasks).await;
-    std::future::pending().await
+    select_all(entries.map(|entry| Box::pin(follow_disk(node, service, entry)))).await;
 }
 
 async fn follow_disk(node: &StorageNode, service: &MetadataService, entry: &DirectoryEntry) {
@@ -97,28 +96,29 @@ async fn follow_disk(node: &StorageNode, service: &MetadataService, entry: &Dire
         // The store opens files by path, so it must not run while another file system is there.
         if has_raft_store && (entry.is_absent() || entry.get_identity() != initial_identity) {
             tracing::error!(path = %entry.path.display(),
-                "the disk of the metadata store is missing; this node does not vote until a restart");
-            service.shut_down().await;
+                "the disk of the metadata store is missing; this node does not vote until it returns");
+            service.detach_store();
             has_raft_store = false;
         }
-        if let Ok(store) = node.get_store() {
-            // The entry logs and reports the error.
-            let _ = update_directory(store, &service.host, entry, false).await;
+        let mut needs_new_host = false;
+        let admission = async {
+            needs_new_host = !service.host.has_recorded_membership();
+            match needs_new_host {
+                true => Ok(()),
+                false => admit_directory(&service.host, entry).await,
+            }
+        };
+        // The entry logs and reports the error.
+        let _ = node.store.update_directory(entry, false, admission).await;
+        if needs_new_host {
+            return;
         }
     }
 }
 
-async fn update_directory(
-    store: &Store,
-    host: &RaftHost,
-    entry: &DirectoryEntry,
-    is_forced: bool,
-) -> Result<(), DirectoryError> {
-    let admission = async {
-        let result = host.add_data_directory(&entry.path).await;
-        result.map_err(|error| DirectoryError::History(error.to_string()))
-    };
-    store.update_directory(entry, is_forced, admission).await
+async fn admit_directory(host: &RaftHost, entry: &DirectoryEntry) -> Result<(), DirectoryError> {
+    let result = host.add_data_directory(&entry.path).await;
+    result.map_err(|error| DirectoryError::History(error.to_string()))
 }
 
 pub(crate) fn register_replacement_handler(
@@ -133,7 +133,10 @@ pub(crate) fn register_replacement_handler(
             let mut entries = store.entries().iter();
             let entry = (entries.find(|entry| entry.path == Path::new(&directory)))
                 .ok_or_else(|| format!("{directory} is not one of its data directories"))?;
-            let result = update_directory(store, &host, entry, true).await;
+            if !host.has_recorded_membership() {
+                return Err(SlotError::NotReady.to_string());
+            }
+            let result = (store.update_directory(entry, true, admit_directory(&host, entry))).await;
             result.map_err(|error| error.to_string())?;
             Ok(((), Payload::empty()))
         }

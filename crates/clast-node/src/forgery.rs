@@ -18,7 +18,7 @@ use clast_protocol::{ChainError, ChainPlan, ChainReport, SlotError, SourceError}
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{SlotFile, Store};
+use crate::store::{Condition, SlotFile, Store};
 
 /// Where a node lies. It answers audits of its slot files honestly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -148,7 +148,7 @@ pub(crate) fn intercept_sent_output(profile: Profile, plan: &ChainPlan, records:
 
 pub(crate) async fn intercept_transfer(slot: &SlotFile) {
     if inject_fault(Behavior::AbortTransfers, |_| Some(())).is_some() {
-        slot.mark_lost(&"injected abort");
+        slot.degrade_condition(Condition::Invalid, &"injected abort");
         tokio::time::sleep(Duration::from_secs(10)).await;
     }
 }
@@ -231,7 +231,7 @@ pub(crate) fn lose_slots(store: &Store) {
         if generations.contains(&summary.slot_file.generation)
             && let Ok(slot) = store.get_slot(summary.slot_file)
         {
-            slot.mark_lost(&"injected loss");
+            slot.degrade_condition(Condition::Invalid, &"injected loss");
         }
     }
 }

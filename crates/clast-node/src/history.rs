@@ -20,7 +20,7 @@ impl StorageNode {
     /// Refuses a request that can remove bytes, unless its sender acts for the current history.
     /// A gateway of format 1 names none.
     pub(crate) fn check_history(&self, history: Option<BootstrapId>) -> Result<(), SlotError> {
-        match history.zip(self.raft.get()) {
+        match history.zip(self.raft.read().as_ref()) {
             Some((history, raft)) if !raft.is_current_history(history) => {
                 Err(SlotError::ForeignHistory)
             }

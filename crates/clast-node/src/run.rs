@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{
-    ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration,
+    ExpectedSlot, ExpectedSlotState, MetadataClient, MetadataError, NodeRegistration, Rejection,
 };
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_protocol::{AddRevocations, ExchangeTraffic, ProbeFormats};
 use clast_raft::{HostError, RaftClient, RaftHost};
-use clast_rpc::{Bundle, Client, CredentialError, Role, TransportConfig};
+use clast_rpc::{Bundle, Client, CredentialError, Role, Router, TransportConfig};
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,12 +26,17 @@ use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
 use crate::released::deallocate_periodically;
 use crate::shutdown::prepare_shutdown;
-use crate::store::Store;
+use crate::store::{Condition, Store};
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
 const REVOCATION_FILE_NAME: &str = "revocations.toml";
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Bounds the search for another process of this node that precedes the start of the Raft host.
+const NAME_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The range of the time for which a metadata store stays closed after its directory became unavailable.
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(500);
+const MAX_RESTART_DELAY: Duration = Duration::from_mins(10);
 /// A node that gets no probe for this long asks whether it was retired.
 const RETIREMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -83,6 +89,16 @@ pub enum NodeError {
     Registration(#[from] MetadataError),
 }
 
+impl NodeError {
+    /// Returns whether the node has been removed from its cluster, so that no restart can succeed.
+    pub fn is_removal(&self) -> bool {
+        matches!(
+            self,
+            Self::Registration(MetadataError::Rejected(Rejection::NodeRemoved))
+        )
+    }
+}
+
 /// Runs a node until `shutdown` is cancelled. Works on a current-thread runtime.
 pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result<(), NodeError> {
     let bundle = config.bundle.clone();
@@ -108,44 +124,114 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
 
     // The Raft host tells its peers this address, which would divert a running node's messages.
     let name = bundle.identity().name.clone();
-    if let Some(address) = raft.find_running_node(&name).await {
+    // An election may need this node, so without a leader the check follows the start of its host.
+    let running_node = match raft.has_cluster_leader().await {
+        true => timeout(NAME_CHECK_TIMEOUT, raft.find_running_node(&name, None))
+            .await
+            .ok(),
+        false => None,
+    };
+    if let Some(Ok(Some(address))) = running_node {
         return Err(NodeError::AlreadyRunning { name, address });
     }
+    let needs_name_check = !matches!(running_node, Some(Ok(None)));
     let (listener, address) = bind_listener(&config)?;
 
-    let (service, mut router) = MetadataService::start(&config, &node, address).await?;
-    let host = &service.host;
-    AddRevocations::register_handler(&mut router, bundle.clone());
+    let (mut has_had_store, mut restart_delay) = (false, MIN_RESTART_DELAY);
+    loop {
+        let (service, router) =
+            MetadataService::start(&config, &node, address, has_had_store).await?;
+        let server = start_server(&config, &node, &service, router, &listener)?;
+        tracing::info!(%address, "node is listening and waiting for the cluster");
+
+        let (host, metadata) = (
+            &service.host,
+            MetadataClient::new(service.host.get_client()),
+        );
+        let membership = async {
+            if needs_name_check {
+                check_exclusive_name(metadata.raft(), &name, address).await?;
+            }
+            Ok(maintain_membership(&node, Some(host), &metadata, address).await?)
+        };
+        let final_result = tokio::select! {
+            () = shutdown.cancelled() => {
+                prepare_shutdown(&node, host, &metadata, address).await;
+                Some(Ok(()))
+            }
+            () = service.stop_after_failure() => Some(Ok(())),
+            () = service.reserve_space(&node) => Some(Ok(())),
+            () = service.wait_for_returned_store(&config, &node, restart_delay) => None,
+            () = follow_disks(&node, &service) => None,
+            never = maintain_disk_list(&node, &config.disk_list_path) => match never {},
+            Err(error) = membership => Some(Err(error)),
+        };
+        drop(server);
+        if let Some(result) = final_result {
+            drop(listener);
+            service.shut_down().await;
+            return result;
+        }
+        tracing::info!("restarting the metadata service, because a disk has returned");
+        service.shut_down().await;
+        attach_revocation_file(&bundle, &node.store)?;
+        has_had_store = service.has_had_store();
+        // Each restart closes the node's connections, so a disk that keeps failing must cause few.
+        restart_delay = match host.has_opened_directory() {
+            true => MIN_RESTART_DELAY,
+            false => (2 * restart_delay).min(MAX_RESTART_DELAY),
+        };
+    }
+}
+
+/// Waits for a leader of `cluster`, and fails if another process than the one at `own_address` runs
+/// the node `name`. A registration would supersede that process, and lose its slots.
+async fn check_exclusive_name(
+    raft: &RaftClient,
+    name: &str,
+    own_address: SocketAddr,
+) -> Result<(), NodeError> {
+    let mut failure_count = 0;
+    loop {
+        match raft.find_running_node(name, Some(own_address)).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(address)) => {
+                let name = name.to_owned();
+                return Err(NodeError::AlreadyRunning { name, address });
+            }
+            Err(error) => delay_registration(&error, &mut failure_count).await,
+        }
+    }
+}
+
+async fn delay_registration(error: &impl std::error::Error, failure_count: &mut u64) {
+    *failure_count += 1;
+    if failure_count.is_power_of_two() {
+        tracing::warn!(%error, failure_count, "cannot register yet; retrying");
+    }
+    sleep_with_jitter(REGISTRATION_RETRY_DELAY).await;
+}
+
+/// Serves the methods of `node` and of the Raft host, which are in `router`, on a duplicate of `listener`.
+fn start_server(
+    config: &NodeConfig,
+    node: &Arc<StorageNode>,
+    service: &MetadataService,
+    mut router: Router,
+    listener: &std::net::TcpListener,
+) -> Result<AbortOnDropHandle<()>, NodeError> {
+    let address = config.listen;
+    let listener = (listener.try_clone().and_then(TcpListener::from_std))
+        .map_err(|error| NodeError::Listen { address, error })?;
+    AddRevocations::register_handler(&mut router, config.bundle.clone());
     ProbeFormats::register_handler(&mut router);
     ExchangeTraffic::register_handler(&mut router);
-    crate::disks::register_replacement_handler(&mut router, node.clone(), host.clone());
+    crate::disks::register_replacement_handler(&mut router, node.clone(), service.host.clone());
     node.register_methods(&mut router);
-    node.raft.get_or_init(|| host.get_client());
-    let server = clast_rpc::serve(
-        listener,
-        bundle,
-        config.transport,
-        router,
-        CancellationToken::new(),
-    );
-    let server = AbortOnDropHandle::new(tokio::spawn(server));
-    tracing::info!(%address, "node is listening and waiting for the cluster");
-
-    let metadata = MetadataClient::new(host.get_client());
-    let result = tokio::select! {
-        () = shutdown.cancelled() => {
-            prepare_shutdown(&node, host, &metadata, address).await;
-            Ok(())
-        }
-        () = service.stop_after_failure() => Ok(()),
-        () = service.reserve_space(&node) => Ok(()),
-        never = follow_disks(&node, &service) => match never {},
-        never = maintain_disk_list(&node, &config.disk_list_path) => match never {},
-        Err(error) = maintain_membership(&node, Some(host), &metadata, address) => Err(error.into()),
-    };
-    drop(server);
-    service.shut_down().await;
-    result
+    *node.raft.write() = Some(service.host.get_client());
+    let (bundle, shutdown) = (config.bundle.clone(), CancellationToken::new());
+    let server = clast_rpc::serve(listener, bundle, config.transport, router, shutdown);
+    Ok(AbortOnDropHandle::new(tokio::spawn(server)))
 }
 
 /// Runs a node of the simulation, which has no Raft host. `serve` receives `router` with the node's
@@ -155,12 +241,12 @@ pub async fn run_simulated_node(
     node: Arc<StorageNode>,
     raft: RaftClient,
     address: SocketAddr,
-    mut router: clast_rpc::Router,
-    serve: impl FnOnce(clast_rpc::Router),
+    mut router: Router,
+    serve: impl FnOnce(Router),
 ) -> Result<(), MetadataError> {
     ProbeFormats::register_handler(&mut router);
     node.register_methods(&mut router);
-    node.raft.get_or_init(|| raft.clone());
+    *node.raft.write() = Some(raft.clone());
     serve(router);
     maintain_membership(&node, None, &MetadataClient::new(raft), address).await
 }
@@ -190,7 +276,7 @@ fn attach_revocation_file(bundle: &Bundle, store: &Store) -> Result<(), NodeErro
 }
 
 /// Returns the listener and the address to advertise.
-fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeError> {
+fn bind_listener(config: &NodeConfig) -> Result<(std::net::TcpListener, SocketAddr), NodeError> {
     let address = config.listen;
     let to_error = |error| NodeError::Listen { address, error };
     let listener = clast_rpc::bind_listener(address).map_err(to_error)?;
@@ -200,7 +286,7 @@ fn bind_listener(config: &NodeConfig) -> Result<(TcpListener, SocketAddr), NodeE
     if advertised.ip().is_unspecified() {
         return Err(NodeError::UnspecifiedAddress(advertised));
     }
-    Ok((listener, advertised))
+    Ok((listener.into_std().map_err(to_error)?, advertised))
 }
 
 /// Joins the cluster again after a retirement during a long partition or pause, or after the end of
@@ -252,11 +338,7 @@ async fn join_cluster(
         };
         match attempt.await {
             Err(error @ MetadataError::Unavailable(..)) => {
-                failure_count += 1;
-                if failure_count.is_power_of_two() {
-                    tracing::warn!(%error, failure_count, "cannot register yet; retrying");
-                }
-                sleep_with_jitter(REGISTRATION_RETRY_DELAY).await;
+                delay_registration(&error, &mut failure_count).await;
             }
             result => break result?,
         }
@@ -264,10 +346,11 @@ async fn join_cluster(
     if let Some(host) = host {
         host.record_membership().await;
     }
+    let is_intact = |id| node.store.find_slot(id, Condition::Intact).is_ok();
     // A restored table can name files that were deleted after a move in the lost history.
     let (deferred, requirements): (Vec<_>, _) = (assignment.slots.iter())
         .filter_map(get_requirement)
-        .partition(|required| !is_open && node.store.get_slot(required.slot_file).is_err());
+        .partition(|required| !is_open && !is_intact(required.slot_file));
     node.check_slots(requirements).await;
     let lost_slots = node.store.list_lost_slots();
     tracing::info!(

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use clast_protocol::{
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::audit;
 use crate::chain::{self, TicketLog, TraceTable};
@@ -41,7 +41,7 @@ pub struct StorageNode {
     pub(crate) client: Client,
     pub(crate) store: Store,
     /// Knows the current history of the `cluster` group.
-    pub(crate) raft: OnceLock<RaftClient>,
+    pub(crate) raft: RwLock<Option<RaftClient>>,
     pub(crate) tickets: Mutex<TicketLog>,
     pub(crate) read_tickets: Mutex<ReadTicketLog>,
     pub(crate) traces: TraceTable,
@@ -75,7 +75,7 @@ impl StorageNode {
             store,
             bundle,
             client,
-            raft: OnceLock::new(),
+            raft: RwLock::default(),
             tickets: Mutex::default(),
             read_tickets: Mutex::default(),
             traces: TraceTable::default(),
@@ -327,7 +327,7 @@ impl StorageNode {
             omits_proof,
             class,
         } = request;
-        let slot = self.get_slot(slot_file)?;
+        let slot = self.get_stored_slot(slot_file)?;
         let validator =
             RecordValidator::for_span(self.get_profile(), slot_file.volume, &row, &span);
         slot.run_operation(class, SlotFile::reopen_file).await?;

@@ -1,5 +1,7 @@
 //! Describes a slot file's records without a volume entry.
 
+use std::sync::Arc;
+
 use clast_planner::SlotFileId;
 use clast_protocol::record::{Record, get_record_length};
 use clast_protocol::{
@@ -7,10 +9,15 @@ use clast_protocol::{
 };
 
 use crate::StorageNode;
-use crate::store::{RecordScanner, ScanEntry, SlotFile};
+use crate::store::{Condition, RecordScanner, ScanEntry, SlotFile};
 use crate::validator::RecordValidator;
 
 impl StorageNode {
+    /// Returns a slot file for a reader that verifies its records, even if it failed the restart check.
+    pub(crate) fn get_stored_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+        self.get_store()?.find_slot(id, Condition::Invalid)
+    }
+
     /// Implements [`clast_protocol::ListSlotHeaders`] for the files that are `is_selected`.
     pub(crate) fn list_slot_headers(
         &self,
@@ -18,7 +25,7 @@ impl StorageNode {
     ) -> Result<Vec<SlotHeader>, SlotError> {
         let summaries = self.get_store()?.list_slots().into_iter();
         let slots = summaries
-            .filter(|summary| is_selected(summary.slot_file))
+            .filter(|summary| !summary.lost && is_selected(summary.slot_file))
             .filter_map(|summary| self.get_slot(summary.slot_file).ok());
         let headers = slots.map(|slot| SlotHeader {
             slot_file: slot.id(),
@@ -38,7 +45,7 @@ impl StorageNode {
 
     /// Implements [`SurveySlot`].
     pub(crate) async fn survey_slot(&self, request: SurveySlot) -> Result<SlotSurvey, SlotError> {
-        let (profile, slot) = (self.get_profile(), self.get_slot(request.slot_file)?);
+        let (profile, slot) = (self.get_profile(), self.get_stored_slot(request.slot_file)?);
         let stop_offset = request.offset.saturating_add(SURVEY_WINDOW_LENGTH);
         let max_record_length = get_record_length(&profile, profile.chunk_size()) as u64;
         let range = request.offset

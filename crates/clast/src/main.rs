@@ -28,7 +28,8 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use runtime::run_async;
 
-/// Tells a service manager not to restart a gateway, which would supersede its replacement.
+/// Tells a service manager not to restart a gateway, which would supersede its replacement, or a
+/// removed node.
 const SUPERSEDED_EXIT_STATUS: u8 = 3;
 
 /// An S3-compatible archive that stores files as network-coded fragments
@@ -155,6 +156,12 @@ fn main() -> ExitCode {
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(clast_api::ServeError::Superseded), _)
         | (_, Some(clast_gateway::StartError::AlreadyRunning { .. })) => {
+            ExitCode::from(SUPERSEDED_EXIT_STATUS)
+        }
+        _ if error
+            .downcast_ref()
+            .is_some_and(clast_node::NodeError::is_removal) =>
+        {
             ExitCode::from(SUPERSEDED_EXIT_STATUS)
         }
         _ => ExitCode::FAILURE,

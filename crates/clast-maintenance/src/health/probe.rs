@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::{NodeUpdate, NodeUsage};
 use clast_planner::rendezvous::select_gateways;
 use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
-use clast_protocol::Probe;
-use clast_rpc::Payload;
+use clast_protocol::{DiskState, NodeReport, Probe};
+use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::worker::TaskGroup;
 use tokio::sync::mpsc;
@@ -128,12 +128,25 @@ async fn probe_node(cluster: &ClusterHandle, node: &Node, timeout: &ProbeTimeout
             })
         }
         Ok((report, _)) if report.is_stopping => ProbeOutcome::Stopping,
+        Ok((report, _)) if has_only_failed_disks(cluster, &report) => {
+            commit_lost_slots(cluster, node, report.lost_slots).await;
+            ProbeOutcome::NotReady
+        }
         Ok(_) => ProbeOutcome::NotReady,
         Err(error) => {
             tracing::debug!(node = node.name, %error, "a probe failed");
             ProbeOutcome::Failed
         }
     }
+}
+
+/// Returns whether the node of `report` is not ready because all its disks have failed. An earlier
+/// program also fails a disk that only denies access.
+fn has_only_failed_disks(cluster: &ClusterHandle, report: &NodeReport) -> bool {
+    let mut states = report.directories.iter().map(|entry| entry.disk.state);
+    cluster.rpc.get_active_format() >= FormatVersion::V16
+        && !report.directories.is_empty()
+        && states.all(|state| state == DiskState::Failed)
 }
 
 /// Commits updates in batches. The next probe of a node repeats an update that was not applied.

@@ -109,7 +109,10 @@ impl Hop {
     pub fn open_scanner(&self, range: Range<u64>) -> Result<RecordScanner, ChainError> {
         let entry = self.get_entry();
         let to_error = |error| self.wrap_error(error);
-        let slot = self.node.get_slot(entry.slot_file).map_err(to_error)?;
+        let slot = self
+            .node
+            .get_stored_slot(entry.slot_file)
+            .map_err(to_error)?;
         let validator = self.create_validator(&entry.row);
         Ok(RecordScanner::new(
             slot,
@@ -148,7 +151,7 @@ impl Hop {
         let to_error = |error| self.wrap_error(error);
         let slot = self
             .node
-            .get_slot(self.get_entry().slot_file)
+            .get_stored_slot(self.get_entry().slot_file)
             .map_err(to_error)?;
         let (records, _) = slot
             .read_range(self.plan().class, range)

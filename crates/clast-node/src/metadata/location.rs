@@ -1,7 +1,8 @@
 //! Decides which directory holds the Raft store. Every function blocks.
 //!
 //! While the store is outside the data directories, each of them has a record of where it is, so
-//! that it is found when `--metadata-directory` is changed or removed.
+//! that it is found when `--metadata-directory` is changed or removed. A copy beside the disk list
+//! identifies the empty mount point of the metadata disk while no data disk is mounted either.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -11,11 +12,14 @@ use std::time::Duration;
 use clast_raft::SpaceUsage;
 use serde::{Deserialize, Serialize};
 
-use super::relocation::{PendingMove, move_store, report_partial_copies};
+use super::relocation::{
+    PendingMove, move_store, remove_obsolete_sources, report_partial_copies, set_store_aside,
+};
 use crate::store::disk;
 use crate::store::mount::find_mount_point;
 
 pub(super) const STORE_NAME: &str = "raft";
+const WRITE_CHECK_FILE_NAME: &str = "write-check";
 pub(super) const RECORD_FILE_NAME: &str = "metadata-directory.toml";
 
 /// Why the Raft store has no directory.
@@ -28,13 +32,14 @@ pub enum LocationError {
     #[error("the metadata disk did not answer within {0:?}")]
     Timeout(Duration),
     #[error(
-        "{} is not mounted; mount it or set another --metadata-directory, and restart the node",
+        "{} is not mounted; mount it, or restart the node with another --metadata-directory",
         .0.display()
     )]
     Unmounted(PathBuf),
     #[error(
         "found two metadata stores, {} and {}; keep the one that this node last used{}, move the \
-         other out of its directory, and start the node again",
+         other out of its directory, and start the node again; if only the other has a replica of \
+         some group in `replicas`, move that replica into the kept store first",
         first.display(),
         second.display(),
         recorded.as_ref().map(|path| format!(" (in {})", path.display())).unwrap_or_default()
@@ -50,9 +55,7 @@ pub enum LocationError {
         store.display()
     )]
     InsideStore { directory: PathBuf, store: PathBuf },
-    #[error(
-        "the metadata store may be in a data directory that is not in use; restore it and restart the node"
-    )]
+    #[error("the metadata store may be on a disk that is not in use; restore that disk")]
     AbsentDirectory,
     #[error("cannot move the metadata store from {} to {}: {error}", from.display(), to.display())]
     Move {
@@ -80,10 +83,23 @@ impl LocationError {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Record {
     directory: PathBuf,
     mount_point: PathBuf,
+    /// The directory from which the store is being moved.
+    move_source: Option<PathBuf>,
+}
+
+/// What else decides whether a directory may be used.
+#[derive(Clone, Default)]
+pub(super) struct SearchOptions {
+    /// The copy of the record that is on none of the node's disks.
+    pub record_path: Option<PathBuf>,
+    /// Whether a data directory is missing, hung or failed.
+    pub has_closed_directory: bool,
+    /// Whether this process has had a store. It then creates none, and uses none that an unmount has revealed.
+    pub has_had_store: bool,
 }
 
 pub(super) struct Location {
@@ -92,6 +108,7 @@ pub(super) struct Location {
     /// The directory from which the store has to be moved first.
     source: Option<PathBuf>,
     data_directories: Vec<PathBuf>,
+    record_path: Option<PathBuf>,
     _locks: Vec<File>,
 }
 
@@ -100,12 +117,16 @@ impl Location {
     pub fn choose(
         configured: Option<&Path>,
         data_directories: Vec<PathBuf>,
+        options: &SearchOptions,
     ) -> Result<Self, LocationError> {
         let data_directories =
             Vec::from_iter(data_directories.iter().map(|path| resolve_path(path)));
         let configured = configured.map(resolve_path);
-        let records = Vec::from_iter(data_directories.iter().filter_map(|path| read_record(path)));
-        let recorded = records.iter().map(|record| &record.directory);
+        let records = (data_directories.iter())
+            .filter_map(|path| read_record(&path.join(RECORD_FILE_NAME)).transpose())
+            .collect::<Result<Vec<_>, _>>()?;
+        let recorded = (records.iter())
+            .flat_map(|record| std::iter::once(&record.directory).chain(&record.move_source));
         let mut candidates = Vec::new();
         for path in configured.iter().chain(recorded).chain(&data_directories) {
             if !candidates.contains(path) {
@@ -114,13 +135,34 @@ impl Location {
         }
         check_nesting(&candidates)?;
         if let Some(path) = &configured {
-            create_metadata_directory(path, &records)?;
+            // The state directory need not be accessible.
+            let copy = (options.record_path.as_deref()).and_then(|path| read_record(path).ok()?);
+            let record = (records.iter().chain(&copy)).find(|record| record.directory == *path);
+            let may_create =
+                !options.has_had_store && (record.is_some() || !data_directories.is_empty());
+            if let Some(record) = record.filter(|_| options.has_had_store || !has_store(path))
+                && !find_mount_point(path).starts_with(&record.mount_point)
+            {
+                return Err(LocationError::Unmounted(record.mount_point.clone()));
+            }
+            if !may_create && !has_store(path) {
+                return Err(LocationError::AbsentDirectory);
+            }
+            disk::create_directory(path)
+                .map_err(|error| LocationError::Unusable(path.clone(), error))?;
         }
         let locks = (candidates.iter())
             .filter(|path| !data_directories.contains(path) && path.is_dir())
             .map(|path| lock_directory(path))
             .collect::<Result<_, _>>()?;
         let current = find_only_store(&candidates, &records)?;
+        // A new store would be a second one once a missing, hung or failed disk works again.
+        let may_be_elsewhere =
+            options.has_had_store || (configured.is_none() && options.has_closed_directory);
+        if current.is_none() && may_be_elsewhere {
+            return Err(LocationError::AbsentDirectory);
+        }
+        remove_obsolete_sources(&candidates);
         report_partial_copies(&candidates);
         if let (None, Some(record)) = (&current, records.first()) {
             tracing::error!(directory = %record.directory.display(),
@@ -135,13 +177,16 @@ impl Location {
             source: current.filter(|current| *current != parent),
             parent,
             data_directories,
+            record_path: options.record_path.clone(),
             _locks: locks,
         })
     }
 
-    /// Returns whether the node has a store, in `parent` or elsewhere.
-    pub fn has_existing_store(&self) -> bool {
-        self.source.is_some() || has_store(&self.parent)
+    /// Fails unless a synced write to `parent` succeeds.
+    pub fn check_writable(&self) -> Result<(), LocationError> {
+        let path = self.parent.join(WRITE_CHECK_FILE_NAME);
+        (disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)))
+            .map_err(|error| LocationError::Unusable(self.parent.clone(), error))
     }
 
     /// Returns the index of `parent` among the data directories. Does not block.
@@ -152,6 +197,8 @@ impl Location {
     /// Moves the store to `parent` if it is elsewhere.
     pub fn move_store(&self) -> Result<(), LocationError> {
         self.source.iter().try_for_each(|source| {
+            // After a crash, the setting may name neither of the two directories.
+            self.store_records(Some(source));
             move_store(source, &self.parent).map_err(|error| LocationError::Move {
                 from: source.clone(),
                 to: self.parent.clone(),
@@ -160,15 +207,23 @@ impl Location {
         })
     }
 
-    /// Brings the record of each data directory up to date. The next start repeats a failed write.
+    /// Brings each record up to date. The next start repeats a failed write.
     pub fn write_records(&self) {
-        let record = (!self.data_directories.contains(&self.parent)).then(|| Record {
-            directory: self.parent.clone(),
-            mount_point: find_mount_point(&self.parent).to_owned(),
-        });
-        for directory in (self.data_directories.iter()).filter(|path| read_record(path) != record) {
-            let path = directory.join(RECORD_FILE_NAME);
+        self.store_records(None);
+    }
+
+    fn store_records(&self, move_source: Option<&PathBuf>) {
+        let is_outside = |path: &PathBuf| !self.data_directories.contains(path);
+        let record =
+            (is_outside(&self.parent) || move_source.is_some_and(is_outside)).then(|| Record {
+                directory: self.parent.clone(),
+                mount_point: find_mount_point(&self.parent).to_owned(),
+                move_source: move_source.filter(|path| is_outside(path)).cloned(),
+            });
+        let paths = (self.data_directories.iter()).map(|path| path.join(RECORD_FILE_NAME));
+        for path in paths.chain(self.record_path.clone()) {
             let result = match &record {
+                _ if read_record(&path).is_ok_and(|stored| stored == record) => Ok(()),
                 Some(record) => (toml::to_string(record).map_err(io::Error::other))
                     .and_then(|text| disk::create_file(&path, text.as_bytes())),
                 None => disk::remove_file(&path),
@@ -200,14 +255,15 @@ fn check_nesting(candidates: &[PathBuf]) -> Result<(), LocationError> {
 }
 
 /// Completes or undoes an interrupted move, and returns the one of `candidates` that has the store.
-/// Nothing proves which of two stores is current, so they are an error.
+/// Nothing proves which of two used stores is current, so they are an error.
 fn find_only_store(
     candidates: &[PathBuf],
     records: &[Record],
 ) -> Result<Option<PathBuf>, LocationError> {
+    let moves = PendingMove::list_moves(candidates);
+    set_unused_stores_aside(candidates, &moves)?;
     let parents = Vec::from_iter(candidates.iter().filter(|path| has_store(path)));
     let current = parents.first().copied();
-    let moves = PendingMove::list_moves(candidates);
     let uncommitted_moves =
         (moves.iter()).filter(|pending| !parents.iter().any(|path| pending.is_committed_in(path)));
     let mut stores = (parents.iter().map(|parent| parent.join(STORE_NAME)))
@@ -218,7 +274,10 @@ fn find_only_store(
         return Err(LocationError::TwoStores {
             first,
             second,
-            recorded: records.first().map(|record| record.directory.clone()),
+            recorded: (records
+                .first()
+                .filter(|record| record.move_source.is_none()))
+            .map(|record| record.directory.clone()),
         });
     }
     for pending in &moves {
@@ -230,6 +289,28 @@ fn find_only_store(
     }
     let restored = moves.first().map(|pending| &pending.source_parent);
     Ok(current.or(restored).cloned())
+}
+
+/// Renames each store that has never had a replica, if another one remains. A node creates such a
+/// store when it is started without the directory of its real one.
+fn set_unused_stores_aside(
+    candidates: &[PathBuf],
+    moves: &[PendingMove],
+) -> Result<(), LocationError> {
+    let get_store = |parent: &Path| resolve_path(&parent.join(STORE_NAME));
+    let is_unused = |parent: &Path| {
+        clast_raft::is_unused_host_directory(&get_store(parent))
+            && !moves.iter().any(|pending| pending.is_committed_in(parent))
+    };
+    let parents = candidates.iter().filter(|path| has_store(path));
+    let Some(kept) = parents.clone().min_by_key(|parent| is_unused(parent)) else {
+        return Ok(());
+    };
+    for parent in parents.filter(|parent| is_unused(parent) && get_store(parent) != get_store(kept))
+    {
+        set_store_aside(parent).map_err(|error| LocationError::Unusable(parent.clone(), error))?;
+    }
+    Ok(())
 }
 
 /// Returns the canonical form of `path`, which need not exist.
@@ -245,24 +326,17 @@ fn resolve_path(path: &Path) -> PathBuf {
         .unwrap_or_else(|| path.clone())
 }
 
-fn read_record(directory: &Path) -> Option<Record> {
-    let path = directory.join(RECORD_FILE_NAME);
-    toml::from_str(&fs::read_to_string(&path).ok()?)
-        .inspect_err(
-            |error| tracing::error!(path = %path.display(), %error, "ignoring a damaged file"),
-        )
-        .ok()
-}
-
-/// Creates `path`, unless that would put it below the mount point of a disk that is absent.
-fn create_metadata_directory(path: &Path, records: &[Record]) -> Result<(), LocationError> {
-    if let Some(record) = records.iter().find(|record| record.directory == path)
-        && !has_store(path)
-        && !find_mount_point(path).starts_with(&record.mount_point)
-    {
-        return Err(LocationError::Unmounted(record.mount_point.clone()));
-    }
-    disk::create_directory(path).map_err(|error| LocationError::Unusable(path.to_owned(), error))
+/// Returns `None` if the file at `path` is absent or damaged.
+fn read_record(path: &Path) -> Result<Option<Record>, LocationError> {
+    let text = match fs::read_to_string(path) {
+        Ok(text) => text,
+        Err(error) if disk::classify_error(&error) == disk::FaultKind::Failure => return Ok(None),
+        Err(error) => return Err(LocationError::Unusable(path.to_owned(), error)),
+    };
+    let record = toml::from_str(&text).inspect_err(
+        |error| tracing::error!(path = %path.display(), %error, "ignoring a damaged file"),
+    );
+    Ok(record.ok())
 }
 
 fn lock_directory(path: &Path) -> Result<File, LocationError> {

@@ -15,16 +15,19 @@ use clast_common::task::run_blocking;
 use clast_metadata::create_machines;
 use clast_raft::{HostConfig, RaftHost, Timing};
 use clast_rpc::{Client, Router};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 pub use self::location::LocationError;
-use self::location::{Location, STORE_NAME};
+use self::location::{Location, STORE_NAME, SearchOptions};
 use crate::{NodeConfig, NodeError, StorageNode};
 
 const MAX_THREAD_COUNT: usize = 4;
 /// A metadata disk that does not answer within this time at start-up is not used.
 const LOCATION_TIMEOUT: Duration = Duration::from_secs(30);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct MetadataService {
@@ -33,7 +36,11 @@ pub(crate) struct MetadataService {
     /// The data directory that has the store, if one does.
     data_directory: Option<PathBuf>,
     /// Holds the lock of the metadata directory.
-    _location: Option<Arc<Location>>,
+    location: Mutex<Option<Arc<Location>>>,
+    /// Whether this process has had a store.
+    has_had_store: bool,
+    /// Cancelled when the data directory with the store has been closed.
+    detached: CancellationToken,
     _runtime: BackgroundRuntime,
 }
 
@@ -49,15 +56,20 @@ impl Drop for BackgroundRuntime {
 }
 
 impl MetadataService {
-    /// Starts the host, and returns a router with its methods.
+    /// Starts the host, and returns a router with its methods. `has_had_store` is that of the
+    /// previous service of this process.
     pub async fn start(
         config: &NodeConfig,
         node: &StorageNode,
         address: SocketAddr,
+        has_had_store: bool,
     ) -> Result<(Self, Router), NodeError> {
         let bundle = config.bundle.clone();
-        let (location, directory_error) = match prepare_location(config, node).await {
-            Err(error) if error.is_disk_failure() => (None, Some(error.to_string())),
+        let (location, directory_error) = match prepare_location(config, node, has_had_store).await
+        {
+            Err(error) if error.is_disk_failure() || has_had_store => {
+                (None, Some(error.to_string()))
+            }
             result => (Some(result?), None),
         };
         let parent = config.metadata_directory.as_ref();
@@ -107,7 +119,9 @@ impl MetadataService {
             handle,
             data_directory: (location.as_deref().and_then(Location::find_data_directory))
                 .and_then(|index| node.store.list_directories().into_iter().nth(index)),
-            _location: location,
+            has_had_store: has_had_store || location.is_some(),
+            location: Mutex::new(location),
+            detached: CancellationToken::new(),
             _runtime: runtime,
         };
         Ok((service, router))
@@ -121,9 +135,52 @@ impl MetadataService {
     /// Stops the host once its store has failed, since the slots may be readable. Never returns.
     pub async fn stop_after_failure(&self) {
         let error = self.host.wait_for_failure().await;
-        tracing::error!(%error, "the metadata store failed; this node does not vote until a restart");
+        tracing::error!(%error, "the metadata store is not in use; this node does not vote");
         self.shut_down().await;
         std::future::pending().await
+    }
+
+    /// Returns whether this or an earlier service of the process has had a store.
+    pub fn has_had_store(&self) -> bool {
+        self.has_had_store
+    }
+
+    /// Declares that the data directory with the store is no longer in use.
+    pub fn detach_store(&self) {
+        self.detached.cancel();
+    }
+
+    /// Stops the host once its directory is unavailable, and returns when a new service can use the
+    /// store, but not before a further `min_delay`.
+    pub async fn wait_for_returned_store(
+        &self,
+        config: &NodeConfig,
+        node: &StorageNode,
+        min_delay: Duration,
+    ) {
+        (self
+            .detached
+            .run_until_cancelled(self.host.wait_until_detached()))
+        .await;
+        self.shut_down().await;
+        drop(self.location.lock().take());
+        sleep(min_delay).await;
+        let mut logged_cause = String::new();
+        loop {
+            // Without a timeout, a hung disk occupies one thread at most.
+            let cause = match search_location(config, node, self.has_had_store).await {
+                Ok(location) => match run_blocking(move || location.check_writable()).await {
+                    Ok(()) => return tracing::info!("the metadata store is available again"),
+                    Err(error) => error.to_string(),
+                },
+                Err(error) => error.to_string(),
+            };
+            if cause != logged_cause {
+                tracing::warn!(cause, "waiting for the metadata store");
+                logged_cause = cause;
+            }
+            sleep(SEARCH_INTERVAL).await;
+        }
     }
 
     /// Closes the replicas, unless their disk hangs.
@@ -146,23 +203,29 @@ impl MetadataService {
     }
 }
 
-async fn prepare_location(
+async fn search_location(
     config: &NodeConfig,
     node: &StorageNode,
-) -> Result<Arc<Location>, LocationError> {
+    has_had_store: bool,
+) -> Result<Location, LocationError> {
     let (configured, directories) = (
         config.metadata_directory.clone(),
         node.store.list_directories(),
     );
-    // A new store would be a second one once a missing, hung or failed disk works again.
-    let needs_existing_store = configured.is_none() && node.store.has_closed_directory();
-    let search = run_blocking(move || {
-        let location = Location::choose(configured.as_deref(), directories)?;
-        if needs_existing_store && !location.has_existing_store() {
-            return Err(LocationError::AbsentDirectory);
-        }
-        Ok(location)
-    });
+    let options = SearchOptions {
+        record_path: std::path::absolute(config.disk_list_path.with_extension("metadata")).ok(),
+        has_closed_directory: node.store.has_closed_directory(),
+        has_had_store,
+    };
+    run_blocking(move || Location::choose(configured.as_deref(), directories, &options)).await
+}
+
+async fn prepare_location(
+    config: &NodeConfig,
+    node: &StorageNode,
+    has_had_store: bool,
+) -> Result<Arc<Location>, LocationError> {
+    let search = search_location(config, node, has_had_store);
     let location = timeout(LOCATION_TIMEOUT, search).await;
     let location = location.map_err(|_| LocationError::Timeout(LOCATION_TIMEOUT))??;
     run_blocking(move || location.move_store().map(|()| Arc::new(location))).await

@@ -4,7 +4,8 @@
 //! Each move has a random suffix, which proves that two directories belong to it (invariant I10).
 //! The source is renamed to `raft.moved-SUFFIX` and copied to `raft.partial-SUFFIX`. The copy gets
 //! a marker file with the source's name, and is renamed to `raft`. A source is deleted only if a
-//! store has its marker, and a partial copy only if its source exists.
+//! store has its marker, and a partial copy only if its source exists. A source gets the extension
+//! `.obsolete` before its deletion, so that a half-deleted one is never restored.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -16,6 +17,8 @@ use crate::store::disk::sync_directory;
 
 pub(super) const PARTIAL_PREFIX: &str = "raft.partial";
 pub(super) const MOVED_PREFIX: &str = "raft.moved";
+const UNUSED_PREFIX: &str = "raft.unused";
+const OBSOLETE_EXTENSION: &str = ".obsolete";
 const COPY_BUFFER_SIZE: usize = 256 << 10;
 
 /// A move whose source has been renamed, and not yet deleted.
@@ -28,7 +31,8 @@ impl PendingMove {
     /// Lists the moves that have their source in one of `parents`.
     pub fn list_moves(parents: &[PathBuf]) -> Vec<Self> {
         let moves = parents.iter().flat_map(|parent| {
-            list_suffixes(parent, MOVED_PREFIX).map(|suffix| Self {
+            let suffixes = list_suffixes(parent, MOVED_PREFIX);
+            (suffixes.filter(|suffix| !suffix.ends_with(OBSOLETE_EXTENSION))).map(|suffix| Self {
                 source_parent: parent.clone(),
                 suffix,
             })
@@ -69,9 +73,10 @@ impl PendingMove {
     /// Makes the commit in `target_parent` durable, and then deletes the source.
     pub fn delete_source(&self, target_parent: &Path) -> io::Result<()> {
         sync_directory(target_parent)?;
-        fs::remove_dir_all(self.get_source_path())?;
-        sync_directory(&self.source_parent)?;
-        fs::remove_file(self.get_marker_path(target_parent))
+        let obsolete_name = self.get_source_name() + OBSOLETE_EXTENSION;
+        rename_entry(&self.source_parent, &self.get_source_name(), &obsolete_name)?;
+        fs::remove_file(self.get_marker_path(target_parent))?;
+        fs::remove_dir_all(self.source_parent.join(obsolete_name))
     }
 
     /// Deletes the uncommitted copy if one of `parents` has it, and makes the source a store again.
@@ -105,6 +110,27 @@ pub(super) fn move_store(source: &Path, target: &Path) -> io::Result<()> {
         // The next start repeats a rollback that fails.
         .inspect_err(|_| drop(pending.undo_move(&[target.to_owned()])))?;
     pending.delete_source(target)
+}
+
+/// Finishes the deletions of sources in `parents` that a crash has interrupted.
+pub(super) fn remove_obsolete_sources(parents: &[PathBuf]) {
+    for parent in parents {
+        let suffixes = list_suffixes(parent, MOVED_PREFIX);
+        for suffix in suffixes.filter(|suffix| suffix.ends_with(OBSOLETE_EXTENSION)) {
+            let directory = parent.join(format!("{MOVED_PREFIX}{suffix}"));
+            if let Err(error) = fs::remove_dir_all(&directory) {
+                tracing::warn!(directory = %directory.display(), %error, "cannot delete a moved store");
+            }
+        }
+    }
+}
+
+/// Renames the store in `parent`, so that it is no longer one.
+pub(super) fn set_store_aside(parent: &Path) -> io::Result<()> {
+    let name = format!("{UNUSED_PREFIX}-{:016x}", rand::random::<u64>());
+    tracing::warn!(directory = %parent.join(&name).display(),
+        "set aside a second metadata store, which has never had a replica; it can be deleted");
+    rename_entry(parent, STORE_NAME, &name)
 }
 
 /// Logs the partial copies in `parents`. Each may be all that is left of its source.

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 
-use super::location::{Location, LocationError, RECORD_FILE_NAME, STORE_NAME};
+use super::location::{Location, LocationError, RECORD_FILE_NAME, STORE_NAME, SearchOptions};
 use super::relocation::{MOVED_PREFIX, PARTIAL_PREFIX, PendingMove};
 
 /// A node with the data directories `first` and `second`.
@@ -31,7 +31,11 @@ impl Node {
     fn open_location(&self, configured: Option<&str>) -> Result<Location, LocationError> {
         let directories = vec![self.get_path("first"), self.get_path("second")];
         let configured = configured.map(|name| self.get_path(name));
-        let location = Location::choose(configured.as_deref(), directories)?;
+        let location = Location::choose(
+            configured.as_deref(),
+            directories,
+            &SearchOptions::default(),
+        )?;
         location.move_store()?;
         location.write_records();
         Ok(location)
@@ -176,4 +180,56 @@ fn two_processes_cannot_share_a_metadata_directory() {
     let _first = node.open_location(Some("ssd")).unwrap();
     let error = node.open_location(Some("ssd")).err().unwrap();
     assert!(matches!(error, LocationError::Locked(_)) && !error.is_disk_failure());
+}
+
+#[test]
+fn a_store_that_has_never_had_a_replica_gives_way_to_the_other() {
+    for (used, unused) in [("first", "second"), ("second", "first")] {
+        let node = Node::new();
+        node.create_store(used, STORE_NAME, b"whole");
+        fs::create_dir_all(node.get_path(unused).join("raft/replicas")).unwrap();
+        // A tombstone shows that the store has had a replica.
+        let tombstones_path = node.get_path(unused).join("raft/tombstones");
+        fs::write(&tombstones_path, "").unwrap();
+        let error = node.open_location(None).err().unwrap();
+        assert!(matches!(error, LocationError::TwoStores { .. }));
+
+        fs::remove_file(tombstones_path).unwrap();
+        let location = node.open_location(None).unwrap();
+        assert_eq!(location.parent, node.get_path(used));
+        assert_eq!(node.read_store(&format!("{used}/raft")), b"whole");
+        assert!(!node.get_path(unused).join(STORE_NAME).exists());
+    }
+}
+
+#[test]
+fn a_move_is_found_after_a_crash_whatever_the_setting_is_then() {
+    for (configured, expected_parent) in [(None, "first"), (Some("ssd"), "ssd")] {
+        let node = Node::new();
+        node.create_store("first", STORE_NAME, b"whole");
+        let directories = vec![node.get_path("first"), node.get_path("second")];
+        let target = node.get_path("ssd");
+        let location = Location::choose(Some(&target), directories, &SearchOptions::default());
+        location.unwrap().move_store().unwrap();
+        // The process has died during the deletion of the source, before `write_records`.
+        node.create_store("first", "raft.moved-01.obsolete", b"partial");
+        node.assert_store(configured, expected_parent, b"whole");
+    }
+}
+
+#[test]
+fn no_store_is_created_while_no_record_can_be_read() {
+    let node = Node::new();
+    let (mount_point, directory) = (node.get_path("ssd"), node.get_path("ssd/clast"));
+    let options = SearchOptions {
+        record_path: Some(node.get_path("node.metadata")),
+        has_closed_directory: true,
+        has_had_store: false,
+    };
+    let get_error = || Location::choose(Some(&directory), Vec::new(), &options).err();
+    assert!(matches!(get_error(), Some(LocationError::AbsentDirectory)));
+    let record = format!("directory = {directory:?}\nmount_point = {mount_point:?}");
+    fs::write(node.get_path("node.metadata"), record).unwrap();
+    assert!(matches!(get_error(), Some(LocationError::Unmounted(_))));
+    assert!(!mount_point.exists());
 }

@@ -15,6 +15,7 @@ use clast_planner::WriteEpoch;
 use clast_protocol::{IoClass, IoReport, SlotError};
 use tokio::sync::oneshot;
 
+use super::condition::Condition;
 use super::header::HEADER_LENGTH;
 use super::queue::MAX_OPERATION_LENGTH;
 use super::slot_file::{SlotFile, WriteMode, Writer, measure_length};
@@ -126,9 +127,8 @@ impl SlotFile {
         let file = self.open_file()?;
         let file_length = measure_length(&file).map_err(|error| self.handle_error(error))?;
         if file_length < length.saturating_sub(optional_tail_length) {
-            self.mark_lost(&format_args!(
-                "it has {file_length} of {length} committed bytes"
-            ));
+            let reason = format!("it has {file_length} of {length} committed bytes");
+            self.degrade_condition(Condition::Invalid, &reason);
             return Err(SlotError::OutOfRange {
                 length: file_length,
             });
@@ -290,6 +290,7 @@ impl SlotFile {
         if position == end {
             return Ok(());
         }
+        self.verify_length()?;
         let file = self.open_file()?;
         let mut records = Vec::new();
         for append in group {

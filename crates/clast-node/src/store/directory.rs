@@ -1,5 +1,6 @@
 //! A data directory: its lock, its identity stamp, its free space and its health.
 
+use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -15,7 +16,7 @@ use rustix::fs::Access;
 use super::DirectoryError;
 use super::disk;
 use super::header::{format_file_name, parse_file_name};
-use super::mount::{find_device, find_mount_point};
+use super::mount::find_mount_point;
 use super::queue::DiskQueue;
 use super::stamp::{StampFile, StampUpdate};
 
@@ -30,7 +31,6 @@ pub struct DataDirectory {
     stamp: StampFile,
     identity: DiskIdentity,
     device: u64,
-    is_unmounted: AtomicBool,
     is_refreshing: AtomicBool,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
@@ -64,7 +64,6 @@ impl DataDirectory {
                 id: stamp.disk_id,
                 mount_point,
             },
-            is_unmounted: AtomicBool::new(false),
             is_refreshing: AtomicBool::new(false),
             stamp,
             queue,
@@ -76,6 +75,7 @@ impl DataDirectory {
             free_bytes: AtomicU64::new(0),
             metadata_reserve: AtomicU64::new(0),
         };
+        directory.queue.get_mount().set_device(directory.device);
         directory.measure_space().map_err(&to_error)?;
         Ok(directory)
     }
@@ -129,12 +129,12 @@ impl DataDirectory {
 
     pub fn is_failed(&self) -> bool {
         // Errors after an unmount come from the file system below the mount point.
-        self.queue.is_failed() && !self.is_unmounted.load(Ordering::Relaxed)
+        self.queue.is_failed() && !self.queue.get_mount().is_unmounted()
     }
 
     /// Fails if the disk is known to be unmounted or to have failed.
     pub fn check_usable(&self) -> Result<(), DirectoryError> {
-        if self.is_unmounted.load(Ordering::Relaxed) {
+        if self.queue.get_mount().is_unmounted() {
             let mount_point = self.identity.mount_point.clone();
             return Err(DirectoryError::Unmounted { mount_point });
         }
@@ -147,8 +147,7 @@ impl DataDirectory {
 
     /// Returns whether the path has led to another file system than the open one. Blocks.
     pub fn detect_unmount(&self) -> bool {
-        let has_changed = find_device(&self.path).is_ok_and(|device| device != self.device);
-        self.is_unmounted.fetch_or(has_changed, Ordering::Relaxed) || has_changed
+        self.queue.get_mount().detect_unmount()
     }
 
     pub fn queue(&self) -> &DiskQueue {
@@ -172,6 +171,16 @@ impl DataDirectory {
         // The previous process may have died between a rename and its sync. This also keeps a hung
         // disk from being opened out of the kernel's caches.
         disk::sync_directory(&self.volume_path)?;
+        Ok(ids)
+    }
+
+    /// Lists the slot files of a directory that is in use. Blocks.
+    pub fn list_slot_files(&self) -> io::Result<HashSet<SlotFileId>> {
+        let mut ids = HashSet::new();
+        for entry in fs::read_dir(&self.volume_path)? {
+            self.queue.record_progress();
+            ids.extend(entry?.file_name().to_str().and_then(parse_file_name));
+        }
         Ok(ids)
     }
 
@@ -202,9 +211,7 @@ impl DataDirectory {
             self.stamp.apply_update(update)
         });
         let is_stored = result.is_ok();
-        if !is_stored && !self.detect_unmount() {
-            self.queue.record_check(result);
-        }
+        self.queue.record_check(result);
         is_stored
     }
 

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use clast_common::file::sync_directory;
+pub use clast_common::io_error::{FaultKind, classify_error};
 use rustix::fs::OFlags;
 
 use super::queue::DiskQueue;
@@ -150,17 +151,6 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     sync_directory(path.parent().unwrap_or(path))
 }
 
-/// What an I/O error says about the stored data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FaultKind {
-    /// No space is left. Stored data is intact.
-    Full,
-    /// The process lacks descriptors or memory. Stored data is intact.
-    Transient,
-    /// Stored data may be gone.
-    Failure,
-}
-
 /// Returns whether a read failed because of the sectors that it covers, or their checksum.
 pub fn is_media_error(error: &io::Error) -> bool {
     use rustix::io::Errno;
@@ -169,13 +159,4 @@ pub fn is_media_error(error: &io::Error) -> bool {
         Errno::from_io_error(error),
         Some(Errno::IO | Errno::NODATA | Errno::ILSEQ)
     )
-}
-
-pub fn classify_error(error: &io::Error) -> FaultKind {
-    use rustix::io::Errno;
-    match Errno::from_io_error(error) {
-        Some(Errno::NOSPC | Errno::DQUOT | Errno::FBIG) => FaultKind::Full,
-        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => FaultKind::Transient,
-        _ => FaultKind::Failure,
-    }
 }

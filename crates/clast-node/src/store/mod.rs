@@ -4,6 +4,7 @@
 //! "Blocks" must run in the queue of the directory that they touch.
 
 mod append;
+mod condition;
 mod deallocation;
 mod directory;
 pub(crate) mod disk;
@@ -37,6 +38,7 @@ use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use rustix::process::{Resource, getrlimit};
 
+pub use self::condition::Condition;
 use self::directory::{DataDirectory, compute_enforced_reserve};
 use self::disk_list::DiskList;
 pub use self::entry::DirectoryEntry;

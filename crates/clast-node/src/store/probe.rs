@@ -10,13 +10,14 @@ use clast_protocol::{DirectoryReport, DiskState};
 use futures::future::join_all;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::Store;
+use super::condition::{PathState, check_slot_paths};
 use super::directory::DataDirectory;
 use super::disk::{FaultKind, classify_error};
 use super::header::HEADER_LENGTH;
 use super::queue::DiskQueue;
 use super::stamp;
 use super::uncached::read_probe_block;
+use super::{SlotFile, Store};
 
 /// A probe fails after errors in this many files, so that a bad sector does not fail it.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -39,15 +40,20 @@ impl Store {
         self.list_slots_in(&Vec::from_iter(unconfirmed))
     }
 
-    /// Returns the slot files of stalled and missing disks. Those of a failed disk are included,
-    /// because gateways ignore the lost slots of a node that has no usable disk.
+    /// Returns the inaccessible slot files, and those of stalled and missing disks. Those of a failed
+    /// disk are included if the node has no usable one, because an earlier gateway then ignores its losses.
     pub fn list_down_slots(&self) -> Vec<SlotFileId> {
         let mut directories = self.list_open_directories();
         directories.retain(|directory| !directory.is_serving());
         let mut files = self.list_slots_in(&directories);
-        files.extend(self.slots.read().iter_absent_files(false));
+        let table = self.slots.read();
+        let is_inaccessible = |slot: &&Arc<SlotFile>| {
+            slot.get_path_state() == PathState::Inaccessible && slot.directory().is_serving()
+        };
+        files.extend((table.files.values().filter(is_inaccessible)).map(|slot| slot.id()));
+        files.extend(table.iter_absent_files(false));
         if !self.has_usable_directory() {
-            files.extend(self.slots.read().iter_absent_files(true));
+            files.extend(table.iter_absent_files(true));
         }
         files
     }
@@ -59,20 +65,34 @@ impl Store {
         selected.map(|slot| slot.id()).collect()
     }
 
-    /// Reads a random block, because a drive would serve a fixed one from its own cache.
-    fn start_probe(&self, directory: &DataDirectory) -> impl Future<Output = ()> + use<> {
+    /// Reads a random block, because a drive would serve a fixed one from its own cache, and then
+    /// looks for missing files.
+    fn start_probe(&self, directory: &Arc<DataDirectory>) -> impl Future<Output = ()> + use<> {
         let (slots, queue, rng) = (self.slots.read(), directory.queue(), &mut rand::rng());
-        let candidates = (slots.files.values())
-            .filter(|slot| slot.queue() == queue && !slot.is_lost() && slot.length() > 0);
-        let mut targets = Vec::new();
+        let created =
+            (slots.files.values()).filter(|slot| slot.queue() == queue && slot.is_created());
+        let candidates = (created.clone()).filter(|slot| !slot.is_lost() && slot.length() > 0);
+        let (mut targets, mut files) = (Vec::new(), Vec::new());
         for slot in candidates.choose_multiple(rng, MAX_ATTEMPT_COUNT) {
             let offset = HEADER_LENGTH + rand::random_range(0..slot.length().max(1));
             targets.push((slot.get_path(), offset));
+            files.push(Arc::downgrade(slot));
         }
+        let sample_count = files.len();
+        files.extend(created.map(Arc::downgrade));
         drop(slots);
         targets.shuffle(rng);
         targets.push((directory.path().join(stamp::FILE_NAME), 0));
-        queue.start_probe(Box::new(move |queue| read_any_target(queue, &targets)))
+        // A waiting probe must not keep the directory open.
+        let directory = Arc::downgrade(directory);
+        queue.start_probe(Box::new(move |queue| {
+            let result =
+                read_any_target(queue, &targets).and_then(|()| match directory.upgrade() {
+                    Some(directory) => check_slot_paths(&directory, &files, sample_count),
+                    None => Ok(()),
+                });
+            result.inspect_err(|error| _ = queue.get_mount().explains_error(error))
+        }))
     }
 }
 
@@ -81,7 +101,7 @@ fn read_any_target(queue: &DiskQueue, targets: &[(PathBuf, u64)]) -> io::Result<
     let (mut last_error, mut error_count) = (io::ErrorKind::NotFound.into(), 0);
     for (path, offset) in targets {
         match read_probe_block(path, *offset) {
-            Err(error) if classify_error(&error) == FaultKind::Failure => last_error = error,
+            Err(error) if classify_error(&error) != FaultKind::Transient => last_error = error,
             result => return result,
         }
         // A slot file may have been deleted since it was chosen.

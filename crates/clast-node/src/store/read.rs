@@ -14,6 +14,7 @@ use clast_buffer::Buffer;
 use clast_planner::RangeSet;
 use clast_protocol::{IoClass, IoReport, SlotError};
 
+use super::condition::Condition;
 use super::disk::is_media_error;
 use super::header::HEADER_LENGTH;
 use super::queue::{Extent, MAX_OPERATION_LENGTH, ReadSource};
@@ -42,6 +43,12 @@ impl ReadErrors {
             *self = Self::default();
         }
         &self.ranges
+    }
+
+    /// Returns whether the file has used up its errors until they expire.
+    fn is_exhausted(&mut self) -> bool {
+        self.get_ranges();
+        self.count >= MAX_ERROR_COUNT
     }
 
     /// Marks the rest of the block at `offset`. Consecutive errors double the marked range, so that
@@ -119,6 +126,9 @@ impl SlotFile {
         let mut missing = RangeSet::default();
         missing.insert(offset..end);
         let (mut remaining, mut has_failed) = (offset..end.min(self.length()), false);
+        if self.get_condition() >= Condition::Lost && self.read_errors.lock().is_exhausted() {
+            return Err(SlotError::Unreadable);
+        }
         while !remaining.is_empty() {
             let gaps = (self.read_errors.lock().get_ranges()).find_gaps(remaining.clone());
             let Some(mut range) = gaps.into_iter().next() else {
@@ -139,10 +149,7 @@ impl SlotFile {
                     missing.remove(range.start..remaining.start);
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error)
-                    if is_media_error(&error)
-                        && self.read_errors.lock().count < MAX_ERROR_COUNT =>
-                {
+                Err(error) if is_media_error(&error) && !self.read_errors.lock().is_exhausted() => {
                     self.queue().record_error();
                     // A request of several blocks can fail as a whole, so it locates nothing.
                     if range.end <= block_end {
@@ -153,7 +160,7 @@ impl SlotFile {
                     if !std::mem::replace(&mut has_failed, true) {
                         self.queue().check_writable();
                     }
-                    if self.is_lost() {
+                    if self.directory().is_failed() {
                         return Err(SlotError::NotFound);
                     }
                 }

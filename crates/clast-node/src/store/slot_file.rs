@@ -1,6 +1,6 @@
 //! One slot file: its descriptor, its length, and what each kind of disk error means for it.
 //!
-//! Readers use only atomics and the descriptor cache. Every change holds the writer lock across
+//! Readers take no lock that is held during I/O. Every change holds the writer lock across
 //! its I/O, so that lock is taken only on the threads of the file's own disk.
 
 use std::io;
@@ -17,6 +17,7 @@ use quick_cache::sync::Cache;
 
 use super::DirectoryError;
 use super::append::AppendQueue;
+use super::condition::{Condition, FileState, PathState};
 use super::directory::DataDirectory;
 use super::disk::{self, DiskFile, FaultKind};
 use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
@@ -73,7 +74,7 @@ pub struct SlotFile {
     length: AtomicU64,
     /// A copy of the writer's write epoch, for threads that must not wait for the disk.
     write_epoch: AtomicU32,
-    lost: AtomicBool,
+    pub(super) state: FileState,
     is_created: AtomicBool,
     pub(super) was_opened: AtomicBool,
     pub(super) read_errors: Mutex<ReadErrors>,
@@ -91,7 +92,7 @@ impl SlotFile {
             context,
             length: AtomicU64::new(0),
             write_epoch: AtomicU32::new(WriteEpoch::default().0),
-            lost: AtomicBool::new(false),
+            state: FileState::default(),
             is_created: AtomicBool::new(false),
             was_opened: AtomicBool::new(false),
             read_errors: Mutex::default(),
@@ -103,7 +104,7 @@ impl SlotFile {
         }
     }
 
-    /// Reads the header and length of an existing file. An unreadable file is lost. Blocks.
+    /// Reads the header and length of an existing file. One without a readable header is lost. Blocks.
     pub fn load_state(&mut self) -> Result<(), DirectoryError> {
         let path = self.get_path();
         match self.read_header() {
@@ -115,14 +116,21 @@ impl SlotFile {
             Ok((Err(HeaderError::Version(version)), _)) => {
                 return Err(DirectoryError::Version { path, version });
             }
-            Ok((Err(error), _)) => self.mark_lost(&error),
+            Ok((Err(error), length)) => {
+                self.degrade_condition(Condition::Invalid, &error);
+                self.publish_length(length);
+            }
             Err(error)
-                if error.kind() == io::ErrorKind::PermissionDenied
-                    || disk::classify_error(&error) != FaultKind::Failure =>
+                if disk::classify_error(&error) != FaultKind::Failure
+                    || self.directory.detect_unmount() =>
             {
                 return Err(DirectoryError::Io { path, error });
             }
-            Err(error) => self.mark_lost(&error),
+            Err(error) => {
+                self.degrade_condition(Condition::Invalid, &error);
+                let file_length = path.metadata().map_or(0, |metadata| metadata.len());
+                self.publish_length(file_length.saturating_sub(HEADER_LENGTH));
+            }
         }
         Ok(())
     }
@@ -136,7 +144,7 @@ impl SlotFile {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.lost.load(Ordering::Relaxed) || self.directory.is_failed()
+        !self.meets_condition(Condition::Intact)
     }
 
     /// Returns whether this process has opened the file for appends.
@@ -152,13 +160,6 @@ impl SlotFile {
     /// Returns whether the file has a header on its disk. Unlike the writer's mode, this needs no lock.
     pub(super) fn is_created(&self) -> bool {
         self.is_created.load(Ordering::Acquire)
-    }
-
-    /// Stops serving the file until it is deleted or the node restarts.
-    pub fn mark_lost(&self, reason: &dyn std::fmt::Display) {
-        if !self.lost.swap(true, Ordering::Relaxed) {
-            tracing::warn!(path = %self.get_path().display(), %reason, "slot file is lost");
-        }
     }
 
     pub(super) fn directory(&self) -> &Arc<DataDirectory> {
@@ -185,7 +186,7 @@ impl SlotFile {
     /// Returns the descriptor, from the cache if it is there. Blocks.
     pub(super) fn open_file(&self) -> Result<DiskFile, SlotError> {
         // The file may have been deleted while the request was queued.
-        if self.is_lost() {
+        if !self.meets_condition(Condition::Invalid) {
             return Err(SlotError::NotFound);
         }
         self.context
@@ -199,28 +200,36 @@ impl SlotFile {
     /// Checks the header and replaces the descriptor. A cached descriptor would hide that
     /// the file was unlinked or replaced, or that it will not load after a restart. Blocks.
     pub fn reopen_file(&self) -> Result<(), SlotError> {
-        let _writer = self.lock_writer()?;
+        let writer = self.writer.lock();
         self.context.descriptors.remove(&self.descriptor_key);
+        if self.is_lost() {
+            // Its records may be needed, but a repair must not commit an invalid file (I5).
+            return match (&writer.mode, self.get_condition()) {
+                (WriteMode::Staging(_), Condition::Invalid) => Err(SlotError::NotFound),
+                _ => self.open_file().map(drop),
+            };
+        }
         let (header, _) = self
             .read_header()
             .map_err(|error| self.handle_error(error))?;
         if let Err(error) = header {
-            self.mark_lost(&error);
+            self.degrade_condition(Condition::Invalid, &error);
             return Err(SlotError::NotFound);
         }
         self.open_file().map(drop)
     }
 
-    /// Removes the file, and makes operations that still refer to it fail. Blocks.
+    /// Removes the file, and makes operations that still refer to it fail. A failed disk keeps it,
+    /// because no audit could have read it (I10). Blocks.
     pub fn delete_file(&self) -> Result<(), SlotError> {
         let mut writer = self.writer.lock();
         writer.mode = WriteMode::Closed;
-        self.lost.store(true, Ordering::Relaxed);
+        self.degrade_condition(Condition::Deleted, &"it is deleted");
         self.context.descriptors.remove(&self.descriptor_key);
-        match disk::remove_file(&self.get_path()) {
-            Err(error) if !self.directory.is_failed() => Err(self.handle_error(error)),
-            _ => Ok(()),
+        if self.directory.is_failed() {
+            return Ok(());
         }
+        disk::remove_file(&self.get_path()).map_err(|error| self.handle_error(error))
     }
 
     pub(super) fn lock_writer(&self) -> Result<MutexGuard<'_, Writer>, SlotError> {
@@ -294,14 +303,14 @@ impl SlotFile {
         Ok(())
     }
 
-    /// Syncs `file`. Any failure loses the slot, because the kernel may have dropped dirty pages
-    /// and a second sync would then succeed without writing them.
+    /// Syncs `file`, and checks that it is still at its path.
+    ///
+    /// After a failure, the caller must close the file to its writes: the kernel may have dropped
+    /// dirty pages, and a second sync would then succeed without writing them.
     pub(super) fn sync_file(&self, file: &DiskFile) -> Result<(), SlotError> {
         self.queue().charge_operation(SYNC_COST);
-        file.sync_data().map_err(|error| {
-            self.mark_lost(&error);
-            self.handle_error(error)
-        })
+        file.sync_data().map_err(|error| self.handle_error(error))?;
+        self.verify_link(file)
     }
 
     /// Takes the slot or its directory out of service if `error` calls for it. Blocks.
@@ -312,9 +321,18 @@ impl SlotFile {
                 return SlotError::DiskFull;
             }
             FaultKind::Transient => {}
-            FaultKind::Failure if self.directory.detect_unmount() => return SlotError::DiskStalled,
+            _ if self.queue().get_mount().explains_error(&error) => return SlotError::DiskStalled,
+            FaultKind::Inaccessible | FaultKind::Disconnected => {
+                if self.is_created() {
+                    self.set_path_state(PathState::Inaccessible);
+                }
+                self.queue().check_writable();
+            }
             FaultKind::Failure => {
-                self.mark_lost(&error);
+                if error.kind() == io::ErrorKind::NotFound {
+                    self.set_path_state(PathState::Missing);
+                }
+                self.degrade_condition(Condition::Lost, &error);
                 self.queue().record_error();
                 self.queue().check_writable();
             }

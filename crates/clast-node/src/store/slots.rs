@@ -7,6 +7,7 @@ use std::sync::Arc;
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_protocol::{SlotError, SlotSummary};
 
+use super::condition::Condition;
 use super::directory::DataDirectory;
 use super::{SlotFile, Store};
 
@@ -28,6 +29,8 @@ struct AbsentSlot {
     requirement: SlotRequirement,
     /// False while the file may be on a missing or hung disk, and is only down.
     is_lost: bool,
+    /// What was known about the file itself. The loss of its disk says nothing about that.
+    condition: Condition,
     /// The volume had no records at the restart check, so the file may never have been created.
     is_optional: bool,
 }
@@ -37,6 +40,8 @@ struct AbsentSlot {
 pub(super) struct SlotTable {
     pub files: HashMap<SlotFileId, Arc<SlotFile>>,
     absent: HashMap<SlotFileId, AbsentSlot>,
+    /// Whether a restart check has begun.
+    is_checked: bool,
 }
 
 impl SlotTable {
@@ -44,8 +49,10 @@ impl SlotTable {
     pub fn remove_files(&mut self, directory: &Arc<DataDirectory>) -> Vec<Arc<SlotFile>> {
         let removed = (self.files).extract_if(|_, slot| Arc::ptr_eq(slot.directory(), directory));
         let removed = Vec::from_iter(removed.map(|(_, slot)| slot));
-        // A file whose creation the unmount prevented will not return, and is no loss.
-        let expected = (removed.iter()).filter(|slot| slot.is_created() || slot.is_lost());
+        // A file that is deleted, or whose creation the unmount prevented, will not return and is no loss.
+        let expected = (removed.iter()).filter(|slot| {
+            slot.get_condition() != Condition::Deleted && (slot.is_created() || slot.is_lost())
+        });
         self.absent.extend(expected.map(|slot| {
             let absent = AbsentSlot {
                 requirement: SlotRequirement {
@@ -55,6 +62,7 @@ impl SlotTable {
                     committed_length: slot.length(),
                 },
                 is_lost: slot.is_lost(),
+                condition: slot.get_condition(),
                 is_optional: false,
             };
             (slot.id(), absent)
@@ -90,6 +98,7 @@ impl Store {
     /// A missing file is down while a directory is absent, and otherwise lost. One without records is
     /// down too, so that no second copy of it is created on another disk.
     pub async fn check_slots(&self, requirements: &[SlotRequirement]) {
+        self.slots.write().is_checked = true;
         for &requirement in requirements {
             let (id, is_optional) = (requirement.slot_file, requirement.length == 0);
             let slot = {
@@ -98,6 +107,7 @@ impl Store {
                     let absent = AbsentSlot {
                         requirement,
                         is_lost: false,
+                        condition: Condition::Intact,
                         is_optional,
                     };
                     let absent = table.absent.entry(id).or_insert(absent);
@@ -115,15 +125,16 @@ impl Store {
 
     pub(super) fn resolve_absent_files(&self) {
         let mut table = self.slots.write();
-        if !self.has_absent_directory() {
+        if table.is_checked && !self.has_absent_directory() {
             table.mark_absent_files_lost();
         }
     }
 
-    /// Adds a file that was found at start-up. Of two copies, the more advanced one wins.
+    /// Adds a file that was found before the restart check. Of two copies, the more advanced one wins.
     pub(super) fn add_initial_file(&self, slot: Arc<SlotFile>) {
         let get_progress = |slot: &SlotFile| (slot.get_write_epoch(), slot.length());
-        let files = &mut self.slots.write().files;
+        let SlotTable { files, absent, .. } = &mut *self.slots.write();
+        absent.remove(&slot.id());
         let other = files.get(&slot.id());
         if other.is_none_or(|other| get_progress(other) < get_progress(&slot)) {
             files.insert(slot.id(), slot);
@@ -133,15 +144,17 @@ impl Store {
     /// Adds a file of a disk that has returned, after the restart check that it missed (I7). A copy
     /// that is already served stays in use.
     pub(super) async fn add_returned_file(&self, slot: Arc<SlotFile>) {
+        if !self.slots.read().is_checked {
+            return self.add_initial_file(slot);
+        }
         let get_absent = |table: &SlotTable| {
-            (table.absent.get(&slot.id())).map(|absent| (absent.requirement, absent.is_lost))
+            (table.absent.get(&slot.id())).map(|absent| (absent.requirement, absent.condition))
         };
         loop {
             let absent = get_absent(&self.slots.read());
-            match absent {
-                Some((_, true)) => slot.mark_lost(&"it was lost before its disk returned"),
-                Some((requirement, false)) => check_slot(&slot, requirement).await,
-                None => {}
+            if let Some((requirement, condition)) = absent {
+                slot.degrade_condition(condition, &"it was lost before its disk returned");
+                check_slot(&slot, requirement).await;
             }
             // A concurrent restart check may have changed the requirement.
             let mut table = self.slots.write();
@@ -153,11 +166,19 @@ impl Store {
         }
     }
 
-    /// Returns a slot file that is not lost.
+    /// Returns a slot file that clients may read. A lost one refuses writes itself.
     pub fn get_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+        self.find_slot(id, Condition::Lost)
+    }
+
+    /// Returns a slot file whose condition is at most `limit`.
+    pub fn find_slot(&self, id: SlotFileId, limit: Condition) -> Result<Arc<SlotFile>, SlotError> {
         let table = self.slots.read();
         table.check_presence(id)?;
-        let slot = table.files.get(&id).filter(|slot| !slot.is_lost());
+        let slot = table
+            .files
+            .get(&id)
+            .filter(|slot| slot.meets_condition(limit));
         slot.cloned().ok_or(SlotError::NotFound)
     }
 
@@ -196,7 +217,7 @@ impl Store {
         let table = self.slots.read();
         let present = table.files.values().map(|slot| SlotSummary {
             slot_file: slot.id(),
-            length: slot.length(),
+            length: slot.get_stored_length(),
             lost: slot.is_lost(),
         });
         let absent = table.absent.iter().map(|(&slot_file, slot)| SlotSummary {
@@ -229,19 +250,17 @@ impl Store {
 async fn check_slot(slot: &Arc<SlotFile>, required: SlotRequirement) {
     let (length, write_epoch) = (slot.length(), slot.get_write_epoch());
     if length < required.length || write_epoch < required.write_epoch {
-        slot.mark_lost(&format_args!(
+        let reason = format!(
             "found {length} bytes and write epoch {write_epoch}, expected {} and {}",
             required.length, required.write_epoch
-        ));
+        );
+        slot.degrade_condition(Condition::Invalid, &reason);
     } else if length < required.committed_length {
         let length = required.committed_length;
-        match slot
-            .run_operation(None, move |slot| slot.restore_released_tail(length))
-            .await
-        {
-            // Every record is there, so a stall must not lose the slot.
-            Ok(()) | Err(SlotError::DiskStalled) => {}
-            Err(error) => slot.mark_lost(&error),
+        let restoring = slot.run_operation(None, move |slot| slot.restore_released_tail(length));
+        // Every record is there, so only an error that shows a failure loses the slot.
+        if let Err(error) = restoring.await {
+            tracing::debug!(slot_file = ?slot.id(), %error, "cannot restore a released tail");
         }
     }
 }

@@ -4,6 +4,7 @@ mod appends;
 mod audits;
 mod chains;
 mod directories;
+mod lost_files;
 mod queues;
 mod recoded_reads;
 mod records;

@@ -25,6 +25,7 @@ use self::scheduler::{QueueId, Scheduler};
 pub use self::scheduler::{SYNC_COST, compute_transfer_cost};
 use self::statistics::Statistics;
 use super::disk::{self, FaultKind};
+use super::mount::MountState;
 
 /// Longer than the 7 s for which a disk with limited error recovery retries a sector.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,6 +58,7 @@ struct Shared {
     path: PathBuf,
     stall_timeout: Duration,
     state: Mutex<State>,
+    mount: MountState,
     is_failed: AtomicBool,
     write_check: Mutex<()>,
 }
@@ -117,6 +119,7 @@ impl DiskQueue {
                 idle_workers: Vec::new(),
                 is_worker_waking: false,
             }),
+            mount: MountState::new(path),
             is_failed: AtomicBool::new(false),
             write_check: Mutex::new(()),
         }))
@@ -283,9 +286,14 @@ impl DiskQueue {
         self.0.is_failed.load(Ordering::Relaxed)
     }
 
-    /// Fails the disk if `result` is an error that a working disk does not return.
+    pub fn get_mount(&self) -> &MountState {
+        &self.0.mount
+    }
+
+    /// Fails the disk if `result` is an error that a working, mounted disk does not return. Blocks.
     pub fn record_check(&self, result: std::io::Result<()>) {
         if let Err(error) = result
+            && !self.0.mount.explains_error(&error)
             && disk::classify_error(&error) == FaultKind::Failure
         {
             self.record_error();
@@ -298,12 +306,17 @@ impl DiskQueue {
     }
 
     /// Fails the disk unless a synced write works, which tells one bad file from a bad device.
-    /// Blocks.
+    /// A disk that denies the write is only down, until a probe can write. Blocks.
     pub fn check_writable(&self) {
         let _guard = self.0.write_check.lock();
         self.charge_operation(2 * SYNC_COST);
         let path = self.0.path.join(WRITE_CHECK_PATH);
-        self.record_check(disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)));
+        match disk::create_file(&path, &[0]).and_then(|()| disk::remove_file(&path)) {
+            Err(error) if disk::classify_error(&error) == FaultKind::Inaccessible => {
+                self.record_denied_write(error);
+            }
+            result => self.record_check(result),
+        }
     }
 
     pub fn get_health(&self) -> DiskHealth {

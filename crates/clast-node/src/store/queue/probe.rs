@@ -3,6 +3,7 @@
 //! A probe runs beside the scheduled operations and waits in no queue, so overload cannot delay it.
 
 use std::io;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,11 +27,20 @@ pub(super) struct ProbeState {
     unanswered_since: Option<Instant>,
     /// The error of the last probe that reached the disk.
     error: Option<io::Error>,
+    /// A test write was denied, so a probe counts only after it has repeated that write.
+    needs_write_check: bool,
     /// When the last successful probe started.
     evidence_time: watch::Sender<Option<Instant>>,
 }
 
 impl ProbeState {
+    fn record_failure(&mut self, path: &Path, error: io::Error) {
+        if self.error.is_none() {
+            tracing::error!(path = %path.display(), %error, "disk failed a probe; its slots are down");
+        }
+        self.error = Some(error);
+    }
+
     /// Returns why the disk's slots must not count, if there is a reason.
     pub fn describe_failure(&self, now: Instant) -> Option<String> {
         if let Some(error) = &self.error {
@@ -65,6 +75,13 @@ impl DiskQueue {
         }
     }
 
+    pub(super) fn record_denied_write(&self, error: io::Error) {
+        self.record_error();
+        let probe = &mut self.0.state.lock().probe;
+        probe.needs_write_check = true;
+        probe.record_failure(&self.0.path, error);
+    }
+
     /// Runs the pending probe as an operation, so that one without an answer stalls the disk.
     pub(super) fn run_probe(&self, state: &mut MutexGuard<State>) {
         let (worker, start_time) = (thread::current().id(), Instant::now());
@@ -72,12 +89,19 @@ impl DiskQueue {
         state.probe.is_running = true;
         state.scheduler.start_operation(worker, None, start_time);
         self.wake_worker(state);
-        let result = MutexGuard::unlocked(state, || probe(self));
+        let needs_write_check = std::mem::take(&mut state.probe.needs_write_check);
+        let result = MutexGuard::unlocked(state, || {
+            if needs_write_check {
+                self.check_writable();
+            }
+            probe(self)
+        });
         state.scheduler.finish_operation(worker);
 
         let (probe, path) = (&mut state.probe, self.0.path.display());
         probe.is_running = false;
         match result {
+            Ok(()) if probe.needs_write_check => {}
             Ok(()) => {
                 probe.unanswered_since = None;
                 probe.evidence_time.send_replace(Some(start_time));
@@ -85,13 +109,12 @@ impl DiskQueue {
                     tracing::info!(%path, "disk answers probes again");
                 }
             }
-            Err(error) if classify_error(&error) == FaultKind::Failure => {
-                if probe.error.is_none() {
-                    tracing::error!(%path, %error, "disk failed a probe; its slots are down");
+            Err(error) => match classify_error(&error) {
+                FaultKind::Full | FaultKind::Transient => {
+                    tracing::warn!(%path, %error, "cannot probe a disk");
                 }
-                probe.error = Some(error);
-            }
-            Err(error) => tracing::warn!(%path, %error, "cannot probe a disk"),
+                _ => probe.record_failure(&self.0.path, error),
+            },
         }
     }
 }
