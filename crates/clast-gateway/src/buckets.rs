@@ -101,6 +101,7 @@ impl Buckets {
 
     /// Lists all buckets in name order. The result is linearizable.
     pub async fn list_buckets(&self) -> Result<Vec<Bucket>, MetadataError> {
+        self.access_clock.history.confirm_history().await?;
         let view = self.cluster.refresh_view().await?;
         Ok(view.buckets().cloned().collect())
     }

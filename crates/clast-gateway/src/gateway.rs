@@ -160,6 +160,12 @@ impl Gateway {
         KeyStore::new(&self.cluster)
     }
 
+    /// Fails if the metadata is older than the slot files. The authorization of a request includes
+    /// this check, unless it uses [`AccessKeys::get_operator_key`].
+    pub async fn confirm_history(&self) -> Result<(), clast_metadata::MetadataError> {
+        self.status.history.confirm_history().await
+    }
+
     /// The metrics of this gateway.
     pub fn metrics(&self) -> &Mutex<Registry> {
         &self.status.registry

@@ -12,7 +12,6 @@ use clast_recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconc
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
-use clast_runtime::history::HistoryGuard;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::{TaskGroup, Worker};
 use clast_stripes::read::Reader;
@@ -43,7 +42,7 @@ pub(crate) fn start_gateway(
     access_clock: Arc<AccessClock>,
     session_lock: Option<SessionLock>,
 ) -> Gateway {
-    let (tasks, history) = (TaskGroup::default(), HistoryGuard::default());
+    let (tasks, history) = (TaskGroup::default(), access_clock.history.clone());
     let mut registry = Registry::with_prefix("clast");
     let peer_health = PeerHealth::new(&cluster, tasks.clone());
     let certifier = Arc::new(Certifier::new(cluster.profile));

@@ -60,6 +60,9 @@ pub enum Rejection {
     /// The group was restored and is not reconciled yet. The client reports it as unavailable.
     #[error("the Raft group is closed until `clast cluster recover` finishes")]
     Recovering,
+    /// The shard has lost changes, as after its restore from a backup. The client reports it as unavailable.
+    #[error("the catalog shard is older than the slot files; run `clast cluster recover`")]
+    OutdatedShard,
     /// The session must renew its lease first.
     #[error("the gateway's lease has expired")]
     LeaseExpired,

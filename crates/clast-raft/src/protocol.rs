@@ -309,6 +309,9 @@ pub(crate) struct HostReport {
     /// Why the node cannot tell whether it has a replica of a group, or create one.
     #[serde(default)]
     pub storage_errors: BTreeMap<GroupId, String>,
+    /// Nodes of the previous release omit them.
+    #[serde(default)]
+    pub tombstones: BTreeMap<GroupId, Tombstone>,
     pub contacts: Vec<Member>,
 }
 

@@ -302,6 +302,7 @@ impl SimulatedHost {
                 .filter_map(|group| Some((group, self.describe_replica(group)?)))
                 .collect(),
             storage_errors: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
             contacts: self.list_members().cloned().collect(),
         })
     }

@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use clast_metadata::{ChunkRef, Manifest, MetadataError};
 use clast_objects::ManifestAssembler;
-use clast_planner::{RangeSet, Volume};
+use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_protocol::SURVEY_WINDOW_LENGTH;
 use clast_protocol::record::ChunkKind;
 use clast_raft::GroupId;
@@ -33,14 +33,18 @@ const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 const NODES_PER_CONCURRENT_VOLUME: usize = 4;
 pub(crate) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
-/// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`.
+/// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`. It covers
+/// the volumes that are `is_selected`, and changes nothing if `epochs` is empty.
+///
+/// Ends early with a description of the proof, if a copy shows that an open shard has lost changes.
 pub(crate) async fn scan_volumes(
     cluster: &ClusterHandle,
     reader: Reader,
     epochs: &BTreeMap<GroupId, u32>,
+    is_selected: &(dyn Fn(VolumeId) -> bool + Sync),
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
-) -> Result<(), MetadataError> {
+) -> Result<Option<String>, MetadataError> {
     for (&group, &epoch) in epochs {
         if let GroupId::Catalog(shard) = group {
             let uploads =
@@ -50,20 +54,36 @@ pub(crate) async fn scan_volumes(
                 .extend(uploads.into_iter().map(Into::into));
         }
     }
-    let rebuild = Rebuild::new(cluster, reader, epochs, holes, report);
+    let rebuild = Rebuild {
+        compares_open_shards: true,
+        ..Rebuild::new(cluster, reader, epochs, holes, report)
+    };
     let view = retry_request(|| cluster.refresh_view()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     let concurrency = concurrency.max(MIN_CONCURRENT_VOLUME_COUNT);
     stream::iter(view.archive_volumes().map(Ok))
-        .try_for_each_concurrent(concurrency, |volume| rebuild.scan_volume(volume))
+        .try_for_each_concurrent(concurrency, |volume| async {
+            match is_selected(volume.id) && rebuild.lost_history.get().is_none() {
+                true => rebuild.scan_volume(volume).await,
+                false => Ok(()),
+            }
+        })
         .await?;
+    if let Some(proof) = rebuild.lost_history.get() {
+        return Ok(Some(proof.clone()));
+    }
     rebuild.resolve_replaced_copies(&view, concurrency).await;
-    rebuild.retry_unindexed_manifests().await
+    rebuild.retry_unindexed_manifests().await?;
+    Ok(None)
 }
 
 pub(crate) struct Rebuild<'a> {
     pub cluster: &'a ClusterHandle,
     pub epochs: &'a BTreeMap<GroupId, u32>,
+    /// Whether the copies of open shards are compared with them.
+    pub compares_open_shards: bool,
+    /// The first proof that such a comparison has found.
+    pub lost_history: OnceLock<String>,
     pub holes: Mutex<&'a mut HoleTable>,
     /// The manifest copies that one slot has proven and another lacks.
     pub disputed_copies: Mutex<Vec<ChunkRef>>,
@@ -88,6 +108,8 @@ impl<'a> Rebuild<'a> {
             max_key_id: AtomicU32::new(0),
             cluster,
             epochs,
+            compares_open_shards: false,
+            lost_history: OnceLock::new(),
             holes: Mutex::new(holes),
             disputed_copies: Mutex::default(),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
@@ -98,7 +120,7 @@ impl<'a> Rebuild<'a> {
         }
     }
 
-    fn has_shards(&self) -> bool {
+    pub(crate) fn has_shards(&self) -> bool {
         self.epochs.keys().any(|&group| group != GroupId::Cluster)
     }
 
@@ -202,8 +224,7 @@ impl<'a> Rebuild<'a> {
             range.start = outcome.end;
             let mut copies = Vec::new();
             for record in &outcome.records {
-                if self.has_shards()
-                    && record.kind == ChunkKind::ManifestCopy
+                if record.kind == ChunkKind::ManifestCopy
                     && !scanned.contains(record.address.offset)
                 {
                     copies.push(record);

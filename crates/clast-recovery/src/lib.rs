@@ -35,7 +35,7 @@ mod volumes;
 mod voters;
 mod wait_reasons;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,8 +61,7 @@ pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinal
 pub use self::reconciler::create_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 pub use self::rollback::HistoryChecker;
-use self::rollback::SlotFileSurvey;
-use self::slot_files::iter_live_nodes;
+use self::rollback::{TailAction, examine_tails};
 use self::voters::{VoterProgress, wait_for_voters};
 pub use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
 
@@ -77,7 +76,9 @@ pub enum RecoveryError {
     #[error("no node of an existing cluster answered; check the seeds and the bundle")]
     NoCluster,
     /// There is nothing to recover.
-    #[error("every Raft group still has a quorum of voters, so there is nothing to recover")]
+    #[error(
+        "every Raft group still has a quorum of voters, and no manifest copy shows that one is old, so there is nothing to recover"
+    )]
     HasQuorum,
     /// The open `cluster` group cannot record which volumes must be scanned again.
     #[error(
@@ -116,7 +117,7 @@ pub struct RecoveryConfig {
 pub struct RecoveryOptions {
     /// Opens the groups even if data is missing.
     pub accept_data_loss: bool,
-    /// Saves reading one slot of every volume if only `cluster` is restored. Off by default, because
+    /// Saves reading one slot of every volume that matches its entry, if only `cluster` is restored. Off by default, because
     /// a missed release shows as undecodable data for a while; use it if the survivor is known to
     /// be current. See journal/disaster-recovery.md.
     pub skip_release_scan: bool,
@@ -135,8 +136,12 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Surveys the nodes that the seeds of `config` lead to. Changes nothing.
-    pub async fn survey_cluster(config: RecoveryConfig) -> Result<Self, RecoveryError> {
+    /// Surveys the nodes that the seeds of `config` lead to. Changes nothing. If it finds no other
+    /// reason for a recovery, it reads every manifest copy, and passes that step to `report_step`.
+    pub async fn survey_cluster(
+        config: RecoveryConfig,
+        report_step: impl Fn(&str),
+    ) -> Result<Self, RecoveryError> {
         let keys = get_gateway_keys(&config.bundle)?.clone();
         let rpc = Client::new(&config.bundle, config.transport);
         let raft = RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None);
@@ -153,33 +158,42 @@ impl Recovery {
             cluster: None,
             lost_history: None,
         };
-        if recovery.get_quorum_state(GroupId::Cluster) != QuorumState::Lost {
-            let cluster = recovery.connect_to_cluster().await?;
-            recovery.lost_history = recovery.prove_lost_history(&cluster).await?;
+        if recovery.get_quorum_state(GroupId::Cluster) == QuorumState::Lost {
+            return Ok(recovery);
+        }
+        let cluster = recovery.connect_to_cluster().await?;
+        let mut closed_groups = recovery.list_unfinished_groups().await?;
+        let groups = recovery.raft.list_groups();
+        closed_groups
+            .extend(groups.filter(|&group| recovery.get_quorum_state(group) == QuorumState::Lost));
+        recovery.lost_history = recovery
+            .prove_lost_history(&cluster, &closed_groups, TailAction::Leave)
+            .await?;
+        if recovery.lost_history.is_none() && closed_groups.is_empty() {
+            report_step("comparing the manifest copies in all volumes with the catalog");
+            let (epochs, mut holes, mut report) = Default::default();
+            let reader = create_reader(&cluster);
+            recovery.lost_history = catalog::scan_volumes(
+                &cluster,
+                reader,
+                &epochs,
+                &|_| true,
+                &mut holes,
+                &mut report,
+            )
+            .await?;
         }
         Ok(recovery)
     }
 
     /// Returns what [`Self::run`] would do, or [`RecoveryError::HasQuorum`] if that is nothing.
     pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let mut groups = Vec::new();
-        for group in self.raft.list_groups() {
-            let assessment = self.survey.assess_group(group);
-            let is_unfinished = match &self.cluster {
-                Some(cluster) if assessment.quorum != QuorumState::Lost => {
-                    retry_request(|| cluster.metadata.get_recovery_epoch(group))
-                        .await?
-                        .is_some()
-                }
-                _ => false,
-            };
-            let name = group.to_string();
-            groups.push(GroupPlan {
-                name,
-                assessment,
-                is_unfinished,
-            });
-        }
+        let unfinished_groups = self.list_unfinished_groups().await?;
+        let groups = Vec::from_iter(self.raft.list_groups().map(|group| GroupPlan {
+            name: group.to_string(),
+            assessment: self.survey.assess_group(group),
+            is_unfinished: unfinished_groups.contains(&group),
+        }));
         if self.lost_history.is_none() && !groups.iter().any(GroupPlan::needs_recovery) {
             return Err(RecoveryError::HasQuorum);
         }
@@ -198,18 +212,46 @@ impl Recovery {
         options: RecoveryOptions,
         report_step: impl Fn(&str),
     ) -> Result<RecoveryReport, RecoveryError> {
-        report_step("restoring the Raft groups");
-        if self.lost_history.is_some() {
-            self.stop_groups().await?;
+        let mut report = RecoveryReport::default();
+        // The second attempt has no open group, so it finds no proof.
+        loop {
+            report_step("restoring the Raft groups");
+            if self.lost_history.is_some() {
+                self.stop_groups().await?;
+                report.lost_history = self.lost_history.take();
+            }
+            self.lost_history = self
+                .attempt_recovery(&options, &mut report, &report_step)
+                .await?;
+            if self.lost_history.is_none() {
+                return Ok(report);
+            }
+            report.losses = Losses::default();
+            report.aborted_uploads.clear();
         }
+    }
+
+    /// Restores and reconciles the lost groups. Ends early with a description of the proof, if a group
+    /// that has a quorum turns out to be older than the slot files.
+    async fn attempt_recovery(
+        &mut self,
+        options: &RecoveryOptions,
+        report: &mut RecoveryReport,
+        report_step: &impl Fn(&str),
+    ) -> Result<Option<String>, RecoveryError> {
+        let restores_cluster = self.get_quorum_state(GroupId::Cluster) == QuorumState::Lost;
         let (cluster, epochs) = self.restore_groups().await?;
         let metadata = &cluster.metadata;
-        let mut report = RecoveryReport {
-            recovered_groups: epochs.keys().map(GroupId::to_string).collect(),
-            unreachable_nodes: self.list_unreachable_nodes(&cluster),
-            ..RecoveryReport::default()
-        };
+        report.recovered_groups = epochs.keys().map(GroupId::to_string).collect();
+        report.unreachable_nodes = self.list_unreachable_nodes(&cluster);
         retry_request(|| metadata.end_sessions()).await?;
+        let closed_groups = Vec::from_iter(epochs.keys().copied());
+        let proof = self
+            .prove_lost_history(&cluster, &closed_groups, TailAction::Commit)
+            .await?;
+        if proof.is_some() {
+            return Ok(proof);
+        }
 
         let cluster_epoch = epochs.get(&GroupId::Cluster).copied();
         let certifier = Certifier::new(cluster.profile);
@@ -218,36 +260,43 @@ impl Recovery {
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             manifests::restore_withdrawals(metadata).await?;
-            volumes::restore_volumes(&cluster, &certifier, epoch, &mut report).await?
+            volumes::restore_volumes(&cluster, &certifier, epoch, report).await?
         } else {
             volumes::find_irrecoverable_holes(&cluster, &certifier).await?
         };
         let scan_epochs = self.add_incomplete_shards(epochs.clone());
-        if !options.skip_release_scan || scan_epochs.keys().any(|&group| group != GroupId::Cluster)
-        {
-            report_step("scanning the volumes for manifest copies and released ranges");
-            catalog::scan_volumes(
-                &cluster,
-                create_reader(&cluster),
-                &scan_epochs,
-                &mut holes,
-                &mut report,
-            )
-            .await?;
+        // An open shard that is as old as the survivor lacks only copies that the survivor lacked too.
+        // What an earlier run has added to the volume table is unknown.
+        let is_partial = options.skip_release_scan && restores_cluster && scan_epochs.len() == 1;
+        let changed_volumes = &report.updated_volumes | &report.added_volumes;
+        let is_selected = |id| !is_partial || changed_volumes.contains(&id);
+        report_step("scanning the volumes for manifest copies and released ranges");
+        let reader = create_reader(&cluster);
+        let proof = catalog::scan_volumes(
+            &cluster,
+            reader,
+            &scan_epochs,
+            &is_selected,
+            &mut holes,
+            report,
+        )
+        .await?;
+        if proof.is_some() {
+            return Ok(proof);
         }
         report_step("checking every object against the volume table");
-        objects::check_objects(&cluster, &mut holes, &mut report).await?;
+        objects::check_objects(&cluster, &mut holes, report).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {
-            return Ok(report);
+            return Ok(None);
         }
 
         report_step("waiting for the new voters, then opening the groups");
         let unread_ranges = report.losses.unreadable_ranges.iter();
         (report.unreconciled_volumes).extend(unread_ranges.map(|range| range.volume));
         if let Some(epoch) = cluster_epoch {
-            volumes::finalize_volumes(&cluster, epoch, &holes, &report).await?;
+            volumes::finalize_volumes(&cluster, epoch, &holes, report).await?;
         } else if cluster.rpc.get_active_format() >= FormatVersion::V2 {
             for &volume in &report.unreconciled_volumes {
                 retry_request(|| metadata.mark_volume_unreconciled(volume)).await?;
@@ -255,12 +304,15 @@ impl Recovery {
         } else if !report.unreconciled_volumes.is_empty() {
             return Err(RecoveryError::InactiveFormat);
         }
-        for (&group, &epoch) in &epochs {
+        for &group in epochs.keys() {
             wait_for_voters(group, || self.assess_voters(&cluster, group)).await?;
+        }
+        // `cluster` opens last, so that a run that continues this one reports the suspended access too.
+        for (&group, &epoch) in epochs.iter().rev() {
             retry_request(|| metadata.finish_recovery(group, epoch)).await?;
         }
         report.is_complete = true;
-        Ok(report)
+        Ok(None)
     }
 
     /// Adds the open shards that may still lack keys since an earlier recovery. Only `cluster` records
@@ -274,42 +326,59 @@ impl Recovery {
         epochs
     }
 
-    /// Compares the slot files with an open `cluster` group, and with the shards if all are open.
+    /// Lists the groups that have a quorum and an unfinished recovery.
+    async fn list_unfinished_groups(&self) -> Result<Vec<GroupId>, MetadataError> {
+        let mut groups = Vec::new();
+        for group in self.raft.list_groups() {
+            if let Some(cluster) = &self.cluster
+                && self.get_quorum_state(group) != QuorumState::Lost
+                && (retry_request(|| cluster.metadata.get_recovery_epoch(group)).await?).is_some()
+            {
+                groups.push(group);
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Returns a description of the proof that an open group is old, if the positions of the shards or
+    /// the headers and tails of the slot files give one. The other groups are `closed_groups`.
     async fn prove_lost_history(
         &self,
         cluster: &ClusterHandle,
+        closed_groups: &[GroupId],
+        tail_action: TailAction,
     ) -> Result<Option<String>, MetadataError> {
-        let mut are_shards_open = true;
-        for group in self.raft.list_groups() {
-            if self.get_quorum_state(group) == QuorumState::Lost
-                || (retry_request(|| cluster.metadata.get_recovery_epoch(group)).await?).is_some()
-            {
-                if group == GroupId::Cluster {
-                    return Ok(None);
-                }
-                are_shards_open = false;
-            }
+        let shards = 0..self.raft.get_catalog_shard_count();
+        let (closed_shards, open_shards): (BTreeSet<_>, BTreeSet<_>) =
+            shards.partition(|&shard| closed_groups.contains(&GroupId::Catalog(shard)));
+        let proof =
+            retry_request(|| cluster.metadata.find_outdated_shard(open_shards.clone())).await?;
+        if proof.is_some() || closed_groups.contains(&GroupId::Cluster) {
+            return Ok(proof);
         }
-        let (view, mut survey) = (cluster.get_view(), SlotFileSurvey::default());
-        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
-        survey.add_nodes(cluster, &nodes, None).await;
-        let view = retry_request(|| cluster.refresh_view()).await?;
-        let tails = survey.find_tails(cluster.profile, &view, |_| are_shards_open);
-        retry_request(|| survey.prove_lost_history(cluster, &view, &tails)).await
+        retry_request(|| examine_tails(cluster, &closed_shards, tail_action)).await
     }
 
-    /// Ends the quorum of every group, so that this run or a later one restores all of them.
+    /// Ends the quorum of every open group, so that this run or a later one restores all of them.
     async fn stop_groups(&mut self) -> Result<(), RecoveryError> {
+        self.repeat_survey().await;
+        let unfinished_groups = self.list_unfinished_groups().await?;
+        let mut groups = Vec::from_iter(self.raft.list_groups());
+        groups.retain(|group| !unfinished_groups.contains(group));
         self.cluster = None;
         (self
             .survey
-            .fence_all_groups(self.get_next_epoch()?, &self.keys))
+            .fence_groups(&groups, self.get_next_epoch()?, &self.keys))
         .await?;
+        self.repeat_survey().await;
+        Ok(())
+    }
+
+    async fn repeat_survey(&mut self) {
         let nodes = self.survey.list_nodes().into_iter();
         let peers = nodes.map(|node| Peer::new(node.name.as_str(), node.address));
         let tolerance = self.config.bundle.parameters().profile.tolerance();
         self.survey = self.raft.survey_cluster(peers.collect(), tolerance).await;
-        Ok(())
     }
 
     fn get_next_epoch(&self) -> Result<u32, RecoveryError> {

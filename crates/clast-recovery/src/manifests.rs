@@ -21,6 +21,7 @@ use futures::{TryFutureExt, TryStreamExt, stream};
 use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
 use crate::objects::{get_record_range, is_readable};
 use crate::retry_request;
+use crate::rollback::compare_with_shard;
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
 const CHUNK_BYTES_PER_PERMIT: usize = 4096;
@@ -39,10 +40,16 @@ impl Rebuild<'_> {
         };
         let restore_copy = |copy| async move {
             let Ok(copy) = copy else {
-                let range = get_record_range(self.cluster.profile, address);
-                self.report.lock().losses.add_range(address.volume, range);
+                if self.has_shards() {
+                    let range = get_record_range(self.cluster.profile, address);
+                    self.report.lock().losses.add_range(address.volume, range);
+                }
                 return Ok(());
             };
+            self.compare_copy(&copy).await?;
+            if !self.has_shards() || self.lost_history.get().is_some() {
+                return Ok(());
+            }
             match self.restore_key(copy, chunk).await {
                 Err(error) if self.needs_gateway(&error) => {
                     (self.report.lock().unreconciled_volumes).insert(address.volume);
@@ -54,6 +61,20 @@ impl Rebuild<'_> {
         stream::iter(copies.into_iter().map(Ok))
             .try_for_each_concurrent(permit_count, restore_copy)
             .await
+    }
+
+    /// Records the proof, if `copy` shows that an open shard has lost changes. Such a shard needs a
+    /// restore: it would also release the parts of uploads that were completed later.
+    async fn compare_copy(&self, copy: &ManifestCopy) -> Result<(), MetadataError> {
+        let is_open =
+            (self.find_epoch(&copy.manifest)).is_none_or(|epoch| epoch == OPEN_SHARD_EPOCH);
+        if self.compares_open_shards
+            && is_open
+            && let Some(proof) = retry_request(|| compare_with_shard(self.cluster, copy)).await?
+        {
+            self.lost_history.get_or_init(|| proof);
+        }
+        Ok(())
     }
 
     /// Returns whether an open shard refused a key because of a pending change, which no gateway can

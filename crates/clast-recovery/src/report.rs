@@ -44,6 +44,8 @@ pub struct RecoveryReport {
     pub is_complete: bool,
     /// The groups that were restored, by this run or an unfinished one.
     pub recovered_groups: Vec<String>,
+    /// The proof that the metadata was older than the slot files, for which every group was restored.
+    pub lost_history: Option<String>,
     /// Registered nodes that did not answer.
     pub unreachable_nodes: Vec<String>,
     /// The slot files that differed from the volume table, and passed an audit.

@@ -1,6 +1,6 @@
 //! Stops changes to slot files while the metadata is known to be older than they are.
 
-use clast_metadata::MetadataError;
+use clast_metadata::{MetadataClient, MetadataError};
 use tokio::sync::watch;
 
 /// What this process has found out about the history of the metadata.
@@ -30,6 +30,27 @@ impl HistoryGuard {
                 *state = result;
             }
         });
+    }
+
+    /// Records `proof` of a lost history, and logs the first one.
+    pub fn record_proof(&self, proof: String) {
+        if self.check_history().is_ok() {
+            tracing::error!(
+                proof,
+                "the metadata is older than the slot files; run `clast cluster recover`"
+            );
+            self.record_result(HistoryState::Lost(proof));
+        }
+    }
+
+    /// Compares every shard with what `cluster` has recorded of it, and then calls [`Self::check_history`].
+    /// Fails if a shard does not answer.
+    pub async fn check_shards(&self, metadata: &MetadataClient) -> Result<(), MetadataError> {
+        let shards = 0..metadata.raft().get_catalog_shard_count();
+        if let Some(proof) = metadata.find_outdated_shard(shards).await? {
+            self.record_proof(proof);
+        }
+        self.check_history()
     }
 
     /// Fails if slot files have proven a lost history.

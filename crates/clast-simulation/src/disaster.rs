@@ -161,7 +161,7 @@ impl Schedule {
             skip_release_scan: random_bool(0.2),
         };
         let task = process.spawn_task(async move {
-            let recovery = Recovery::survey_cluster(config).await?;
+            let recovery = Recovery::survey_cluster(config, |step| tracing::info!(step)).await?;
             // An earlier run was killed after its last command.
             if let Err(RecoveryError::HasQuorum) = recovery.plan_recovery().await {
                 return Ok(None);

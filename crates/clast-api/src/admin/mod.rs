@@ -32,6 +32,7 @@ use self::request::AdminRequest;
 use self::response::{convert_response, create_error_response, encode_report};
 use crate::fdsn::FdsnServices;
 use crate::s3::auth::Requirement;
+use crate::s3::error::MapS3Error;
 
 pub(crate) const PATH_PREFIX: &str = "/clast-admin/v1/";
 
@@ -68,6 +69,12 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         _ => Requirement::Admin,
     };
     request.authorize(requirement).await?;
+    if let ["keys", "export"] | ["unreadable-files" | "usage"] | ["volumes", _, "files"] =
+        request.split_path()[..]
+    {
+        // Metadata from a backup would make these reports incomplete.
+        request.gateway.confirm_history().await.map_s3_error()?;
+    }
     match (request.method(), &request.split_path()[..]) {
         ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
         ("GET", ["buckets", "anonymous-read"]) => access::get_anonymous_read(request).await,

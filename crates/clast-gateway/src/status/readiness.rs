@@ -27,6 +27,9 @@ pub enum ReadinessError {
         "the access rules are older than access_cache_ttl, and the cluster group does not answer"
     )]
     StaleAccessRules,
+    /// The history of the metadata is lost, or is not checked yet.
+    #[error("the metadata is older than the slot files, or has not been compared with them yet")]
+    UnconfirmedHistory,
     /// No chunk can be decoded.
     #[error("{up_count} nodes are up, but a read needs {required_count}")]
     TooFewNodes {
@@ -44,6 +47,9 @@ impl StatusReporter {
     /// Succeeds while this gateway can serve reads, if only of the files that it has looked up before.
     pub async fn check_read_readiness(&self) -> Result<(), ReadinessError> {
         let (cluster, deadline) = (&*self.cluster, Instant::now() + CHECK_TIMEOUT);
+        let Ok(Ok(())) = timeout_at(deadline, self.history.confirm_history()).await else {
+            return Err(ReadinessError::UnconfirmedHistory);
+        };
         let Ok(Ok(())) = timeout_at(deadline, self.access_clock.require_recent_view()).await else {
             return Err(ReadinessError::StaleAccessRules);
         };

@@ -32,7 +32,7 @@ pub(super) async fn expire_uploads(
         while is_responsible(&cluster, bucket.created_at.0)
             && let Some(upload) = uploads.try_next().await?
         {
-            match abort_if_idle(&cluster, &upload, upload_expiry, &expired_count).await {
+            match abort_if_idle(&cluster, &history, &upload, upload_expiry, &expired_count).await {
                 Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
                 result => result?,
             }
@@ -69,6 +69,7 @@ pub(super) fn list_open_uploads(
 
 async fn abort_if_idle(
     cluster: &ClusterHandle,
+    history: &HistoryGuard,
     upload: &Upload,
     upload_expiry: Duration,
     expired_count: &Counter,
@@ -83,6 +84,7 @@ async fn abort_if_idle(
         .list_parts(&name, 0, MAX_PART_NUMBER as usize)
         .await?;
     if !listing.parts.iter().any(|part| is_recent(part.created_at)) {
+        history.check_shards(&cluster.metadata).await?;
         cluster.metadata.abort_upload(&name).await?;
         tracing::info!(name.bucket, name.key, %name.id, "aborted an expired multipart upload");
         expired_count.inc();

@@ -62,6 +62,7 @@ impl RangeReleaser {
         };
         replace_manifest_copies(cluster, &self.objects, id, &volume.unreferenced).await?;
         self.require_reconciled_volumes().await?;
+        self.history.check_shards(metadata).await?;
         match metadata.release_unreferenced_ranges(&volume).await {
             Err(MetadataError::Rejected(Rejection::Conflict)) => {
                 return Err(ReleaseError::VolumeChanged(id));

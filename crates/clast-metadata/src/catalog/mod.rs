@@ -10,6 +10,7 @@ pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
 pub(crate) mod manifests;
 mod pending;
+pub(crate) mod position;
 pub(crate) mod publication;
 pub(crate) mod recovery;
 pub(crate) mod release;
@@ -30,6 +31,7 @@ use corrections::ListCorrectedKeys;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
+use position::GetPosition;
 use publication::{GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey};
 use recovery::{
     BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
@@ -85,6 +87,7 @@ crate::request::define_machine! {
         ScanManifests,
         GetManifest,
         GetKeyState,
+        GetPosition,
         ListPendingKeys,
         GetBackfillPage,
         GetBackfillState,

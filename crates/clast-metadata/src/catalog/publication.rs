@@ -21,6 +21,7 @@ use super::corrections::put_exclusion;
 use super::fenced_ranges::find_fenced;
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names, put_pending};
+use super::position::{ShardPosition, check_position, count_change, load_position};
 use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
@@ -64,9 +65,19 @@ pub struct KeyState {
     pub copy_chunks: Arc<[ChunkRef]>,
     /// The last recovery of the key's shard.
     pub recovery_epoch: u32,
+    /// The [`ShardPosition::change_count`] of the key's shard when it returned this state.
+    #[serde(default)]
+    pub shard_change_count: u64,
 }
 
 impl KeyState {
+    pub(crate) fn get_position(&self) -> ShardPosition {
+        ShardPosition {
+            recovery_epoch: self.recovery_epoch,
+            change_count: self.shard_change_count,
+        }
+    }
+
     /// Returns the version of this state.
     pub fn get_version(&self) -> KeyVersion {
         KeyVersion::new(&self.manifest, &self.exclusion)
@@ -80,9 +91,11 @@ impl KeyState {
         min_revision.max(revision + 1)
     }
 
-    /// Returns whether `exclusion` follows that of this state, and no recovery has discarded it.
-    pub fn lacks_exclusion(&self, exclusion: &Exclusion) -> bool {
-        exclusion.revision >= self.compute_next_revision(self.exclusion.revision)
+    /// Returns whether a copy of this write has a later revision of `manifest` or of `exclusion` than
+    /// this state, which no recovery has discarded.
+    pub fn lacks_revision(&self, manifest: &Manifest, exclusion: &Exclusion) -> bool {
+        manifest.revision >= self.compute_next_revision(self.manifest.revision)
+            || exclusion.revision >= self.compute_next_revision(self.exclusion.revision)
     }
 
     /// Iterates over the chunks of the content, the attachments and the copy.
@@ -135,13 +148,17 @@ pub(super) struct PendingChange {
 pub(super) struct CopyChunks(#[serde(with = "packed")] Arc<[ChunkRef]>);
 
 pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<KeyState>> {
-    let recovery_epoch = LAST_RECOVERY_EPOCH.get(view, ())?.unwrap_or(0);
+    let ShardPosition {
+        recovery_epoch,
+        change_count: shard_change_count,
+    } = load_position(view)?;
     if let Some(change) = PENDING_CHANGES.get(view, name)? {
         return Ok(Some(KeyState {
             manifest: change.manifest,
             exclusion: change.exclusion,
             copy_chunks: Arc::default(),
             recovery_epoch,
+            shard_change_count,
         }));
     }
     let Some(manifest) = MANIFESTS.get(view, name)? else {
@@ -152,6 +169,7 @@ pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<Key
         exclusion: get_exclusion(view, &name.bucket, &name.key)?,
         copy_chunks: MANIFEST_COPIES.get(view, name)?.unwrap_or_default().0,
         recovery_epoch,
+        shard_change_count,
     }))
 }
 
@@ -170,6 +188,7 @@ fn reserve_change(
     let manifest = &change.manifest;
     store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
     transaction.roll_back();
+    count_change(transaction)?;
     put_pending(transaction, change)
 }
 
@@ -215,23 +234,34 @@ pub(super) fn check_not_pending(view: &ReadView, name: &FileName) -> Outcome<()>
     Ok(())
 }
 
+fn get_reservation_format(min_position: Option<ShardPosition>) -> FormatVersion {
+    min_position.map_or(FormatVersion::V2, |_| FormatVersion::V16)
+}
+
 /// Reserves an absent key, and closes the upload of `completed`. In every other case nothing
 /// changes, because the writer may need its chunks to restore the key.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReserveKey {
     pub insert: ManifestInsert,
     pub completed: Option<CompletedParts>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_position: Option<ShardPosition>,
 }
 
 impl Command for ReserveKey {
     type Response = Reservation;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2.max(self.insert.get_required_format())
+        get_reservation_format(self.min_position).max(self.insert.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Reservation> {
-        let Self { insert, completed } = self;
+        let Self {
+            insert,
+            completed,
+            min_position,
+        } = self;
+        check_position(transaction, min_position)?;
         let (manifest, name) = (&insert.manifest, insert.manifest.get_name());
         if let Some(state) = load_state(transaction, &name)? {
             return Ok(Reservation::Decided(Box::new(state)));
@@ -266,18 +296,21 @@ pub(crate) struct ReserveChange {
     pub expected: KeyVersion,
     pub insert: ManifestInsert,
     pub exclusion: Exclusion,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_position: Option<ShardPosition>,
 }
 
 impl Command for ReserveChange {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        get_reservation_format(self.min_position)
             .max(self.insert.get_required_format())
             .max(self.exclusion.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
+        check_position(transaction, self.min_position)?;
         let name = self.insert.manifest.get_name();
         let state = require_state(transaction, &name)?;
         let current_addresses = BTreeSet::from_iter(state.manifest.iter_addresses());

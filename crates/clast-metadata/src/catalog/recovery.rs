@@ -12,6 +12,7 @@ use super::backfill::restart_backfill;
 use super::corrections::{delete_exclusion, put_exclusion};
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
+use super::position::count_change;
 use super::publication::{check_not_pending, record_copy, request_copy};
 use super::schema::{
     ClosedUpload, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
@@ -169,6 +170,7 @@ impl Command for RestoreManifest {
         // An earlier run may have inserted the manifest while its index was unreadable.
         store_manifest(transaction, manifest, &self.insert.secondary_rows, profile)?;
         if outcome == RestoreOutcome::Inserted {
+            count_change(transaction)?;
             forget_copy(transaction, name)?;
             requeue_superseded_chunks(transaction, manifest)?;
         }
@@ -222,6 +224,7 @@ fn merge_exclusion(
     if current.revision > exclusion.revision || current == exclusion {
         return Ok(());
     }
+    count_change(transaction)?;
     forget_copy(transaction, name)?;
     put_exclusion(transaction, name, &exclusion)?;
     request_missing_copy(transaction, epoch, name)

@@ -8,6 +8,7 @@ mod corrections;
 mod health;
 mod integrity;
 mod membership;
+mod positions;
 mod publication;
 mod recovery;
 mod search_batch;
@@ -113,6 +114,7 @@ pub struct MetadataClient<T = RaftClient> {
     transport: T,
     renewal_count: Arc<AtomicU64>,
     page_queue: Arc<secondary::PageQueue>,
+    positions: Arc<positions::KnownPositions>,
     is_for_recovery: bool,
 }
 
@@ -123,6 +125,7 @@ impl<T: Transport> MetadataClient<T> {
             page_queue: Arc::new(secondary::PageQueue::new(&transport)),
             transport,
             renewal_count: Arc::default(),
+            positions: Arc::default(),
             is_for_recovery: false,
         }
     }
@@ -157,7 +160,9 @@ fn decode_response<Response: DeserializeOwned>(reply: &Reply) -> Result<Response
     let response: Result<Response, Rejection> = encoding::decode(&reply.body)
         .map_err(|error| MetadataError::Protocol(format!("malformed response: {error}")))?;
     response.map_err(|rejection| match rejection {
-        Rejection::Recovering => MetadataError::Unavailable(rejection.to_string()),
+        Rejection::Recovering | Rejection::OutdatedShard => {
+            MetadataError::Unavailable(rejection.to_string())
+        }
         rejection => rejection.into(),
     })
 }

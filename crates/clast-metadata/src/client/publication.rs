@@ -19,8 +19,16 @@ impl<T: Transport> MetadataClient<T> {
         completed: Option<CompletedParts>,
     ) -> Result<Reservation> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
-        let command = ReserveKey { insert, completed };
-        self.propose_to_shard(shard, command).await
+        let command = ReserveKey {
+            insert,
+            completed,
+            min_position: self.positions.get_position(shard),
+        };
+        let reservation = self.propose_to_shard(shard, command).await?;
+        if let Reservation::Decided(state) = &reservation {
+            self.positions.add_position(shard, state.get_position());
+        }
+        Ok(reservation)
     }
 
     /// Reserves `insert` and `exclusion` as the successor of the published version `expected`.
@@ -36,21 +44,29 @@ impl<T: Transport> MetadataClient<T> {
             expected,
             insert,
             exclusion,
+            min_position: self.positions.get_position(shard),
         };
-        self.propose_to_shard(shard, command).await
+        Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))
     }
 
     /// Makes the version of `copy` visible. Returns the key's state, which may be a later one.
     pub async fn publish_key(&self, name: FileName, copy: StoredCopy) -> Result<KeyState> {
         let shard = self.compute_shard(&name.bucket, &name.key);
         let command = PublishKey { name, copy };
-        self.propose_to_shard(shard, command).await
+        Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))
     }
 
     /// Returns the latest state of a key, which clients must not see unless it has a copy.
     pub async fn get_key_state(&self, name: FileName) -> Result<Option<KeyState>> {
         let shard = self.compute_shard(&name.bucket, &name.key);
-        self.query_shard(shard, GetKeyState { name }).await
+        let state = self.query_shard(shard, GetKeyState { name }).await?;
+        Ok(state.map(|state| self.observe_state(shard, state)))
+    }
+
+    /// Makes the command that commits a copy of `state` carry the position of `shard`.
+    fn observe_state(&self, shard: u32, state: KeyState) -> KeyState {
+        self.positions.add_position(shard, state.get_position());
+        state
     }
 
     /// Returns the first keys of `shard` that have a pending change.

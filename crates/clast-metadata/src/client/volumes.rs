@@ -85,8 +85,15 @@ impl<T: Transport> MetadataClient<T> {
         session: GatewaySession,
         advances: Vec<LengthAdvance>,
     ) -> Result<Vec<bool>> {
-        self.propose_to_cluster(AdvanceLengths { session, advances })
-            .await
+        let positions = self.positions.list_unrecorded_positions();
+        let command = AdvanceLengths {
+            session,
+            advances,
+            shard_positions: positions.clone(),
+        };
+        let results = self.propose_to_cluster(command).await?;
+        self.positions.add_recorded_positions(positions);
+        Ok(results)
     }
 
     /// Releases committed ranges that no manifest does or ever can refer to.

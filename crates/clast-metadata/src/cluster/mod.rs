@@ -17,6 +17,7 @@ mod schema;
 pub(crate) mod scrub;
 pub(crate) mod security;
 pub(crate) mod settings;
+pub(crate) mod shard_positions;
 pub(crate) mod shutdown;
 pub(crate) mod slots;
 pub(crate) mod staging;
@@ -50,6 +51,7 @@ use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
+use shard_positions::{ListShardPositions, RecordShardPositions};
 use shutdown::AnnounceShutdown;
 use slots::{AddSalvagedFile, ListOwnSlots, MarkRangeDamaged, MarkSlotsLost};
 use staging::DeleteStagingVolumes;
@@ -92,6 +94,7 @@ crate::request::define_machine! {
         KeepTail,
         DeleteStagingVolumes,
         AdvanceLengths,
+        RecordShardPositions,
         ReleaseRanges,
         ReleaseUndecodableRanges,
         SetUnreferencedMarks,
@@ -130,6 +133,7 @@ crate::request::define_machine! {
         ListOwnSlots,
         ListOwnDisks,
         ListChanges,
+        ListShardPositions,
         GetWithdrawalAcknowledgements,
         GetSettings,
         NeedsRegistration,

@@ -18,7 +18,7 @@ use super::withdrawals::Withdrawal;
 use crate::error::Outcome;
 use crate::recovery::RECOVERY_EPOCH;
 use crate::table::Table;
-use crate::{AccessKey, Bucket, GatewayRecord, Rejection, RepairCounters, UniqueId};
+use crate::{AccessKey, Bucket, GatewayRecord, Rejection, RepairCounters, ShardPosition, UniqueId};
 
 /// The last issued number, by [`Sequence`].
 const SEQUENCES: Table<u64> = Table::new(1);
@@ -80,6 +80,8 @@ pub(super) const ACKNOWLEDGED_LOSSES: Table<AcknowledgedLoss> = Table::new(43);
 pub(super) const WITHDRAWALS: Table<(u64, Withdrawal)> = Table::new(80);
 /// One row: the last sequence number of [`WITHDRAWALS`] that each gateway obeys, by its name.
 pub(super) const WITHDRAWAL_ACKNOWLEDGEMENTS: Table<BTreeMap<String, u64>> = Table::new(81);
+/// Each with its shard, by shard.
+pub(super) const SHARD_POSITIONS: Table<(u32, ShardPosition)> = Table::new(90);
 
 /// A volume that refers to its matrix by hash.
 pub(crate) type StoredVolume = Volume<Hash>;

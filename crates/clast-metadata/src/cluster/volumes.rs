@@ -3,7 +3,7 @@
 //! A write epoch belongs to one request of one session. Once it is sealed its committed range is
 //! final, and the next write epoch starts at the end of that range, so no address is reused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use clast_codec::{Matrix, Profile};
@@ -21,6 +21,7 @@ use super::placement::{check_placement, check_recipients};
 use super::schema::{
     STAGING_CREATIONS, Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation,
 };
+use super::shard_positions::{ShardPositions, record_positions};
 use super::volume_store::{
     VolumeFence, load_volume, modify_volume, resolve_matrix, retain_matrix, seal_volume,
     store_volume,
@@ -197,12 +198,19 @@ impl Command for SealVolume {
 pub(crate) struct AdvanceLengths {
     pub session: GatewaySession,
     pub advances: Vec<LengthAdvance>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_positions: ShardPositions,
 }
 
 impl Command for AdvanceLengths {
     type Response = Vec<bool>;
 
+    fn get_required_format(&self) -> FormatVersion {
+        self.shard_positions.get_required_format()
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<Vec<bool>> {
+        record_positions(transaction, self.shard_positions)?;
         let advances = self.advances.into_iter();
         advances
             .map(|advance| advance_length(transaction, self.session, advance))

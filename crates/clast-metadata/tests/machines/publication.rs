@@ -2,6 +2,7 @@
 
 mod backfill;
 mod fenced_ranges;
+mod positions;
 mod restored_keys;
 
 use std::sync::Mutex;

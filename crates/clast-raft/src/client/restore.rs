@@ -22,7 +22,7 @@ use crate::fences::FenceClaims;
 use crate::plan::cold_start::{Reports, has_running_quorum, plan_cold_start};
 use crate::protocol::{DescribeHost, FenceGroup, HostReport, Refusal, ReplicaReport, RestoreGroup};
 use crate::replica::LEADER_LEASE;
-use crate::types::{BootstrapId, Member, collect_voters, continues_origin};
+use crate::types::{BootstrapId, LogId, Member, collect_voters, continues_origin};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(15);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -63,6 +63,8 @@ pub struct GroupAssessment {
     pub survivors: Vec<String>,
     /// The nodes that answered but cannot use their metadata disk, with the cause.
     pub storage_errors: BTreeMap<String, String>,
+    /// The members of that membership that a later, committed one has removed. They prevent a cold start.
+    pub former_voters: Vec<String>,
     /// The node with the most advanced log, if any has one.
     pub source: Option<String>,
     /// The index of the last entry of that log.
@@ -204,6 +206,9 @@ impl ClusterSurvey {
             .filter(|(name, _)| !storage_errors.contains_key(*name))
             .map(|(name, host)| (name.clone(), host.replicas.get(&group).cloned()))
             .collect();
+        let removals = find_best_log(&reports)
+            .map(|(_, best)| self.find_later_removals(group, best))
+            .unwrap_or_default();
         let best = find_best_log(&reports).map(|(name, best)| (name.clone(), best.log.clone()));
         let voters = (best
             .iter()
@@ -219,7 +224,9 @@ impl ClusterSurvey {
             report.take_if(|report| fences.is_superseded(group, report.bootstrap_id));
         }
         // A leader proves nothing by itself, because it outlives its quorum by one lease.
-        let has_quorum = has_running_quorum(&reports) || plan_cold_start(&reports, None).is_some();
+        let committed_log_id = removals.values().copied().max();
+        let has_quorum =
+            has_running_quorum(&reports) || plan_cold_start(&reports, committed_log_id).is_some();
         // Damaged replicas vote, but cannot be rebuilt without an intact one.
         let quorum = if !has_quorum || !reports.values().flatten().any(has_data) {
             QuorumState::Lost
@@ -233,9 +240,22 @@ impl ClusterSurvey {
             voters: list_names(voters.iter().map(|(_, voter)| voter)),
             survivors,
             storage_errors,
+            former_voters: removals.into_keys().collect(),
             last_log_index: best.as_ref().and_then(|(_, log)| log.last_log_id.index()),
             source: best.map(|(name, _)| name),
         }
+    }
+
+    /// Returns the members in the log of `best` whose tombstones show a committed entry beyond that log,
+    /// each with that entry. The voters' own cold start uses the same tombstones.
+    fn find_later_removals(&self, group: GroupId, best: &ReplicaReport) -> BTreeMap<String, LogId> {
+        let removals = best.log.list_members().filter_map(|member| {
+            let tombstone = self.hosts.get(&member.name)?.tombstones.get(&group)?;
+            let is_later = tombstone.bootstrap_id == best.bootstrap_id
+                && tombstone.log_id > best.log.last_log_id;
+            Some((member.name.clone(), tombstone.log_id.filter(|_| is_later)?))
+        });
+        removals.collect()
     }
 
     /// Restores `group` in `recovery_epoch`, unless it has a quorum. `command` is applied after the
@@ -300,14 +320,15 @@ impl ClusterSurvey {
         self.fence_nodes(&fence).await.map(drop)
     }
 
-    /// Stops every group although it may have a quorum, so that a later survey finds all of them lost.
+    /// Stops `groups` although they may have a quorum, so that a later survey finds all of them lost.
     /// Their restore needs an epoch after `recovery_epoch`.
-    pub async fn fence_all_groups(
+    pub async fn fence_groups(
         &self,
+        groups: &[GroupId],
         recovery_epoch: u32,
         keys: &GatewayKeys,
     ) -> Result<(), RaftError> {
-        let requests = Vec::from_iter(self.client.list_groups().map(|group| FenceGroup {
+        let requests = Vec::from_iter(groups.iter().map(|&group| FenceGroup {
             group,
             ticket: keys.sign_ticket(&FenceClaims {
                 group,

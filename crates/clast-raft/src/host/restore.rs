@@ -40,6 +40,7 @@ impl Host {
             fences: self.peers.fences.list_tickets(),
             replicas,
             storage_errors,
+            tombstones: self.tombstones.read().clone(),
             contacts: self.peers.list_contacts(),
         })
     }

@@ -4,7 +4,11 @@
 //! or the part of an expired upload, and new volumes would get the names of existing files. So a
 //! gateway compares the slot files with the metadata before it changes any. While they prove a lost
 //! history it changes none, which also preserves the proof for other gateways and for the recovery.
+//!
+//! A shard that is older than `cluster` leaves no such trace. Its [position](clast_metadata::ShardPosition) shows it.
 
+mod copies;
+mod open_cluster;
 mod proof;
 mod tail;
 
@@ -18,9 +22,11 @@ use clast_planner::{Node, NodeId, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::{HistoryGuard, HistoryState};
 use clast_stripes::write::HolderCheck;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-pub(super) use self::proof::SlotFileSurvey;
+pub(crate) use self::copies::compare_with_shard;
+pub(crate) use self::open_cluster::{TailAction, examine_tails};
+use self::proof::{Comparison, SlotFileSurvey};
 use super::slot_files::iter_live_nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +34,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between two later checks, each of which sends a request to every node.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Bounds the delay that a shard without a quorum adds to each check.
+const SHARD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Compares the slot files with the metadata, and records the result in `history`.
 #[derive(Clone)]
@@ -39,11 +47,15 @@ pub struct HistoryChecker {
 impl HistoryChecker {
     /// Checks the files of all nodes at the start, and again whenever a node that was missing answers.
     /// Only that node lists all its files. The others list the volumes in which some file was ahead.
+    /// The positions of the shards are checked in every round.
     pub async fn monitor_history(self) {
         let (profile, deadline) = (self.cluster.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
         let (mut listed_nodes, mut volumes, mut has_failed) =
             (BTreeSet::new(), BTreeSet::new(), false);
         while self.history.check_history().is_ok() {
+            let shard_check = self.history.check_shards(&self.cluster.metadata);
+            let are_shards_checked =
+                matches!(timeout(SHARD_CHECK_TIMEOUT, shard_check).await, Ok(Ok(())));
             let view = self.cluster.get_view();
             let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
             listed_nodes.retain(|&id| view.topology().get_node(id).is_some_and(Node::is_up));
@@ -66,7 +78,8 @@ impl HistoryChecker {
                 }
                 (volumes, listed_nodes) = (survey.list_volumes(&view), survey.nodes);
             }
-            let is_complete = !has_failed
+            let is_complete = are_shards_checked
+                && !has_failed
                 && listed_nodes.len() + profile.tolerance()
                     >= nodes.len().max(profile.slot_count());
             let mut delay = POLL_INTERVAL;
@@ -81,7 +94,13 @@ impl HistoryChecker {
                 };
                 self.history.record_result(result);
             }
-            sleep(delay).await;
+            let (_, result) = tokio::join!(
+                sleep(delay),
+                timeout(delay, self.cluster.metadata.record_shard_positions())
+            );
+            if let Ok(Err(error)) = result {
+                tracing::debug!(%error, "recording the positions of the shards will be retried");
+            }
         }
     }
 
@@ -98,15 +117,10 @@ impl HistoryChecker {
             return Err(MetadataError::Unavailable(message.to_owned()));
         }
         let tails = survey.find_tails(self.cluster.profile, &view, is_selected);
-        if let Some(proof) = survey
-            .prove_lost_history(&self.cluster, &view, &tails)
-            .await?
-        {
-            tracing::error!(
-                proof,
-                "the metadata is older than the slot files; run `clast cluster recover`"
-            );
-            self.history.record_result(HistoryState::Lost(proof));
+        let closed_shards = BTreeSet::new();
+        let comparison = survey.compare_with_metadata(&self.cluster, &view, &tails, &closed_shards);
+        if let Comparison::LostHistory(proof) = comparison.await? {
+            self.history.record_proof(proof);
         }
         self.history.check_history()?;
         let mut silent_holders = Vec::new();

@@ -9,10 +9,10 @@ use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
 use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use super::tail::Tail;
+use super::tail::{Tail, TailVerdict};
 
 /// A node lists its headers from memory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
@@ -20,12 +20,22 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_LISTING_COUNT: usize = 64;
 const MAX_CONCURRENT_TAIL_COUNT: usize = 32;
 
+/// The result of [`SlotFileSurvey::compare_with_metadata`].
+pub(super) enum Comparison<'a> {
+    Consistent {
+        /// The tails that have a manifest copy of a closed shard.
+        needed_tails: Vec<&'a Tail<'a>>,
+    },
+    /// Has a description of the proof that a group lacks committed commands.
+    LostHistory(String),
+}
+
 /// The headers of those slot files of some nodes that were ahead of the cached view.
 ///
 /// Its methods need a view that was refreshed after the listing, so that it has every command that
 /// preceded a header.
 #[derive(Default)]
-pub(crate) struct SlotFileSurvey {
+pub(super) struct SlotFileSurvey {
     /// The nodes that answered.
     pub nodes: BTreeSet<NodeId>,
     headers: HashMap<(NodeId, SlotFileId), SlotHeader>,
@@ -109,35 +119,39 @@ impl SlotFileSurvey {
             .collect()
     }
 
-    /// Returns a description of the proof that `view` or a shard lacks committed commands, if there is one.
-    pub async fn prove_lost_history(
+    /// Compares the headers and the manifest copies in `tails` with `view`, and with each shard that is
+    /// not among `closed_shards`.
+    pub async fn compare_with_metadata<'a>(
         &self,
         cluster: &ClusterHandle,
         view: &ClusterView,
-        tails: &[Tail<'_>],
-    ) -> Result<Option<String>, MetadataError> {
+        tails: &'a [Tail<'a>],
+        closed_shards: &BTreeSet<u32>,
+    ) -> Result<Comparison<'a>, MetadataError> {
         // A header is only its node's claim.
         let node_count = self.count_nodes_with_unissued_numbers(view);
         if node_count > cluster.profile.tolerance() {
-            return Ok(Some(format!(
+            return Ok(Comparison::LostHistory(format!(
                 "{node_count} nodes have files with a generation or write epoch that it has not issued"
             )));
         }
+        let (mut needed_tails, mut failure) = (Vec::new(), None);
         for batch in tails.chunks(MAX_CONCURRENT_TAIL_COUNT) {
-            let searches =
-                Vec::from_iter(batch.iter().map(|tail| tail.has_unknown_change(cluster)));
-            if let Some(index) = try_join_all(searches)
-                .await?
-                .iter()
-                .position(|&found| found)
-            {
-                let id = batch[index].volume.id;
-                return Ok(Some(format!(
-                    "volume {id} has the manifest copy of a key or a correction that its shard lacks"
-                )));
+            let searches = Vec::from_iter(
+                (batch.iter()).map(|tail| tail.examine_copies(cluster, view, closed_shards)),
+            );
+            for (result, tail) in join_all(searches).await.into_iter().zip(batch) {
+                match result {
+                    Ok(TailVerdict::Consistent) => {}
+                    Ok(TailVerdict::NeededByClosedShard) => needed_tails.push(tail),
+                    Ok(TailVerdict::LostHistory(proof)) => {
+                        return Ok(Comparison::LostHistory(proof));
+                    }
+                    Err(error) => failure = Some(error),
+                }
             }
         }
-        Ok(None)
+        failure.map_or(Ok(Comparison::Consistent { needed_tails }), Err)
     }
 
     fn count_nodes_with_unissued_numbers(&self, view: &ClusterView) -> usize {

@@ -5,13 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clast_codec::Matrix;
-use clast_metadata::MetadataError;
+use clast_metadata::{ClusterView, Manifest, MetadataError};
 use clast_objects::ManifestAssembler;
 use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
 use clast_protocol::fragment::{Fragment, FragmentBasis};
 use clast_protocol::record::{ChunkIdentity, ChunkKind};
 use clast_protocol::{AuditReport, IoClass, Read, SlotHeader};
-use clast_raft::GroupId;
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
@@ -19,27 +18,39 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
+use super::copies::{compare_with_shard, compare_with_volumes};
 use crate::objects::get_record_range;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The part of a volume's files that follows its committed length.
-pub(crate) struct Tail<'a> {
+pub(super) struct Tail<'a> {
     pub volume: &'a Volume,
     /// The listed files that have such a part; at least as many as a chunk has symbols.
     pub files: Vec<(&'a Node, SlotHeader)>,
 }
 
+/// What the manifest copies in a [`Tail`] show.
+pub(super) enum TailVerdict {
+    Consistent,
+    /// One belongs to a closed shard, so it may be the only record of an acknowledged change.
+    NeededByClosedShard,
+    /// Has a description of the proof.
+    LostHistory(String),
+}
+
 impl Tail<'_> {
-    /// Returns whether the tail has the manifest copy of a key or a correction that its shard does not know.
-    /// Each is reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.
-    pub(super) async fn has_unknown_change(
+    /// Compares the manifest copies in the tail with `view`, and with their shards unless those are
+    /// among `closed_shards`.
+    pub(super) async fn examine_copies(
         &self,
         cluster: &ClusterHandle,
-    ) -> Result<bool, MetadataError> {
-        let metadata = &cluster.metadata;
+        view: &ClusterView,
+        closed_shards: &BTreeSet<u32>,
+    ) -> Result<TailVerdict, MetadataError> {
         let mut assembler = ManifestAssembler::new(cluster.keys.manifest_mac);
         let mut range = self.get_common_range(cluster.profile.symbol_count());
+        let mut verdict = TailVerdict::Consistent;
         while !range.is_empty() {
             let report = self.list_records(cluster, range.clone()).await?;
             range.start = report.end;
@@ -47,32 +58,28 @@ impl Tail<'_> {
                 if record.kind != ChunkKind::ManifestCopy {
                     continue;
                 }
-                let chunk = self.read_chunk(cluster, &record).await.unwrap_or_default();
+                let chunk = self.read_chunk(cluster, &record).await?.unwrap_or_default();
                 for copy in assembler.add_chunk(&chunk).into_iter().flatten() {
-                    let shard = metadata.compute_shard(&copy.manifest.bucket, &copy.manifest.key);
-                    let shard_epoch = metadata.raft().get_recovery_epoch(GroupId::Catalog(shard));
-                    let is_unknown = match metadata.get_key_state(copy.manifest.get_name()).await? {
-                        None => copy.manifest.recovery_epoch >= shard_epoch,
-                        Some(state) => {
-                            state.manifest.content_hash == copy.manifest.content_hash
-                                && state.lacks_exclusion(&copy.exclusion.unwrap_or_default())
-                        }
-                    };
-                    if is_unknown {
-                        return Ok(true);
+                    let Manifest { bucket, key, .. } = &copy.manifest;
+                    let mut proof = compare_with_volumes(cluster, view, &copy.manifest);
+                    if closed_shards.contains(&cluster.metadata.compute_shard(bucket, key)) {
+                        verdict = TailVerdict::NeededByClosedShard;
+                    } else if proof.is_none() {
+                        proof = compare_with_shard(cluster, &copy).await?;
+                    }
+                    if let Some(proof) = proof {
+                        return Ok(TailVerdict::LostHistory(proof));
                     }
                 }
             }
         }
-        Ok(false)
+        Ok(verdict)
     }
 
     /// Commits the tail as unreferenced, if it precedes a cold start, after which the metadata may be
     /// an old copy. The sign of one is that more holders have restarted than failures explain.
     ///
-    /// The kept range ends with the last decodable record that every holder may have received. Each
-    /// slot lists the part that its file does not prove as damage (I2). Returns the holders that did
-    /// not answer, without which nothing is kept and the tail must not be truncated.
+    /// Only the records that every holder may have received are kept. See [`Self::commit_records`].
     pub(super) async fn keep_records(
         &self,
         cluster: &ClusterHandle,
@@ -89,7 +96,21 @@ impl Tail<'_> {
         {
             return Ok(Vec::new());
         }
-        let range = self.get_common_range(profile.slot_count() - self.count_later_files());
+        self.commit_records(cluster, profile.slot_count() - self.count_later_files())
+            .await
+    }
+
+    /// Commits the tail as unreferenced, up to the last decodable record that `file_count` files cover.
+    ///
+    /// Each slot lists the part that its file does not prove as damage (I2). Returns the holders that
+    /// did not answer, without which nothing is kept and the tail must not be truncated.
+    pub(super) async fn commit_records(
+        &self,
+        cluster: &ClusterHandle,
+        file_count: usize,
+    ) -> Result<Vec<NodeId>, MetadataError> {
+        let (profile, volume) = (cluster.profile, self.volume);
+        let range = self.get_common_range(file_count);
         let mut audits = Vec::new();
         for (node, header) in &self.files {
             let subject = AuditSubject::for_slot(volume, header.slot_file.slot, node);
@@ -173,11 +194,22 @@ impl Tail<'_> {
         result
     }
 
-    /// Decodes the chunk of `record`. The read path refuses a range that is not committed.
-    async fn read_chunk(&self, cluster: &ClusterHandle, record: &ChunkIdentity) -> Option<Vec<u8>> {
-        let range = get_record_range(cluster.profile, record.address);
+    /// Decodes the chunk of `record`, or returns `None` if the files have too few of its fragments.
+    /// Fails if that depends on a failed read. The read path refuses a range that is not committed.
+    async fn read_chunk(
+        &self,
+        cluster: &ClusterHandle,
+        record: &ChunkIdentity,
+    ) -> Result<Option<Vec<u8>>, MetadataError> {
+        let (range, matrix) = (
+            get_record_range(cluster.profile, record.address),
+            &self.volume.matrix,
+        );
         let mut reads = FuturesUnordered::new();
         for (node, header) in &self.files {
+            if header.length < range.end {
+                continue;
+            }
             let peer = get_peer(node);
             let request = Read {
                 slot_file: header.slot_file,
@@ -187,24 +219,37 @@ impl Tail<'_> {
             };
             reads.push(async move {
                 let call = (cluster.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
-                let fragment = Fragment::parse_record(cluster.profile, &call.await.ok()?.1).ok()?;
-                let row = self.volume.matrix.row(request.slot_file.slot.as_usize());
-                (fragment.record().identity() == record
-                    && fragment.record().coefficients() == row
-                    && cluster.has_valid_tag(fragment.record(), row))
-                .then_some(fragment)
+                (request.slot_file.slot.as_usize(), call.await)
             });
         }
-        let mut basis = None;
-        while let Some(result) = reads.next().await {
-            let Some(fragment) = result else { continue };
-            let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
-            basis.insert_fragment(fragment).ok()?;
-            if basis.records().len() == cluster.profile.symbol_count() {
-                return basis.decode_chunk().ok();
+        let (mut basis, mut possible_rows) = (None, Vec::new());
+        while let Some((index, result)) = reads.next().await {
+            let Ok((_, bytes)) = result else {
+                possible_rows.push(index);
+                continue;
+            };
+            let row = matrix.row(index);
+            if let Ok(fragment) = Fragment::parse_record(cluster.profile, &bytes)
+                && fragment.record().identity() == record
+                && fragment.record().coefficients() == row
+                && cluster.has_valid_tag(fragment.record(), row)
+            {
+                possible_rows.push(index);
+                let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
+                if basis.insert_fragment(fragment).is_ok()
+                    && basis.records().len() == cluster.profile.symbol_count()
+                {
+                    return Ok(basis.decode_chunk().ok());
+                }
             }
         }
-        None
+        if matrix.is_decodable_from(possible_rows) {
+            return Err(MetadataError::Unavailable(format!(
+                "too few holders of volume {} answered the read of range {range:?}",
+                self.volume.id
+            )));
+        }
+        Ok(None)
     }
 }
 

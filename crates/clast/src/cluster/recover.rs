@@ -33,7 +33,7 @@ pub struct RecoverArguments {
     /// Resume service even if some data cannot be recovered from the reachable nodes. Nothing of it is deleted, and it becomes readable if its holders return
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
-    /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state. Has no effect once a catalog shard has been recovered
+    /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state. The volumes that differ from that state are still read. Has no effect once a catalog shard has been recovered
     #[arg(long, requires = "apply")]
     skip_release_scan: bool,
     /// Credential bundle of any gateway, running or not; overrides --cluster
@@ -54,7 +54,8 @@ pub struct RecoverArguments {
 
 impl RecoverArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let recovery = Recovery::survey_cluster(self.load_config()?).await?;
+        let report_step = |step: &str| eprintln!("{step}");
+        let recovery = Recovery::survey_cluster(self.load_config()?, report_step).await?;
         let plan = recovery.plan_recovery().await?;
         if !self.apply {
             return self.output.print_report(&plan);
@@ -64,7 +65,7 @@ impl RecoverArguments {
             skip_release_scan: self.skip_release_scan,
         };
         let report = recovery
-            .run(options, |step| eprintln!("{step}"))
+            .run(options, report_step)
             .await
             .context("the recovery is unfinished; run the command again to continue it")?;
         self.output.print_report(&report)?;
@@ -115,11 +116,11 @@ impl Report for RecoveryPlan {
             let source = assessment.source.as_ref().zip(assessment.last_log_index);
             let is_lost = assessment.quorum == QuorumState::Lost || self.lost_history.is_some();
             let action = match (is_lost, source) {
+                _ if group.is_unfinished => "continue the unfinished recovery".to_owned(),
                 (true, Some((node, index))) => {
                     format!("restore from {node}, whose log ends at index {index}")
                 }
                 (true, None) => "rebuild from the slot files alone".to_owned(),
-                _ if group.is_unfinished => "continue the unfinished recovery".to_owned(),
                 _ => "none: it has a quorum".to_owned(),
             };
             let voters = match assessment.voters.len() {
@@ -127,6 +128,15 @@ impl Report for RecoveryPlan {
                 voter_count => format!("{} of {voter_count}", assessment.survivors.len()),
             };
             writeln!(output, "{}\t{voters}\t{action}", group.name)?;
+        }
+        for group in &self.groups {
+            let (name, former_voters) = (&group.name, group.assessment.former_voters.join(", "));
+            if !former_voters.is_empty() {
+                writeln!(
+                    output,
+                    "\nEvery replica of {name} that answered is older than the removal of these voters: {former_voters}."
+                )?;
+            }
         }
         let groups = self.groups.iter();
         let errors = BTreeMap::from_iter(groups.flat_map(|group| &group.assessment.storage_errors));
@@ -162,6 +172,9 @@ impl Report for RecoveryReport {
             "Groups\t{} ({state})",
             self.recovered_groups.join(", ")
         )?;
+        if let Some(proof) = &self.lost_history {
+            writeln!(output, "Old metadata\t{proof}")?;
+        }
         for (label, count) in [
             ("Slot files audited", self.audited_file_count),
             ("Volumes corrected", self.updated_volumes.len() as u64),

@@ -5,6 +5,7 @@ mod bucket_names;
 #[cfg(feature = "fault-injection")]
 mod failed_metadata_disks;
 mod histories;
+mod old_groups;
 mod orphaned_volumes;
 mod returning_holders;
 mod unreferenced;

@@ -7,12 +7,12 @@ use super::*;
 use crate::slot_files::get_slot_path;
 
 /// A copy of the Raft stores of all nodes, taken at one instant.
-struct ClusterBackup {
-    nodes: Vec<String>,
+pub struct ClusterBackup {
+    pub nodes: Vec<String>,
 }
 
 impl ClusterBackup {
-    fn create(cluster: &TestCluster) -> Self {
+    pub fn create(cluster: &TestCluster) -> Self {
         let nodes = list_running_nodes(cluster);
         cluster.signal_processes(&nodes, Signal::STOP);
         for node in &nodes {
@@ -24,7 +24,7 @@ impl ClusterBackup {
     }
 
     /// Restarts the nodes with their old stores, and returns their slot files as they were meanwhile.
-    fn restore_stores(&self, cluster: &TestCluster) -> Vec<Vec<u8>> {
+    pub fn restore_stores(&self, cluster: &TestCluster) -> Vec<Vec<u8>> {
         cluster.run_dev("kill", &self.nodes);
         for node in &self.nodes {
             let target = cluster.get_data_directory(node).join("raft");
@@ -34,6 +34,20 @@ impl ClusterBackup {
         let contents = self.read_slot_files(cluster);
         cluster.run_dev("start", &self.nodes);
         contents
+    }
+
+    /// Gives the stopped nodes their old replicas of the groups whose names start with `prefix`.
+    pub fn restore_replicas(&self, cluster: &TestCluster, prefix: &str) {
+        delete_replicas(cluster, &self.nodes, prefix);
+        for node in &self.nodes {
+            let target = cluster.get_data_directory(node).join("raft/replicas");
+            let entries = fs::read_dir(cluster.directory().join(node).join("replicas")).unwrap();
+            for entry in entries.map(Result::unwrap) {
+                if entry.file_name().to_string_lossy().starts_with(prefix) {
+                    fs::rename(entry.path(), target.join(entry.file_name())).unwrap();
+                }
+            }
+        }
     }
 
     fn read_slot_files(&self, cluster: &TestCluster) -> Vec<Vec<u8>> {
@@ -70,8 +84,17 @@ async fn recover_from_backup(volume_size_option: &str, restarts_gateway: bool) {
             .to_string()
             .contains("clast cluster recover")
     );
-    verify_objects(&cluster, BUCKET, 0..4).await;
     assert_catalog_closed(&cluster).await;
+    // The lost history may have withdrawn this key, revoked an access key, or added records.
+    let query = Request::new(Method::GET, "/fdsnws/dataselect/1/query")
+        .with_query("station", "STA01")
+        .with_query("start", "2024-01-01")
+        .with_query("end", "2024-01-02");
+    let export = Request::new(Method::GET, "/clast-admin/v1/keys/export");
+    for request in [Request::new(Method::GET, "/archive/0"), query, export] {
+        let error = client.send_request(&request).await.unwrap_err();
+        assert_eq!(error.status(), Some(http::StatusCode::SERVICE_UNAVAILABLE));
+    }
     let overwrite = client.put_object(BUCKET, "4", "other".into()).await;
     assert!(overwrite.is_err_and(|error| error.is_retryable()));
     let empty_overwrite = client.put_object(BUCKET, "5", Bytes::new()).await;
