@@ -4,6 +4,8 @@ use clast_planner::VolumeId;
 use clast_raft::{RaftError, StoreError};
 use serde::{Deserialize, Serialize};
 
+use crate::FileName;
+
 /// Why a metadata call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MetadataError {
@@ -79,6 +81,9 @@ pub enum Rejection {
         /// The caller's limit.
         max_row_count: usize,
     },
+    /// A search could omit this file. The client reports it as unavailable.
+    #[error("the time index of key {:?} of bucket {:?} was lost, and is not rebuilt yet", .0.key, .0.bucket)]
+    UnindexedKey(FileName),
     /// The multipart upload is unknown or closed.
     #[error("the multipart upload does not exist or is closed")]
     NoSuchUpload,

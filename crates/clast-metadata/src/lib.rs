@@ -30,6 +30,7 @@ pub use catalog::secondary::{ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::stripe::{Stripe, StripeList};
 pub use catalog::totals::{BucketTotals, ShardTotals, TotalsCursor};
 pub use catalog::types::*;
+pub use catalog::unindexed::IndexState;
 pub use catalog::usage::{
     DailyUsage, Day, GatewayRates, SpaceSample, UsageBatch, UsageCounts, UsageKey,
 };
@@ -38,6 +39,7 @@ use clast_codec::Profile;
 use clast_raft::Machines;
 pub use client::{MetadataClient, SearchBatcher, Transport, encode_recovery_start};
 pub use cluster::access::{KeyUpdate, SuspendedAccess};
+pub use cluster::conflicts::KeyConflict;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
 pub use cluster::scrub::{PartialPass, ScrubProgress, ScrubRequest, ScrubScope};

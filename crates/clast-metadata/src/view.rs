@@ -17,7 +17,8 @@ use crate::cluster::losses::AcknowledgedLoss;
 use crate::cluster::scrub::{ScrubProgress, ScrubRequest};
 use crate::cluster::security::SecurityState;
 use crate::{
-    AccessKey, Bucket, ClusterSettings, GatewayRecord, MetadataError, RepairCounters, StuckVolumes,
+    AccessKey, Bucket, ClusterSettings, GatewayRecord, KeyConflict, MetadataError, RepairCounters,
+    StuckVolumes,
 };
 
 /// The state of the `cluster` group at one log index.
@@ -42,6 +43,7 @@ pub struct ClusterView {
     /// By bucket.
     withdrawn_keys: OrdMap<String, OrdSet<String>>,
     withdrawal_number: u64,
+    key_conflicts: OrdSet<KeyConflict>,
     access_keys: OrdMap<String, AccessKey>,
     security: Arc<SecurityState>,
     template_matrix: Option<Arc<Matrix>>,
@@ -60,6 +62,11 @@ impl ClusterView {
     /// Returns the sequence number of the last change of a withdrawal, or 0.
     pub fn get_withdrawal_number(&self) -> u64 {
         self.withdrawal_number
+    }
+
+    /// Iterates over the keys of which a recovery has found two contents.
+    pub fn iter_key_conflicts(&self) -> impl Iterator<Item = &KeyConflict> {
+        self.key_conflicts.iter()
     }
 
     /// Returns a number that increases with every change.
@@ -316,6 +323,7 @@ impl ClusterView {
                 }
             }
             Change::AcknowledgedLoss(id, loss) => drop(self.acknowledged_losses.insert(id, loss)),
+            Change::KeyConflict(conflict) => drop(self.key_conflicts.insert(conflict)),
             Change::Security(state) => self.security = Arc::new(state),
             Change::Bucket(bucket) => drop(self.buckets.insert(bucket.name.clone(), bucket)),
             Change::AccessKey(key) => drop(self.access_keys.insert(key.id.clone(), key)),

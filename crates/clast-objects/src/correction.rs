@@ -46,6 +46,9 @@ pub struct WithdrawalReport {
     pub name: FileName,
     /// Whether the object is now closed.
     pub withdrawn: bool,
+    /// Whether the catalog lacks the key, which may return with an unreconciled volume.
+    #[serde(default)]
+    pub is_absent: bool,
     /// The readable objects that share stored chunks with a withdrawn one.
     pub copies: Vec<FileName>,
     /// The registered gateways that have not confirmed the change.
@@ -246,6 +249,15 @@ impl Objects {
             .collect())
     }
 
+    /// Returns whether a [`WithdrawalCommand`] applies to the key `name` even if it is absent, because it
+    /// may return with an unreconciled volume, or has been withdrawn for that reason.
+    pub fn may_withdraw_absent_key(&self, name: &FileName) -> bool {
+        let (metadata, view) = (&self.cluster.metadata, self.cluster.get_view());
+        metadata.get_shard_epoch(name) > 0
+            && (view.is_withdrawn(&name.bucket, &name.key)
+                || view.volumes().any(|volume| volume.is_unreconciled()))
+    }
+
     /// Applies `command`, and waits until every reachable gateway obeys it.
     pub async fn withdraw_object(
         &self,
@@ -264,16 +276,33 @@ impl Objects {
                 )));
             }
         };
-        let state = self.correct_object(&name, action, access_key).await?;
-        let unconfirmed_gateways = self.wait_for_acknowledgements().await?;
-        let copies = if undo {
-            Vec::new()
+        let manifest = self.get_manifest(&name.bucket, &name.key).await?;
+        if manifest.is_none() && self.may_withdraw_absent_key(&name) {
+            let withdrawal =
+                (self.cluster.metadata).record_withdrawal_of_absent_key(name.clone(), !undo);
+            withdrawal.await.map_err(ObjectError::from)?;
+            tracing::info!(
+                name.bucket,
+                name.key,
+                ?action,
+                access_key,
+                "corrected an absent key"
+            );
         } else {
-            self.find_copies(&state.manifest).await?
+            self.correct_object(&name, action, access_key).await?;
+        }
+        let unconfirmed_gateways = self.wait_for_acknowledgements().await?;
+        let copies = match &manifest {
+            Some(manifest) if !undo => {
+                self.find_copies(&*self.refresh_manifest(manifest).await)
+                    .await?
+            }
+            _ => Vec::new(),
         };
         Ok(WithdrawalReport {
             name,
             withdrawn: !undo,
+            is_absent: manifest.is_none(),
             copies,
             unconfirmed_gateways,
         })

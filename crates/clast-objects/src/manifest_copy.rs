@@ -46,6 +46,15 @@ pub struct ManifestCopy {
     pub is_shared: bool,
 }
 
+impl ManifestCopy {
+    /// Returns `manifest`, which must be authentic, as that of `key` in the same bucket.
+    pub fn rename_manifest(mac_key: &[u8; 32], mut manifest: Manifest, key: String) -> Manifest {
+        manifest.key = key;
+        mac::sign_manifest(mac_key, &mut manifest);
+        manifest
+    }
+}
+
 impl Objects {
     /// Commits a copy of the manifest and exclusion of `state`, in chunks of its own.
     pub(crate) async fn store_manifest_copy(

@@ -13,11 +13,12 @@ use clast_metadata::{
 use clast_objects::{ObjectError, Objects};
 use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
+use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_stripes::read::Reader;
 
-use crate::catalog::Rebuild;
+use crate::catalog::{Rebuild, ScanPurpose};
 use crate::objects::are_decodable;
 use crate::reconcile::{Evidence, Reconciled};
 use crate::runs::list_committed_runs;
@@ -111,9 +112,6 @@ async fn scan_entry(
         return Ok(Scan::default());
     }
     let (scan, key_id) = restore_keys(cluster, reader, reconciled).await?;
-    for name in &scan.losses.conflicting_objects {
-        tracing::warn!(name.bucket, name.key, volume = %id, "keeping the later content of a key that was written again after a recovery");
-    }
     // Unless the key is replaced, the volume would be reopened with the one in the table.
     if key_id > view.security().get_tag_key_id(id) {
         let rotation = UpdateSecurity::RotateTagKey(key_id);
@@ -156,6 +154,14 @@ async fn restore_keys(
     let shards = (0..metadata.raft().get_catalog_shard_count()).map(GroupId::Catalog);
     let epochs = BTreeMap::from_iter(shards.map(|shard| (shard, OPEN_SHARD_EPOCH)));
     let (mut holes, mut report) = (HoleTable::from([(id, holes)]), RecoveryReport::default());
+    if cluster.rpc.get_active_format() >= FormatVersion::CORRECTIONS {
+        let (mut holes, mut report) = (holes.clone(), RecoveryReport::default());
+        let rebuild = Rebuild {
+            purpose: ScanPurpose::Withdrawals,
+            ..Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report)
+        };
+        rebuild.scan_volume(volume).await?;
+    }
     let rebuild = Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report);
     rebuild.scan_volume(volume).await?;
     let mut names = metadata.list_volume_files(id, FileName::default()).await?;

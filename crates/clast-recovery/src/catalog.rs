@@ -4,12 +4,13 @@
 //! cannot hide a copy. Only the copies themselves are then read. The same scan finds the ranges that
 //! the lost history of `cluster` released in files that otherwise match the volume table.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use clast_metadata::{ChunkRef, Manifest, MetadataError};
+use clast_codec::Hash;
+use clast_metadata::{ChunkRef, FileName, Manifest, MetadataError, Withdrawal};
 use clast_objects::ManifestAssembler;
 use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_protocol::SURVEY_WINDOW_LENGTH;
@@ -55,7 +56,7 @@ pub(crate) async fn scan_volumes(
         }
     }
     let rebuild = Rebuild {
-        compares_open_shards: true,
+        purpose: ScanPurpose::Recovery,
         ..Rebuild::new(cluster, reader, epochs, holes, report)
     };
     let view = retry_request(|| cluster.refresh_view()).await?;
@@ -74,19 +75,34 @@ pub(crate) async fn scan_volumes(
     }
     rebuild.resolve_replaced_copies(&view, concurrency).await;
     rebuild.retry_unindexed_manifests().await?;
+    rebuild.record_deferred_withdrawals().await?;
     Ok(None)
+}
+
+/// What a [`Rebuild`] does with a manifest copy.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ScanPurpose {
+    /// Inserts it, after comparing it with its shard if that is open.
+    Recovery,
+    /// Inserts it into its open shard.
+    Adoption,
+    /// Records only its withdrawal, before an earlier copy makes its key readable.
+    Withdrawals,
 }
 
 pub(crate) struct Rebuild<'a> {
     pub cluster: &'a ClusterHandle,
     pub epochs: &'a BTreeMap<GroupId, u32>,
-    /// Whether the copies of open shards are compared with them.
-    pub compares_open_shards: bool,
-    /// The first proof that such a comparison has found.
+    pub purpose: ScanPurpose,
+    /// The first proof that an open shard has lost changes.
     pub lost_history: OnceLock<String>,
     pub holes: Mutex<&'a mut HoleTable>,
     /// The manifest copies that one slot has proven and another lacks.
     pub disputed_copies: Mutex<Vec<ChunkRef>>,
+    /// The withdrawals in the copies of closed shards, each with the content hash of its copy.
+    pub deferred_withdrawals: Mutex<Vec<(Withdrawal, Hash)>>,
+    /// Each key and content hash that has moved to an alternate key.
+    pub displaced_contents: Mutex<BTreeSet<(FileName, Hash)>>,
     /// The newest tag key of the scanned records.
     pub max_key_id: AtomicU32,
     pub copy_permits: Semaphore,
@@ -108,7 +124,9 @@ impl<'a> Rebuild<'a> {
             max_key_id: AtomicU32::new(0),
             cluster,
             epochs,
-            compares_open_shards: false,
+            purpose: ScanPurpose::Adoption,
+            deferred_withdrawals: Mutex::default(),
+            displaced_contents: Mutex::default(),
             lost_history: OnceLock::new(),
             holes: Mutex::new(holes),
             disputed_copies: Mutex::default(),

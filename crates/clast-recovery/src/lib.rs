@@ -9,6 +9,8 @@
 //! | `slot_files`, `volumes` | List and audit the slot files, and commit the volume entries |
 //! | `reconcile`, `runs`, `coverage`, `matrix`, `holders` | Derive one volume's entry from its files. No I/O |
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
+//! | `conflicts`, `withdrawals` | Keep both contents of a key that was written twice, and close the withdrawn one |
+//! | `reindexing` | Rebuilds the time indices that were unreadable, in a serving gateway |
 //! | `objects` | Checks every manifest against the volume table |
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
@@ -17,6 +19,7 @@
 
 mod adoption;
 mod catalog;
+mod conflicts;
 mod coverage;
 mod finalization;
 mod holders;
@@ -25,6 +28,7 @@ mod matrix;
 mod objects;
 mod reconcile;
 mod reconciler;
+mod reindexing;
 mod releases;
 mod replaced_copies;
 mod report;
@@ -34,6 +38,7 @@ mod slot_files;
 mod volumes;
 mod voters;
 mod wait_reasons;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -57,6 +62,7 @@ use clast_waveform::marks::list_undecided_marks;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, timeout};
 
+pub use self::conflicts::describe_key_conflicts;
 pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
 pub use self::reconciler::create_reconciler;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
@@ -259,7 +265,7 @@ impl Recovery {
             report_step("reconciling the volume table with the slot files");
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
-            manifests::restore_withdrawals(metadata).await?;
+            withdrawals::restore_withdrawals(metadata).await?;
             volumes::restore_volumes(&cluster, &certifier, epoch, report).await?
         } else {
             volumes::find_irrecoverable_holes(&cluster, &certifier).await?

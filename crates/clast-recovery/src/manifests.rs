@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use clast_metadata::{
-    ChunkRef, Exclusion, FileName, KeyVersion, Manifest, ManifestInsert, MetadataClient,
-    MetadataError, OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
+    ChunkRef, Exclusion, IndexState, KeyVersion, Manifest, ManifestInsert, MetadataError,
+    OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
 };
 use clast_objects::{InvalidManifestCopy, ManifestCopy};
 use clast_protocol::record::ChunkIdentity;
@@ -18,8 +18,8 @@ use clast_rpc::FormatVersion;
 use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
-use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild};
-use crate::objects::{get_record_range, is_readable};
+use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild, ScanPurpose};
+use crate::objects::{are_decodable, get_record_range, is_readable};
 use crate::retry_request;
 use crate::rollback::compare_with_shard;
 
@@ -38,7 +38,7 @@ impl Rebuild<'_> {
             Ok(content) => self.assembler.lock().add_chunk(&content),
             Err(_) => vec![Err(InvalidManifestCopy)],
         };
-        let restore_copy = |copy| async move {
+        let restore_copy = |copy: Result<ManifestCopy, InvalidManifestCopy>| async move {
             let Ok(copy) = copy else {
                 if self.has_shards() {
                     let range = get_record_range(self.cluster.profile, address);
@@ -46,6 +46,11 @@ impl Rebuild<'_> {
                 }
                 return Ok(());
             };
+            if self.purpose == ScanPurpose::Withdrawals {
+                return self
+                    .restore_withdrawal(OPEN_SHARD_EPOCH, &copy.manifest, copy.exclusion.as_ref())
+                    .await;
+            }
             self.compare_copy(&copy).await?;
             if !self.has_shards() || self.lost_history.get().is_some() {
                 return Ok(());
@@ -68,7 +73,7 @@ impl Rebuild<'_> {
     async fn compare_copy(&self, copy: &ManifestCopy) -> Result<(), MetadataError> {
         let is_open =
             (self.find_epoch(&copy.manifest)).is_none_or(|epoch| epoch == OPEN_SHARD_EPOCH);
-        if self.compares_open_shards
+        if self.purpose == ScanPurpose::Recovery
             && is_open
             && let Some(proof) = retry_request(|| compare_with_shard(self.cluster, copy)).await?
         {
@@ -118,10 +123,9 @@ impl Rebuild<'_> {
             }
             return self.restore_manifest(epoch, manifest, None, None).await;
         }
+        self.restore_withdrawal(epoch, &manifest, copy.exclusion.as_ref())
+            .await?;
         let exclusion = copy.exclusion.clone().unwrap_or_default();
-        if let Some(withdrawal) = exclusion.to_withdrawal(&manifest.get_name()) {
-            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
-        }
         let stored_copy = (copy.segment_count == 1).then(|| StoredCopy {
             version: KeyVersion::new(&manifest, &exclusion),
             chunks: Arc::new([chunk]),
@@ -137,7 +141,7 @@ impl Rebuild<'_> {
     }
 
     /// Returns the recovery epoch of the shard of `manifest`, if that shard is being rebuilt.
-    fn find_epoch(&self, manifest: &Manifest) -> Option<u32> {
+    pub(crate) fn find_epoch(&self, manifest: &Manifest) -> Option<u32> {
         let shard = (self.cluster.metadata).compute_shard(&manifest.bucket, &manifest.key);
         self.epochs.get(&GroupId::Catalog(shard)).copied()
     }
@@ -150,30 +154,34 @@ impl Rebuild<'_> {
         exclusion: Option<Exclusion>,
     ) -> Result<(), MetadataError> {
         let metadata = &self.cluster.metadata;
-        let (insert, mut replaced) = (self.build_insert(manifest).await, None);
+        let ((insert, index), mut replaced) = (self.build_insert(manifest).await, None);
         let manifest = &insert.manifest;
         loop {
             let restore = || {
-                metadata.restore_manifest(
+                metadata.restore_manifest_with_index(
                     epoch,
                     insert.clone(),
                     replaced.clone(),
                     copy.clone(),
                     exclusion.clone(),
+                    index,
                 )
             };
-            let (existing, has_copy) = match retry_request(restore).await? {
+            let (existing, has_copy, existing_exclusion) = match retry_request(restore).await? {
                 RestoreOutcome::Present => return Ok(()),
                 RestoreOutcome::Inserted => {
                     self.report.lock().restored_manifest_count += 1;
                     return Ok(());
                 }
-                RestoreOutcome::Differs { existing, has_copy } => (existing, has_copy),
+                RestoreOutcome::Differs {
+                    existing,
+                    has_copy,
+                    exclusion,
+                } => (existing, has_copy, exclusion),
             };
-            if has_copy && existing.content_hash != manifest.content_hash {
-                let losses = &mut self.report.lock().losses;
-                losses.conflicting_objects.insert(manifest.into());
-            }
+            // Clients may have seen every key of an open shard.
+            let is_conflict = (has_copy || epoch == OPEN_SHARD_EPOCH)
+                && existing.content_hash != manifest.content_hash;
             let is_accepted = if epoch == OPEN_SHARD_EPOCH {
                 takes_precedence(manifest, &existing, has_copy)
                     && self.permit_open_replacement(manifest, &existing)
@@ -186,9 +194,16 @@ impl Rebuild<'_> {
             };
             if !is_accepted {
                 self.unindexed.lock().remove(&manifest.mac);
+                if is_conflict {
+                    self.preserve_manifest(manifest.clone(), exclusion).await?;
+                }
                 return Ok(());
             }
-            let existing = self.build_insert(*existing).await;
+            if is_conflict {
+                self.preserve_manifest((*existing).clone(), Some(existing_exclusion))
+                    .await?;
+            }
+            let (existing, _) = self.build_insert(*existing).await;
             self.unindexed.lock().remove(&existing.manifest.mac);
             replaced = Some(existing);
         }
@@ -226,18 +241,24 @@ impl Rebuild<'_> {
         is_permitted
     }
 
-    async fn build_insert(&self, manifest: Manifest) -> ManifestInsert {
+    async fn build_insert(&self, manifest: Manifest) -> (ManifestInsert, IndexState) {
         let rows = read_directory(&self.reader, &manifest)
             .and_then(derive_rows)
             .await;
+        let mut index = IndexState::Readable;
         if rows.is_err() {
             self.unindexed.lock().insert(manifest.mac, manifest.clone());
+            index = match are_decodable(self.cluster, manifest.stripes.iter_chunks()) {
+                true => IndexState::Rebuildable,
+                false => IndexState::Lost,
+            };
         }
-        ManifestInsert {
+        let insert = ManifestInsert {
             manifest,
             owned_chunks: Arc::default(),
             secondary_rows: rows.unwrap_or_default(),
-        }
+        };
+        (insert, index)
     }
 
     /// Reads the unreadable time indices once more, now that all replacement chunks are known, and
@@ -261,17 +282,6 @@ impl Rebuild<'_> {
         (losses.unindexed_objects).extend(unindexed.values().map(Into::into));
         Ok(())
     }
-}
-
-/// Copies the withdrawals that the shards know to a restored `cluster` group.
-pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
-    let first = FileName::default();
-    for key in retry_request(|| metadata.list_corrected_keys(&first, None)).await? {
-        if let Some(withdrawal) = key.withdrawal {
-            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
-        }
-    }
-    Ok(())
 }
 
 /// Returns whether `copied` replaces the manifest `existing` of its key.

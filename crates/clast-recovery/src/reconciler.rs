@@ -16,10 +16,12 @@ use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_runtime::worker::Worker;
 use clast_stripes::read::Reader;
+use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::adoption::adopt_files;
+use crate::reindexing::reindex_keys;
 use crate::slot_files::{get_witnessed_length, iter_live_nodes, list_slot_files};
 use crate::volumes::MAX_CONCURRENT_VOLUME_COUNT;
 use crate::wait_reasons::{WaitReason, WaitReasons};
@@ -30,7 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(7 * 24);
 
-/// Returns the worker that adopts returning slot files.
+/// Returns the worker that adopts returning slot files, and rebuilds lost time indices.
 pub fn create_reconciler(
     cluster: &Arc<ClusterHandle>,
     reader: Reader,
@@ -38,6 +40,7 @@ pub fn create_reconciler(
     certifier: Arc<Certifier>,
     wait_reasons: WaitReasons,
 ) -> Worker {
+    let reindexing = reindex_keys(cluster.clone(), reader.clone(), objects.clone());
     let mut reconciler = Reconciler {
         cluster: cluster.clone(),
         certifier,
@@ -48,7 +51,7 @@ pub fn create_reconciler(
         node_revisions: BTreeMap::new(),
         candidates: BTreeMap::new(),
     };
-    Worker::new(async move {
+    let reconciliation = async move {
         loop {
             sleep(POLL_INTERVAL).await;
             if reconciler.cluster.rpc.get_active_format() >= FormatVersion::V2 {
@@ -57,7 +60,9 @@ pub fn create_reconciler(
                 reconciler.reconcile_due_volumes().await;
             }
         }
-    })
+    };
+    // The keys that it restores would advance the position of an old shard.
+    Worker::new(join(reconciliation, reindexing).map(drop)).require_history_check()
 }
 
 struct Reconciler {

@@ -84,7 +84,7 @@ pub struct Losses {
     pub unreadable_ranges: BTreeSet<VolumeRange>,
     /// Objects whose waveform index cannot be read.
     pub unindexed_objects: BTreeSet<ObjectName>,
-    /// Keys with copies of two manifests, after an earlier recovery lost one. The later is kept.
+    /// Keys with copies of two manifests, after an earlier recovery lost one. The earlier has an alternate key.
     pub conflicting_objects: BTreeSet<ObjectName>,
 }
 

@@ -82,7 +82,13 @@ pub(super) async fn withdraw_object(request: &AdminRequest<'_>) -> S3Result<Http
     let command: WithdrawalCommand = request.parse_command()?;
     let caller = request.authorize(Requirement::Admin).await?;
     require_bucket(request.gateway, &command.name.bucket).await?;
-    require_any_manifest(request.gateway, &command.name.bucket, &command.name.key).await?;
+    if !request
+        .gateway
+        .objects()
+        .may_withdraw_absent_key(&command.name)
+    {
+        require_any_manifest(request.gateway, &command.name.bucket, &command.name.key).await?;
+    }
     let report = request
         .gateway
         .objects()

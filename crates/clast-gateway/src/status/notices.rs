@@ -3,7 +3,7 @@
 use clast_maintenance::membership::describe_maintenance;
 use clast_maintenance::release::describe_marked_volumes;
 use clast_metadata::ClusterView;
-use clast_recovery::describe_unreconciled_volumes;
+use clast_recovery::{describe_key_conflicts, describe_unreconciled_volumes};
 use clast_waveform::marks::{describe_undecided_marks, describe_unreviewed_marks};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,7 @@ const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
     ("unreconciled_volumes", |status, view| {
         describe_unreconciled_volumes(&status.wait_reasons, view)
     }),
+    ("key_conflicts", |_, view| describe_key_conflicts(view)),
     ("unreferenced_ranges", |_, view| {
         describe_marked_volumes(view)
     }),

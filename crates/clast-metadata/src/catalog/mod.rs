@@ -21,6 +21,7 @@ pub(crate) mod stripe;
 pub(crate) mod superseded;
 pub(crate) mod totals;
 pub(crate) mod types;
+pub(crate) mod unindexed;
 pub(crate) mod uploads;
 pub(crate) mod usage;
 pub(crate) mod volume_files;
@@ -45,6 +46,7 @@ use superseded::{
 };
 use totals::{AdvanceTotals, GetTotals};
 use types::ManifestInsert;
+use unindexed::ListUnindexedKeys;
 use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
 use usage::{GatewayRates, ListUsage, SpaceSample, UsageBatch};
 use volume_files::ListVolumeFiles;
@@ -89,6 +91,7 @@ crate::request::define_machine! {
         GetKeyState,
         GetPosition,
         ListPendingKeys,
+        ListUnindexedKeys,
         GetBackfillPage,
         GetBackfillState,
         CountKeys,

@@ -26,6 +26,7 @@ use super::release::{ChunkSet, queue_unused_by_key};
 use super::schema::{LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
 use super::superseded::{find_refused, supersede_chunks};
+use super::unindexed::remove_unindexed_key;
 use super::uploads::complete_open_upload;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -358,6 +359,9 @@ impl Command for PublishKey {
             let manifest = &change.manifest;
             supersede_chunks(transaction, manifest)?;
             store_manifest(transaction, manifest, &change.secondary_rows, profile)?;
+            if !change.secondary_rows.is_empty() {
+                remove_unindexed_key(transaction, name)?;
+            }
             if change.exclusion != Exclusion::default() {
                 put_exclusion(transaction, name, &change.exclusion)?;
             }

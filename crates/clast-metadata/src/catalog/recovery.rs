@@ -20,6 +20,7 @@ use super::schema::{
 };
 use super::secondary::{SetExclusion, delete_rows, get_exclusion};
 use super::superseded::{requeue_superseded_chunks, supersede_chunks};
+use super::unindexed::{IndexState, record_index_state};
 use super::uploads::close_upload;
 use crate::error::Outcome;
 use crate::recovery::{RECOVERY_EPOCH, check_availability, check_recovery_epoch};
@@ -63,6 +64,9 @@ pub enum RestoreOutcome {
         existing: Box<Manifest>,
         /// Whether a copy of `existing` is known to have been stored.
         has_copy: bool,
+        /// The key's exclusion.
+        #[serde(default)]
+        exclusion: Exclusion,
     },
 }
 
@@ -118,6 +122,9 @@ pub(crate) struct RestoreManifest {
     /// The exclusion in the copy. It applies only if the key then has the content of `insert`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exclusion: Option<Exclusion>,
+    /// Present if `insert` lacks its secondary rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<IndexState>,
 }
 
 impl Command for RestoreManifest {
@@ -133,6 +140,7 @@ impl Command for RestoreManifest {
         (self.replaced.iter().chain([&self.insert]))
             .map(Command::get_required_format)
             .chain(self.exclusion.iter().map(Versioned::get_required_format))
+            .chain(self.index.map(|_| FormatVersion::V16))
             .fold(own_format, Ord::max)
     }
 
@@ -164,11 +172,22 @@ impl Command for RestoreManifest {
                     merge_exclusion(transaction, self.recovery_epoch, name, exclusion)?;
                 }
                 let existing = Box::new(existing);
-                return Ok(RestoreOutcome::Differs { existing, has_copy });
+                let exclusion = get_exclusion(transaction, &name.bucket, &name.key)?;
+                return Ok(RestoreOutcome::Differs {
+                    existing,
+                    has_copy,
+                    exclusion,
+                });
             }
         };
         // An earlier run may have inserted the manifest while its index was unreadable.
         store_manifest(transaction, manifest, &self.insert.secondary_rows, profile)?;
+        record_index_state(
+            transaction,
+            name,
+            self.index,
+            outcome == RestoreOutcome::Inserted,
+        )?;
         if outcome == RestoreOutcome::Inserted {
             count_change(transaction)?;
             forget_copy(transaction, name)?;

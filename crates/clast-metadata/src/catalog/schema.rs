@@ -72,6 +72,8 @@ pub(super) const FENCED_RANGES: Table<RangeSet> = Table::new(52);
 pub(super) const LAST_RECOVERY_EPOCH: Table<u32> = Table::new(60);
 /// One row: [`crate::ShardPosition::change_count`], unless it is 0.
 pub(super) const CHANGE_COUNT: Table<u64> = Table::new(61);
+/// The keys that lack their secondary rows, by [`crate::IndexState`], bucket and key.
+pub(super) const UNINDEXED_KEYS: Table<FileName> = Table::new(62);
 /// By bucket.
 pub(super) const BUCKET_TOTALS: Table<BucketTotals> = Table::new(70);
 /// One row once the keys are being counted for [`BUCKET_TOTALS`].

@@ -5,6 +5,7 @@
 //! such range to the next, and past names that no pattern can match. Its cost therefore depends on
 //! the number of matching names and rows, and not on the rows of other times.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use super::corrections::put_exclusion;
 use super::publication::{check_not_pending, request_copy};
 use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, SECONDARY_ROWS};
 use super::types::is_zero;
+use super::unindexed::check_indexed;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 use crate::table::{Key, StringPrefix};
@@ -348,6 +350,9 @@ impl Query for FindSecondaryRows {
     type Response = RowPage;
 
     fn execute(mut self, view: &ReadView, _: &Identity) -> Outcome<RowPage> {
+        for as_of in BTreeSet::from_iter(self.selectors.iter().map(|selector| selector.as_of)) {
+            check_indexed(view, &self.buckets, as_of)?;
+        }
         let mut page = RowPage::default();
         let mut last_seek = None;
         for (selector_index, selector) in self

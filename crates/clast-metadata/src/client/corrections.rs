@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
 use clast_rpc::FormatVersion;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::corrections::ListCorrectedKeys;
+use crate::catalog::position::GetPosition;
 use crate::cluster::withdrawals::{
-    AcknowledgeWithdrawals, GetWithdrawalAcknowledgements, RecordWithdrawal,
+    AcknowledgeWithdrawals, GetWithdrawal, GetWithdrawalAcknowledgements, RecordWithdrawal,
 };
 use crate::{CorrectedKey, FileName, MAX_PAGE_LENGTH, Withdrawal};
 
@@ -51,6 +53,43 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn record_withdrawal(&self, withdrawal: Withdrawal) -> Result<()> {
         self.propose_to_cluster(RecordWithdrawal { withdrawal })
             .await
+    }
+
+    /// Withdraws the key `name`, which its shard lacks since a recovery, or undoes that.
+    ///
+    /// Its revision is in the upper half of the range of the previous recovery epoch. It so exceeds that
+    /// of every copy that can return, and is below that of every later correction of the key.
+    pub async fn record_withdrawal_of_absent_key(
+        &self,
+        name: FileName,
+        is_withdrawn: bool,
+    ) -> Result<()> {
+        self.require_format(FormatVersion::V16)?;
+        let shard = self.compute_shard(&name.bucket, &name.key);
+        let epoch = u64::from(
+            self.query_shard(shard, GetPosition {})
+                .await?
+                .recovery_epoch,
+        );
+        let min_revision = epoch * COUNTER_VALUES_PER_EPOCH + COUNTER_VALUES_PER_EPOCH / 2;
+        loop {
+            let revision = match self
+                .query_cluster(GetWithdrawal { name: name.clone() })
+                .await?
+            {
+                Some(stored) if stored.revision < min_revision => min_revision,
+                Some(stored) if stored.is_withdrawn == is_withdrawn => return Ok(()),
+                Some(stored) => stored.revision + 1,
+                None => min_revision,
+            };
+            let name = name.clone();
+            self.record_withdrawal(Withdrawal {
+                name,
+                revision,
+                is_withdrawn,
+            })
+            .await?;
+        }
     }
 
     /// Records that a gateway obeys the withdrawals up to `sequence_number`.

@@ -160,7 +160,7 @@ fn decode_response<Response: DeserializeOwned>(reply: &Reply) -> Result<Response
     let response: Result<Response, Rejection> = encoding::decode(&reply.body)
         .map_err(|error| MetadataError::Protocol(format!("malformed response: {error}")))?;
     response.map_err(|rejection| match rejection {
-        Rejection::Recovering | Rejection::OutdatedShard => {
+        Rejection::Recovering | Rejection::OutdatedShard | Rejection::UnindexedKey(_) => {
             MetadataError::Unavailable(rejection.to_string())
         }
         rejection => rejection.into(),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeEpoch, VolumeId};
 use clast_raft::{GroupId, SurveyedNode};
+use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport, encode_request};
 use crate::catalog::CatalogCommand;
@@ -12,14 +13,18 @@ use crate::catalog::recovery::{
     BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
 };
 use crate::catalog::secondary::SetExclusion;
+use crate::catalog::unindexed::{IndexState, ListUnindexedKeys};
 use crate::cluster::ClusterCommand;
 use crate::cluster::access::{SuspendAccess, SuspendedAccess};
+use crate::cluster::conflicts::{KeyConflict, RecordKeyConflict};
 use crate::cluster::reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::cluster::tails::KeepTail;
 use crate::cluster::volume_store::VolumeFence;
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
-use crate::{Exclusion, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef};
+use crate::{
+    Exclusion, FileName, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef,
+};
 
 /// Returns the command that closes a restored `group` to ordinary requests.
 pub fn encode_recovery_start(group: GroupId, recovery_epoch: u32) -> Bytes {
@@ -30,6 +35,14 @@ pub fn encode_recovery_start(group: GroupId, recovery_epoch: u32) -> Bytes {
         GroupId::Catalog(_) => {
             encode_request::<CatalogCommand>(BeginCatalogRecovery { recovery_epoch })
         }
+    }
+}
+
+impl MetadataClient {
+    /// Returns the epoch of the latest recovery that this process knows the shard of `name` to have had, or 0.
+    pub fn get_shard_epoch(&self, name: &FileName) -> u32 {
+        let shard = self.compute_shard(&name.bucket, &name.key);
+        self.transport.get_recovery_epoch(GroupId::Catalog(shard))
     }
 }
 
@@ -154,6 +167,23 @@ impl<T: Transport> MetadataClient<T> {
         copy: Option<StoredCopy>,
         exclusion: Option<Exclusion>,
     ) -> Result<RestoreOutcome> {
+        let index = IndexState::Readable;
+        self.restore_manifest_with_index(recovery_epoch, insert, replaced, copy, exclusion, index)
+            .await
+    }
+
+    /// Does what [`Self::restore_manifest`] does, for an `insert` that lacks its rows unless `index` is
+    /// readable. Before [`FormatVersion::V16`], the shard does not record that.
+    pub async fn restore_manifest_with_index(
+        &self,
+        recovery_epoch: u32,
+        insert: ManifestInsert,
+        replaced: Option<ManifestInsert>,
+        copy: Option<StoredCopy>,
+        exclusion: Option<Exclusion>,
+        index: IndexState,
+    ) -> Result<RestoreOutcome> {
+        let has_field = self.transport.get_active_format() >= FormatVersion::V16;
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = RestoreManifest {
             recovery_epoch,
@@ -161,6 +191,7 @@ impl<T: Transport> MetadataClient<T> {
             replaced,
             copy,
             exclusion,
+            index: Some(index).filter(|&index| has_field && index != IndexState::Readable),
         };
         self.propose_to_shard(shard, command).await
     }
@@ -184,6 +215,17 @@ impl<T: Transport> MetadataClient<T> {
             change,
         };
         self.propose_to_shard(shard, command).await
+    }
+
+    /// Makes the status of every gateway name `conflict`.
+    pub async fn record_key_conflict(&self, conflict: KeyConflict) -> Result<()> {
+        self.propose_to_cluster(RecordKeyConflict { conflict })
+            .await
+    }
+
+    /// Returns the first keys of `shard` that were restored without the rows of their time index.
+    pub async fn list_unindexed_keys(&self, shard: u32) -> Result<Vec<FileName>> {
+        self.query_shard(shard, ListUnindexedKeys {}).await
     }
 
     /// Returns the manifests of `shard` that follow `previous`. An empty page is the end.

@@ -18,12 +18,14 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{Identity, encoding};
 use serde::{Deserialize, Serialize};
 
+use super::conflicts::KeyConflict;
 use super::findings::NodeFindings;
 use super::losses::AcknowledgedLoss;
 use super::schema::{
     ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS,
-    MATRICES, NODES, REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES,
-    Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, WITHDRAWALS, get_next_generation,
+    KEY_CONFLICTS, MATRICES, NODES, REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES,
+    STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, WITHDRAWALS,
+    get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
@@ -65,6 +67,8 @@ pub(super) enum Entity {
     Security,
     AcknowledgedLoss(VolumeId),
     Withdrawal(FileName),
+    /// With the alternate key.
+    KeyConflict(FileName),
 }
 
 /// The current value of an [`Entity`].
@@ -91,6 +95,7 @@ pub(crate) enum Change {
     AcknowledgedLoss(VolumeId, AcknowledgedLoss),
     /// With its sequence number.
     Withdrawal((u64, Withdrawal)),
+    KeyConflict(KeyConflict),
 }
 
 /// Moves `entity` to the end of the log.
@@ -143,6 +148,7 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
         Entity::Withdrawal(name) => Change::Withdrawal(WITHDRAWALS.get_referenced(view, name)?),
+        Entity::KeyConflict(name) => Change::KeyConflict(KEY_CONFLICTS.get_referenced(view, name)?),
         Entity::Security => Change::Security(SECURITY_STATE.get_referenced(view, ())?),
         Entity::AccessKey(id) => Change::AccessKey(ACCESS_KEYS.get_referenced(view, id)?),
     })

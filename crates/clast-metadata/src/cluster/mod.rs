@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod changes;
+pub(crate) mod conflicts;
 pub(crate) mod disks;
 pub(crate) mod findings;
 pub(crate) mod gateways;
@@ -36,6 +37,7 @@ use access::{
 };
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
+use conflicts::RecordKeyConflict;
 use disks::{ListOwnDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
@@ -63,7 +65,9 @@ use volumes::{
     SetTemplateMatrix,
 };
 use waveform_marks::SetWaveformMark;
-use withdrawals::{AcknowledgeWithdrawals, GetWithdrawalAcknowledgements, RecordWithdrawal};
+use withdrawals::{
+    AcknowledgeWithdrawals, GetWithdrawal, GetWithdrawalAcknowledgements, RecordWithdrawal,
+};
 
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 
@@ -119,6 +123,7 @@ crate::request::define_machine! {
         SuspendAccess,
         UpdateSecurity,
         ReplaceAcknowledgedLoss,
+        RecordKeyConflict,
         RecordWithdrawal,
         AcknowledgeWithdrawals,
     },
@@ -134,6 +139,7 @@ crate::request::define_machine! {
         ListOwnDisks,
         ListChanges,
         ListShardPositions,
+        GetWithdrawal,
         GetWithdrawalAcknowledgements,
         GetSettings,
         NeedsRegistration,

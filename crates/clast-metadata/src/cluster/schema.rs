@@ -9,6 +9,7 @@ use clast_raft::{ReadView, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Entity;
+use super::conflicts::KeyConflict;
 use super::findings::NodeFindings;
 use super::losses::AcknowledgedLoss;
 use super::scrub::{ScrubProgress, ScrubRequest};
@@ -80,6 +81,8 @@ pub(super) const ACKNOWLEDGED_LOSSES: Table<AcknowledgedLoss> = Table::new(43);
 pub(super) const WITHDRAWALS: Table<(u64, Withdrawal)> = Table::new(80);
 /// One row: the last sequence number of [`WITHDRAWALS`] that each gateway obeys, by its name.
 pub(super) const WITHDRAWAL_ACKNOWLEDGEMENTS: Table<BTreeMap<String, u64>> = Table::new(81);
+/// By bucket and alternate key.
+pub(super) const KEY_CONFLICTS: Table<KeyConflict> = Table::new(91);
 /// Each with its shard, by shard.
 pub(super) const SHARD_POSITIONS: Table<(u32, ShardPosition)> = Table::new(90);
 

@@ -50,6 +50,21 @@ impl Command for RecordWithdrawal {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetWithdrawal {
+    pub name: FileName,
+}
+
+impl Query for GetWithdrawal {
+    type Response = Option<Withdrawal>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<Withdrawal>> {
+        Ok(WITHDRAWALS
+            .get(view, &self.name)?
+            .map(|(_, withdrawal)| withdrawal))
+    }
+}
+
 /// Records that a gateway obeys the withdrawals up to `sequence_number`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AcknowledgeWithdrawals {

@@ -45,10 +45,11 @@ fn format_url(bucket: &str, key: &str) -> String {
 
 impl Report for WithdrawalReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        let state = if self.withdrawn {
-            "withdrawn"
-        } else {
-            "readable"
+        let state = match (self.withdrawn, self.is_absent) {
+            (true, false) => "withdrawn",
+            (false, false) => "readable",
+            (true, true) => "absent, and stays withdrawn if it returns with an unreconciled volume",
+            (false, true) => "absent, and no longer withdrawn",
         };
         writeln!(
             output,

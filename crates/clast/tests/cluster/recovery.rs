@@ -8,6 +8,7 @@ mod histories;
 mod old_groups;
 mod orphaned_volumes;
 mod returning_holders;
+mod returning_keys;
 mod unreferenced;
 mod unscanned_volumes;
 

@@ -297,10 +297,12 @@ async fn volumes_that_no_reachable_node_knew_return_without_replacing_a_later_wr
 
     remount_volumes(&cluster, &nodes);
     wait_until("the old keys are listed", async || {
-        (client.list_objects(BUCKET, "").await).is_ok_and(|objects| objects.len() == 4)
+        (client.list_objects(BUCKET, "").await).is_ok_and(|objects| objects.len() == 5)
     })
     .await;
     wait_until_adopted(&cluster, "late", 4..8).await;
+    let alternates = client.list_objects(BUCKET, "0.conflict-").await.unwrap();
+    assert!(client.get_object(BUCKET, &alternates[0].key).await.unwrap() == generate_content(0));
     assert_eq!(client.get_object(BUCKET, "0").await.unwrap(), "other");
 
     // The volume of the later write has an older tag key than the volumes before it.

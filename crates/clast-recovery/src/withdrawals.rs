@@ -1,0 +1,61 @@
+//! Copies withdrawals from manifest copies and shards to the `cluster` group.
+//!
+//! That group closes a key whatever its content, so the withdrawal in a copy must not reach it if the
+//! key now has another file.
+
+use clast_metadata::{
+    Exclusion, FileName, Manifest, MetadataClient, MetadataError, OPEN_SHARD_EPOCH,
+};
+
+use crate::catalog::Rebuild;
+use crate::retry_request;
+
+impl Rebuild<'_> {
+    /// Records the withdrawal in `exclusion`, if it has one and the key gets the content of `manifest`.
+    /// For a closed shard, only [`Self::record_deferred_withdrawals`] can decide that.
+    pub(crate) async fn restore_withdrawal(
+        &self,
+        epoch: u32,
+        manifest: &Manifest,
+        exclusion: Option<&Exclusion>,
+    ) -> Result<(), MetadataError> {
+        let (metadata, name) = (&self.cluster.metadata, manifest.get_name());
+        let Some(withdrawal) = exclusion.and_then(|exclusion| exclusion.to_withdrawal(&name))
+        else {
+            return Ok(());
+        };
+        if epoch != OPEN_SHARD_EPOCH {
+            (self.deferred_withdrawals.lock()).push((withdrawal, manifest.content_hash));
+            return Ok(());
+        }
+        let state = retry_request(|| metadata.get_key_state(name.clone())).await?;
+        if state.is_none_or(|state| state.manifest.content_hash == manifest.content_hash) {
+            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        }
+        Ok(())
+    }
+
+    /// Must follow the scan of all volumes.
+    pub(crate) async fn record_deferred_withdrawals(&self) -> Result<(), MetadataError> {
+        let withdrawals = std::mem::take(&mut *self.deferred_withdrawals.lock());
+        for (withdrawal, content_hash) in withdrawals {
+            let content = (withdrawal.name.clone(), content_hash);
+            if !self.displaced_contents.lock().contains(&content) {
+                retry_request(|| self.cluster.metadata.record_withdrawal(withdrawal.clone()))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Copies the withdrawals that the shards know to a restored `cluster` group.
+pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
+    let first = FileName::default();
+    for key in retry_request(|| metadata.list_corrected_keys(&first, None)).await? {
+        if let Some(withdrawal) = key.withdrawal {
+            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,11 @@
+# Time queries omitted a readable file whose index a recovery could not read
+
+An independent tester (a model) damaged the time index of a file beyond the tolerance, and recovered the cluster. The key returned without rows, and queries answered 200 or 204 without it.
+
+A shard now lists the keys that were restored without their rows, and refuses searches of a bucket while one of them is readable and not hidden. A gateway indexes the content again,
+and publishes a revision. Rows that are derived from the content during the recovery were rejected: they name ranges of the stored index, which depends on the part boundaries, and the
+closed cluster cannot store a new one.
+
+This needs format 16. All queries of such a bucket get a 503 until the index is stored, which needs enough nodes for a write. A file whose content is unreadable too is still omitted.
+
+Test: `queries_include_a_file_whose_index_was_lost_or_fail`.
