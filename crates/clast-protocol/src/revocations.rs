@@ -13,8 +13,25 @@ pub struct AddRevocations {
 define_method!(AddRevocations => Result<(), String>,
     id: 380, lane: Control, caller: Gateway, cancellable: false);
 
+/// Returns the revocations that a node enforces, for a recovery that may have lost them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRevocations {}
+
+define_method!(ListRevocations => Result<Vec<Revocation>, String>,
+    id: 381, lane: Control, caller: Gateway, cancellable: true);
+
 impl AddRevocations {
+    /// Also registers the handler of [`ListRevocations`].
     pub fn register_handler(router: &mut Router, bundle: Bundle) {
+        router.register({
+            let bundle = bundle.clone();
+            move |_, _: ListRevocations, _| {
+                std::future::ready(Ok((
+                    bundle.revocations().list_revocations(),
+                    Payload::empty(),
+                )))
+            }
+        });
         router.register(move |_, request: Self, _| {
             let bundle = bundle.clone();
             let task =

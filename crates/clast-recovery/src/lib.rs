@@ -12,6 +12,7 @@
 //! | `conflicts`, `withdrawals` | Keep both contents of a key that was written twice, and close the withdrawn one |
 //! | `reindexing` | Rebuilds the time indices that were unreadable, in a serving gateway |
 //! | `objects` | Checks every manifest against the volume table |
+//! | `revocations` | Keeps revoked nodes out, and restores their revocations |
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
 //! | `rollback` | Detects groups that have a quorum, but are older than the slot files |
@@ -32,6 +33,7 @@ mod reindexing;
 mod releases;
 mod replaced_copies;
 mod report;
+mod revocations;
 mod rollback;
 mod runs;
 mod slot_files;
@@ -46,7 +48,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_common::retry::retry_while;
-use clast_metadata::{MetadataClient, MetadataError, OPEN_SHARD_EPOCH, encode_recovery_start};
+use clast_metadata::{
+    MetadataClient, MetadataError, OPEN_SHARD_EPOCH, UpdateSecurity, encode_recovery_start,
+};
 use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
@@ -149,10 +153,22 @@ impl Recovery {
         report_step: impl Fn(&str),
     ) -> Result<Self, RecoveryError> {
         let keys = get_gateway_keys(&config.bundle)?.clone();
-        let rpc = Client::new(&config.bundle, config.transport);
-        let raft = RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None);
         let tolerance = config.bundle.parameters().profile.tolerance();
-        let survey = raft.survey_cluster(Vec::new(), tolerance).await;
+        let create_clients = || {
+            let rpc = Client::new(&config.bundle, config.transport);
+            (
+                rpc.clone(),
+                RaftClient::new(rpc, &config.bundle, config.seeds.clone(), None),
+            )
+        };
+        let (rpc, mut raft) = create_clients();
+        let mut survey = raft.survey_cluster(Vec::new(), tolerance).await;
+        let peers = list_peers(&survey);
+        if revocations::collect_revocations(&rpc, &config.bundle, &peers).await {
+            // The first client may still have a connection to a revoked node, or its answers.
+            (_, raft) = create_clients();
+            survey = raft.survey_cluster(peers, tolerance).await;
+        }
         if !survey.has_cluster() {
             return Err(RecoveryError::NoCluster);
         }
@@ -317,6 +333,11 @@ impl Recovery {
         for (&group, &epoch) in epochs.iter().rev() {
             retry_request(|| metadata.finish_recovery(group, epoch)).await?;
         }
+        let revocations = self.config.bundle.revocations().list_revocations();
+        if cluster_epoch.is_some() && !revocations.is_empty() {
+            let build_update = || UpdateSecurity::RevokeCertificates(revocations.clone());
+            retry_request(|| metadata.update_security(build_update())).await?;
+        }
         report.is_complete = true;
         Ok(None)
     }
@@ -381,10 +402,11 @@ impl Recovery {
     }
 
     async fn repeat_survey(&mut self) {
-        let nodes = self.survey.list_nodes().into_iter();
-        let peers = nodes.map(|node| Peer::new(node.name.as_str(), node.address));
         let tolerance = self.config.bundle.parameters().profile.tolerance();
-        self.survey = self.raft.survey_cluster(peers.collect(), tolerance).await;
+        self.survey = self
+            .raft
+            .survey_cluster(list_peers(&self.survey), tolerance)
+            .await;
     }
 
     fn get_next_epoch(&self) -> Result<u32, RecoveryError> {
@@ -482,6 +504,13 @@ impl Recovery {
             VoterProgress::Stalled
         }
     }
+}
+
+fn list_peers(survey: &ClusterSurvey) -> Vec<Peer> {
+    let nodes = survey.list_nodes().into_iter();
+    nodes
+        .map(|node| Peer::new(node.name.as_str(), node.address))
+        .collect()
 }
 
 /// Repeats `request` through the elections and membership changes of a restored group.

@@ -135,6 +135,11 @@ impl RevocationList {
         result
     }
 
+    /// Lists the revocations that are enforced.
+    pub fn list_revocations(&self) -> Vec<Revocation> {
+        self.entries.borrow().values().cloned().collect()
+    }
+
     /// Fails if `certificate` is revoked or has expired.
     pub(crate) fn check_certificate(&self, certificate: &Certificate) -> io::Result<()> {
         let name = &certificate.identity.name;

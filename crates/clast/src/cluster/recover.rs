@@ -23,7 +23,7 @@ The lost history may have withdrawn access, so only the keys in the gateways' ad
   1. Run `clast key import FILE` if you have an export. Run `clast key list`, revoke every key that must not work, and run `clast key resume --all`.
   2. Run `clast bucket anonymous-read BUCKET on` for each bucket that should be public.
   3. Run `clast bucket waveforms BUCKET on` for each bucket that /fdsnws/ should serve, and `off` for the others above.
-  4. Repeat recent certificate revocations, drains, quarantines and `clast cluster set`.";
+  4. Repeat recent drains, quarantines and `clast cluster set`.";
 
 #[derive(Args)]
 pub struct RecoverArguments {

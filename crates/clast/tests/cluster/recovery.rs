@@ -9,6 +9,7 @@ mod old_groups;
 mod orphaned_volumes;
 mod returning_holders;
 mod returning_keys;
+mod revoked_nodes;
 mod unreferenced;
 mod unscanned_volumes;
 
