@@ -8,3 +8,4 @@ reports for the key in `admin_key_file` have it too.
 
 The cost is availability: such a gateway no longer serves the keys that it knows, because it cannot tell which were withdrawn, and reads wait for a starting gateway's first check.
 The tests in `recovery/backups.rs` required those reads to succeed. They now require a 503 for a read, a time query and an export.
+Both fail at the read if the guard is disconnected.

@@ -8,3 +8,4 @@ found that a failed read of a tail counted as "no copy". The check now fails, an
 covers that case. The cost is that the volume is not reopened meanwhile.
 
 Tests: `backup_that_lacks_only_a_revision_is_recovered` and `state_lacks_only_later_revisions_of_its_recovery_epoch`.
+The first fails with the unfixed program.

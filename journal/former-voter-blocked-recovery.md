@@ -7,3 +7,4 @@ Nodes now report their tombstones to the survey, which uses those of the members
 former voters. The fix has no cost. A node of the previous release reports no tombstones.
 
 Test: `group_that_is_older_than_the_removal_of_a_voter_is_restored`.
+It fails with the unfixed program.

@@ -10,3 +10,6 @@ rejected, because that state has no time limit. A withdrawal reaches `cluster` o
 The record needs format 16. A bucket can now gain a key that no client wrote.
 
 Test: `returning_keys_neither_displace_nor_close_later_files`.
+With the unfixed program it fails at the withdrawal of an absent key, before it reaches the conflicts. The tester's script for the returning withdrawal
+needs all its keys in one volume, so it was run with `max_active_volumes = 1`: it then fails without the fix, and passes with it.
+`volumes_that_no_reachable_node_knew_return_without_replacing_a_later_write` expected the earlier file to be absent, and now reads it.

@@ -11,3 +11,4 @@ This needs format 16. It costs one more row in each reservation and in each comm
 shard has no quorum delays requests for about 10 s. One that keeps running through the restore can still answer 404 until its next comparison.
 
 Tests: `old_shards_refuse_requests_until_a_recovery` and `shard_that_lacks_a_copied_reservation_refuses_changes_until_its_recovery`.
+The first fails with the unfixed program.

@@ -9,3 +9,4 @@ closed cluster cannot store a new one.
 This needs format 16. All queries of such a bucket get a 503 until the index is stored, which needs enough nodes for a write. A file whose content is unreadable too is still omitted.
 
 Test: `queries_include_a_file_whose_index_was_lost_or_fail`.
+It fails with the unfixed program.

@@ -8,3 +8,4 @@ survey. If it is killed between the opening and that commit, the revocations mus
 works again after a recovery that lost its revocation.
 
 Test: `revoked_node_is_no_survivor_and_stays_revoked`.
+It fails with the unfixed program.

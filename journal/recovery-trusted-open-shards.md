@@ -12,3 +12,4 @@ A recovery of `cluster` alone now reads every manifest copy, and makes one linea
 or had shorter. On a healthy cluster, `cluster recover` takes as long as a scan before it says that there is nothing to do.
 
 Tests: `recovery_of_cluster_restores_old_shards` and `manifest_copies_reveal_old_shards_of_which_cluster_has_no_record`.
+Both fail with the unfixed program.

@@ -5,3 +5,5 @@ the buckets that had been public, their dates, or the steps that resume access.
 
 The recovery now waits for the voters of all groups, opens the shards, and opens `cluster` last. A run that finds anything unfinished therefore finds `cluster` unfinished, and
 repeats its report. `cluster` stays closed until the slowest shard has its voters. A kill between the last command and the printing still loses the report.
+
+The tester's script passes with the fix. The project has no test of the order, because none can stop the command between two openings.

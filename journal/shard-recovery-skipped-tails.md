@@ -10,3 +10,4 @@ unreferenced, so that the scan finds it. Restoring `cluster` in that case too wo
 The holders that lack such a tail get it by repair. An old `cluster` beside current shards now needs a recovery, where gateways used to keep its tails and its revoked keys.
 
 Tests: `recovery_of_shards_restores_an_old_cluster_group` and `recovery_of_shards_keeps_a_tail_with_a_manifest_copy`.
+Both fail with the unfixed program.
