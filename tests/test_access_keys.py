@@ -105,6 +105,31 @@ def test_rotation_overlaps_and_changes_apply_to_both_keys(cluster, bucket):
     expect_refusal(cluster, "last administrator", "key", "rotate", administrator, "--valid-for=1d")
 
 
+def test_unusable_output_path_leaves_the_key_unchanged(cluster, bucket, tmp_path):
+    key, path = cluster.create_key("--read", bucket), tmp_path / "key.toml"
+    absent_path = tmp_path / "absent/key.toml"
+    expect_refusal(cluster, str(absent_path), "key", "rotate", get_id(key), "--output", absent_path)
+    expect_refusal(cluster, "no access key", "key", "rotate", "UNKNOWN", "--output", path)
+    cluster.get_report("key", "rotate", get_id(key), "--output", path)
+    assert "secret_key" in path.read_text()
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize(
+    ("change", "message"), [({"revoked": True}, "a revocation"), ({"revision": 1}, "a change")]
+)
+def test_export_keeps_a_change_that_the_cluster_lacks(cluster, bucket, tmp_path, change, message):
+    key, path = cluster.create_key("--read", bucket), tmp_path / "keys.json"
+    cluster.get_report("key", "export", path)
+    export = json.loads(path.read_text())
+    next(entry for entry in export["keys"] if entry["id"] == get_id(key)).update(change)
+    path.write_text(json.dumps(export))
+    expect_refusal(cluster, message, "key", "export", path)
+    assert json.loads(path.read_text()) == export
+    cluster.get_report("key", "revoke", get_id(key))
+    cluster.get_report("key", "export", path)
+
+
 def test_limit_is_shared_by_uploads_downloads_and_rotated_keys(cluster, client, bucket):
     data = generate_bytes(MIB)
     client.put_object(Bucket=bucket, Key="key", Body=data)

@@ -16,6 +16,11 @@ pub fn write_private_file(
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Creates the empty file `path` with mode 0600. Fails if it exists.
+pub fn reserve_private_file(path: &Path) -> anyhow::Result<()> {
+    write_atomically(path, b"", false).with_context(|| format!("cannot create {}", path.display()))
+}
+
 /// Creates the directory `path` and its parents with mode 0700, unless they exist.
 pub fn create_private_directory(path: &Path) -> anyhow::Result<()> {
     DirBuilder::new()

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use clast_metadata::{
-    AccessKey, ClusterView, ClusterWatcher, KeyScope, MetadataClient, MetadataError,
+    AccessKey, ClusterView, ClusterWatcher, KeyScope, MetadataClient, MetadataError, Rejection,
 };
 use clast_planner::Timestamp;
 use clast_runtime::cluster::ClusterHandle;
@@ -155,13 +155,17 @@ impl<'a> KeyStore<'a> {
     pub async fn revoke_key(&self, command: RevokeKey) -> Result<KeyReport, SecurityError> {
         let view = self.cluster.refresh().await?;
         let key = find_key(&view, &command.access_key)?;
+        let refusal = SecurityError::Refused(format!(
+            "{} is the last administrator key without an expiry; create another one first",
+            key.id
+        ));
         if is_last_administrator(&view, key) {
-            return Err(SecurityError::Refused(format!(
-                "{} is the last administrator key without an expiry; create another one first",
-                key.id
-            )));
+            return Err(refusal);
         }
-        self.metadata.revoke_access_key(&key.id).await?;
+        match self.metadata.revoke_access_key(&key.id).await {
+            Err(MetadataError::Rejected(Rejection::Conflict)) => return Err(refusal),
+            result => result?,
+        }
         tracing::info!(access_key = key.id, "revoked an access key");
         self.cluster.refresh().await?;
         Ok(KeyReport {
@@ -203,6 +207,6 @@ pub(super) fn find_key<'a>(
 /// Returns whether `key` is the only valid administrator key without an expiry.
 pub(super) fn is_last_administrator(view: &ClusterView, key: &AccessKey) -> bool {
     view.access_keys()
-        .filter(|key| key.scope == KeyScope::Admin && !key.revoked && key.expires_at.is_none())
+        .filter(|key| key.is_permanent_administrator())
         .eq([key])
 }

@@ -67,6 +67,27 @@ fn store_access_key(transaction: &mut Transaction, key: &AccessKey) -> Outcome<(
     record_change(transaction, Entity::AccessKey(key.id.clone()))
 }
 
+/// Stores `keys`, unless that leaves no administrator key without an expiry. The gateway has checked
+/// that in its view, so a violation is a conflict with a concurrent command.
+fn replace_access_keys<'a>(
+    transaction: &mut Transaction,
+    keys: impl IntoIterator<Item = &'a AccessKey>,
+) -> Outcome<()> {
+    let mut replaces_administrator = false;
+    for key in keys {
+        let stored = ACCESS_KEYS.get(transaction, &key.id)?;
+        replaces_administrator |= stored.is_some_and(|key| key.is_permanent_administrator());
+        store_access_key(transaction, key)?;
+    }
+    if replaces_administrator && transaction.get_format_version() >= FormatVersion::V16 {
+        let keys = ACCESS_KEYS.scan_all(transaction, ())?;
+        if !keys.iter().any(AccessKey::is_permanent_administrator) {
+            return Err(Rejection::Conflict.into());
+        }
+    }
+    Ok(())
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CreateBucket {
     pub name: String,
@@ -204,7 +225,7 @@ impl Command for UpdateAccessKeys {
         if has_conflict {
             return Err(Rejection::Conflict.into());
         }
-        (self.updates.iter()).try_for_each(|update| store_access_key(transaction, &update.key))
+        replace_access_keys(transaction, self.updates.iter().map(|update| &update.key))
     }
 }
 
@@ -220,7 +241,7 @@ impl Command for RevokeAccessKey {
         let mut key = load_access_key(transaction, &self.id)?;
         if !key.revoked || key.suspended {
             (key.revoked, key.suspended) = (true, false);
-            store_access_key(transaction, &key)?;
+            replace_access_keys(transaction, [&key])?;
         }
         Ok(())
     }

@@ -315,6 +315,11 @@ impl AccessKey {
         self.revoked && !self.suspended
     }
 
+    /// Returns whether this is a valid administrator key without an expiry.
+    pub fn is_permanent_administrator(&self) -> bool {
+        self.scope == KeyScope::Admin && !self.revoked && self.expires_at.is_none()
+    }
+
     /// Returns whether the key grants `permission` on `bucket`.
     pub fn allows(&self, bucket: &str, permission: Permission) -> bool {
         match &self.scope {

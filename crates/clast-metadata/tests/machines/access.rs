@@ -184,3 +184,44 @@ async fn delayed_duplicate_does_not_make_a_bucket_public_again() {
     }
     fixture.assert_duplicates_change_nothing().await;
 }
+
+#[tokio::test]
+async fn one_administrator_key_without_an_expiry_remains() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let [first, second, third] = ["FIRST", "SECOND", "THIRD"]
+        .map(|id| AccessKey::new(id.to_owned(), KeyScope::Admin, Timestamp(1)));
+    for key in [&first, &second] {
+        client.create_access_key(key.clone()).await.unwrap();
+    }
+    client.revoke_access_key(&first.id).await.unwrap();
+    let revocation = client.revoke_access_key(&second.id).await;
+    assert_eq!(expect_rejection(revocation), Rejection::Conflict);
+
+    let rotate_key = |expires_at| {
+        let expiration = KeyUpdate {
+            expected_revision: Some(0),
+            key: AccessKey {
+                revision: 1,
+                expires_at: Some(Timestamp(2)),
+                encrypted_secret: Bytes::from_static(b"ciphertext"),
+                ..second.clone()
+            },
+        };
+        let creation = KeyUpdate {
+            expected_revision: None,
+            key: AccessKey {
+                expires_at,
+                ..third.clone()
+            },
+        };
+        client.update_access_keys(vec![expiration, creation])
+    };
+    let rotation = rotate_key(Some(Timestamp(3))).await;
+    assert_eq!(expect_rejection(rotation), Rejection::Conflict);
+    let view = fixture.load_view().await;
+    assert_eq!(view.get_access_key(&second.id), Some(&second));
+    assert_eq!(view.get_access_key(&third.id), None);
+    rotate_key(None).await.unwrap();
+    client.revoke_access_key(&second.id).await.unwrap();
+}

@@ -20,7 +20,7 @@ use serde::Serialize;
 use super::bucket::parse_bucket;
 use super::key_export::KeyFileArguments;
 use crate::output::{Report, ReportArguments, escape_controls};
-use crate::private_file::write_private_file;
+use crate::private_file::{reserve_private_file, write_private_file};
 use crate::units::{parse_duration, parse_expiry};
 
 #[derive(Subcommand)]
@@ -261,15 +261,22 @@ async fn change_keys(
 impl SecretArguments {
     /// Posts `command` to `path`, and prints or saves the new key.
     async fn request_key(self, path: &str, command: &impl Serialize) -> anyhow::Result<()> {
-        if let Some(path) = &self.output_file {
-            ensure!(!path.exists(), "{} exists", path.display());
-        }
         let client = self.report.connection.create_client()?;
-        let pair: AccessKeyPair = client.post_command(path, command).await?;
+        let request = client.post_command(path, command);
         let Some(path) = self.output_file else {
+            let pair: AccessKeyPair = request.await?;
             return self.report.output.print_report(&pair);
         };
-        write_private_file(&path, &toml::to_string(&pair)?)?;
+        // The secret is sent only once, so an unusable path must fail before the request.
+        ensure!(!path.exists(), "{} exists", path.display());
+        reserve_private_file(&path)?;
+        let pair: AccessKeyPair = request
+            .await
+            .inspect_err(|_| drop(std::fs::remove_file(&path)))?;
+        if let Err(error) = write_private_file(&path, &toml::to_string(&pair)?) {
+            self.report.output.print_report(&pair)?;
+            return Err(error.context("the new key exists, and was printed instead of saved"));
+        }
         let access_key = pair.access_key;
         self.report
             .output

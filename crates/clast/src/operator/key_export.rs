@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use clast_gateway::security::{ImportOutcome, ImportedKey, KeyExport, check_time};
+use clast_metadata::AccessKey;
 use clast_planner::Timestamp;
 use serde::Serialize;
 
@@ -39,19 +40,21 @@ impl KeyFileArguments {
     pub async fn export_keys(self) -> anyhow::Result<()> {
         let client = self.report.connection.create_client()?;
         let export: KeyExport = client.get_report("keys/export", &[]).await?;
-        // Keys are never deleted. A scheduled export after a disaster must not replace their only copy.
+        // A scheduled export after a disaster must not replace the only record of a change.
         if self
             .file
             .metadata()
             .is_ok_and(|metadata| metadata.len() > 0)
         {
             for earlier in self.read_export()?.keys {
-                anyhow::ensure!(
-                    export.keys.iter().any(|key| key.id == earlier.id),
-                    "{} has the key {:?}, which the cluster lacks; import that file, or export to another",
-                    self.file.display(),
-                    earlier.id
-                );
+                let current = export.keys.iter().find(|key| key.id == earlier.id);
+                if let Some(change) = describe_missing_change(&earlier, current) {
+                    anyhow::bail!(
+                        "{} has {change} {:?}, which the cluster lacks; import that file, or export to another",
+                        self.file.display(),
+                        earlier.id
+                    );
+                }
             }
         }
         write_private_file(&self.file, &serde_json::to_vec(&export)?)?;
@@ -83,6 +86,20 @@ impl KeyFileArguments {
         let path = self.file.display();
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {path}"))?;
         serde_json::from_slice(&bytes).with_context(|| format!("{path} is not an export of keys"))
+    }
+}
+
+/// Keys are never deleted, revocations are permanent and revisions increase. Returns what `current`
+/// lacks of `earlier` in spite of that.
+fn describe_missing_change(
+    earlier: &AccessKey,
+    current: Option<&AccessKey>,
+) -> Option<&'static str> {
+    match current {
+        None => Some("the key"),
+        Some(key) if key.is_permanently_revoked() => None,
+        Some(_) if earlier.is_permanently_revoked() => Some("a revocation of"),
+        Some(key) => (earlier.revision > key.revision).then_some("a change of"),
     }
 }
 
