@@ -9,13 +9,15 @@ use std::sync::Arc;
 
 use clast_codec::Profile;
 use clast_common::task::run_blocking;
-use clast_metadata::{ClusterView, MetadataError};
+use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{PlacementError, place_volume};
 use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
 use clast_planner::{Membership, Node, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
+
+const MAX_CONFLICT_RETRY_COUNT: usize = 16;
 
 /// A request to change the membership of some nodes together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +89,25 @@ impl MembershipCommands {
         request: MembershipRequest,
         membership: Membership,
     ) -> Result<MembershipReport, MembershipError> {
+        for _ in 0..MAX_CONFLICT_RETRY_COUNT {
+            match self
+                .try_change_membership(request.clone(), membership)
+                .await
+            {
+                Err(MembershipError::Metadata(MetadataError::Rejected(Rejection::Conflict))) => {}
+                result => return result,
+            }
+        }
+        let reason = "other commands keep changing the membership of nodes".to_owned();
+        Err(MetadataError::Unavailable(reason).into())
+    }
+
+    /// Fails with a conflict if a node that was active at the check no longer is at the commit.
+    async fn try_change_membership(
+        &self,
+        request: MembershipRequest,
+        membership: Membership,
+    ) -> Result<MembershipReport, MembershipError> {
         let cluster = &self.cluster;
         let view = cluster.refresh_view().await?;
         let mut names = request.names;
@@ -109,14 +130,21 @@ impl MembershipCommands {
             node.ok_or(MembershipError::NoSuchNode(name))
         };
         let nodes: Vec<Node> = names.into_iter().map(find_node).collect::<Result<_, _>>()?;
+        let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
+        let remaining_nodes = (view.topology().nodes())
+            .filter(|node| node.membership == Membership::Active && !ids.contains(&node.id))
+            .map(|node| node.id)
+            .collect();
         let (profile, checked_nodes) = (cluster.profile, nodes.clone());
         let check = move || check_change(profile, &view, checked_nodes, membership);
         let evacuations = run_blocking(check).await?;
-        for node in nodes.iter().filter(|_| !request.dry_run) {
-            cluster
+        if !request.dry_run {
+            (cluster
                 .metadata
-                .set_node_membership(node.id, membership)
-                .await?;
+                .change_membership(&ids, membership, &remaining_nodes))
+            .await?;
+        }
+        for node in nodes.iter().filter(|_| !request.dry_run) {
             tracing::info!(node = node.name, %membership, "changed the membership of a node");
         }
         for record in gateways.iter().filter(|_| !request.dry_run) {

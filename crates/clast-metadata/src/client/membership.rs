@@ -1,9 +1,12 @@
 //! Calls about run-time settings, retired nodes and stuck volumes.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use clast_planner::{GatewayId, GatewaySession, Node, NodeId, SlotFileId, Timestamp, VolumeId};
+use clast_planner::{
+    GatewayId, GatewaySession, Membership, Node, NodeId, SlotFileId, Timestamp, VolumeId,
+};
 use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
@@ -11,10 +14,15 @@ use super::{MetadataClient, Result, Transport};
 use crate::catalog::copy_index::ListVolumeCopies;
 use crate::catalog::volume_files::ListVolumeFiles;
 use crate::cluster::gateways::RenewLease;
+use crate::cluster::membership::ChangeMembership;
+use crate::cluster::nodes::GetNode;
 use crate::cluster::retirement::{NeedsRegistration, RetireNode};
 use crate::cluster::settings::{GetSettings, ReplaceSettings};
 use crate::cluster::stuck_volumes::ReportStuckVolumes;
-use crate::{ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, NodeUpdate, StuckVolumes};
+use crate::{
+    ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, MetadataError, NodeUpdate,
+    Rejection, StuckVolumes,
+};
 
 impl<T: Transport> MetadataClient<T> {
     /// Applies `modify` to the current settings atomically, and returns the result.
@@ -36,6 +44,43 @@ impl<T: Transport> MetadataClient<T> {
                     .await?;
             }
             Ok(settings)
+        })
+        .await
+    }
+
+    /// Gives `membership` to all of `nodes`, which the caller has found safe while `remaining_nodes`
+    /// are active. Fails with [`Rejection::Conflict`], and changes none, if one of those no longer is.
+    ///
+    /// Before format 16 it changes the nodes one by one, without that condition.
+    pub async fn change_membership(
+        &self,
+        nodes: &[NodeId],
+        membership: Membership,
+        remaining_nodes: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        if nodes.is_empty() || self.transport.get_active_format() < FormatVersion::V16 {
+            for &node in nodes {
+                self.set_node_membership(node, membership).await?;
+            }
+            return Ok(());
+        }
+        let prepare_update = |node| async move {
+            let entry = self.query_cluster(GetNode { node }).await?;
+            if entry.membership == Membership::Removed && membership != Membership::Removed {
+                return Err(MetadataError::from(Rejection::NodeRemoved));
+            }
+            Ok(NodeUpdate {
+                membership: Some(membership),
+                ..NodeUpdate::new(&entry)
+            })
+        };
+        retry_on_conflict(|| async {
+            let updates = Vec::from_iter(nodes.iter().copied().map(prepare_update));
+            self.propose_to_cluster(ChangeMembership {
+                updates: futures::future::try_join_all(updates).await?,
+                remaining_nodes: remaining_nodes.clone(),
+            })
+            .await
         })
         .await
     }

@@ -7,6 +7,7 @@ pub(crate) mod disks;
 pub(crate) mod findings;
 pub(crate) mod gateways;
 pub(crate) mod losses;
+pub(crate) mod membership;
 pub(crate) mod nodes;
 mod placement;
 pub(crate) mod reconciliation;
@@ -42,6 +43,7 @@ use disks::{ListOwnDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{ExpireLease, RegisterGateway, RenewLease};
 use losses::ReplaceAcknowledgedLoss;
+use membership::ChangeMembership;
 use nodes::{GetNode, RegisterNode, UpdateNodes};
 use reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use recovery::{
@@ -76,6 +78,7 @@ crate::request::define_machine! {
     ClusterCommand {
         RegisterNode,
         UpdateNodes,
+        ChangeMembership,
         UpdateDisks,
         AnnounceShutdown,
         RetireNode,

@@ -333,3 +333,24 @@ async fn a_down_slot_seals_only_its_volume_and_disks_outlast_a_restart() {
     );
     fixture.assert_duplicates_change_nothing().await;
 }
+
+#[tokio::test]
+async fn change_of_membership_needs_the_nodes_that_its_check_counted_on() {
+    let fixture = Fixture::start().await;
+    let drain_nodes = async |ids: &[u32], remaining_ids: &[u32]| {
+        let nodes = Vec::from_iter(ids.iter().copied().map(NodeId));
+        let remaining_nodes = remaining_ids.iter().copied().map(NodeId).collect();
+        let client = &fixture.client;
+        (client.change_membership(&nodes, Membership::Draining, &remaining_nodes)).await
+    };
+    drain_nodes(&[1], &[2, 3, 4]).await.unwrap();
+    let result = drain_nodes(&[2, 3], &[1, 4]).await;
+    assert_eq!(expect_rejection(result), Rejection::Conflict);
+    assert_eq!(load_node(&fixture, 2).await.membership, Membership::Active);
+    drain_nodes(&[2, 3], &[4]).await.unwrap();
+    assert_eq!(
+        load_node(&fixture, 3).await.membership,
+        Membership::Draining
+    );
+    fixture.assert_duplicates_change_nothing().await;
+}
