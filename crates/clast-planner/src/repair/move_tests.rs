@@ -289,3 +289,16 @@ fn an_interrupted_move_resumes_only_while_its_reason_holds() {
         );
     }
 }
+
+#[test]
+fn released_ranges_need_no_space_on_the_target_of_a_drain() {
+    let mut cluster = Cluster::new(6, 10);
+    cluster.add_volumes(1);
+    cluster.volumes[0].released.insert(1024..SLOT_LENGTH);
+    let free_bytes = crate::capacity::compute_reserve_bytes(TERABYTE) + SLOT_LENGTH / 2;
+    cluster.modify_nodes(0..60, |node| node.free_bytes = free_bytes);
+    let holder = cluster.volumes[0].slots[0].node;
+    cluster.modify_nodes([holder.0], |node| node.membership = Membership::Draining);
+    cluster.plan_evacuation().unwrap();
+    assert_eq!(cluster.apply_moves(Disabled), 1);
+}

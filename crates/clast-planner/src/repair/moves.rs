@@ -138,7 +138,7 @@ impl<'a> MovePlanner<'a> {
     fn plan_drain(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
         let is_usable = |node: &Node| {
             let mut usable_nodes = self.sites[&node.site].writable_nodes.iter();
-            can_store(node, volume.committed_length)
+            can_store(node, volume.get_stored_length())
                 && usable_nodes.any(|usable| usable.id == node.id)
         };
         choose_newcomers(
@@ -260,7 +260,7 @@ impl<'a> MovePlanner<'a> {
             .iter()
             .copied()
             .filter(|node| {
-                can_store(node, volume.committed_length)
+                can_store(node, volume.get_stored_length())
                     && volume.slots.iter().all(|slot| slot.node != node.id)
             })
     }
