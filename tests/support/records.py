@@ -50,8 +50,7 @@ def corrupt_records(cluster: Cluster, records: Iterable[Record], slot_indices: r
                     file.write(bytes(32))
 
 
-def recover_cluster(cluster: Cluster, nodes: list[str], *options: str) -> dict:
-    """Start `nodes`, run a recovery with `options`, and return its report."""
+def start_nodes_for_recovery(cluster: Cluster, nodes: list[str]) -> None:
     cluster.run_dev_command("start", *nodes)
 
     def are_all_nodes_reachable() -> bool:
@@ -60,6 +59,11 @@ def recover_cluster(cluster: Cluster, nodes: list[str], *options: str) -> dict:
         return False
 
     wait_until(are_all_nodes_reachable, "every node answers")
+
+
+def recover_cluster(cluster: Cluster, nodes: list[str], *options: str) -> dict:
+    """Start `nodes`, run a recovery with `options`, and return its report."""
+    start_nodes_for_recovery(cluster, nodes)
     return cluster.get_report("cluster", "recover", "--apply", *options)
 
 

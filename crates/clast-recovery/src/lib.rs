@@ -13,6 +13,7 @@
 //! | `reindexing` | Rebuilds the time indices that were unreadable, in a serving gateway |
 //! | `objects` | Checks every manifest against the volume table |
 //! | `revocations` | Keeps revoked nodes out, and restores their revocations |
+//! | `tag_secrets` | Stops a recovery whose bundle cannot verify the newest volumes |
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
 //! | `rollback` | Detects groups that have a quorum, but are older than the slot files |
@@ -37,6 +38,7 @@ mod revocations;
 mod rollback;
 mod runs;
 mod slot_files;
+mod tag_secrets;
 mod volumes;
 mod voters;
 mod wait_reasons;
@@ -95,6 +97,14 @@ pub enum RecoveryError {
         "the keys in unreadable volumes could not return before format 2 is active; see `clast cluster format --help`"
     )]
     InactiveFormat,
+    /// The bundle lacks the secret of a tag key that is in use.
+    #[error(
+        "the tag key was rotated, so this bundle cannot verify the newest volumes; repeat the command with a gateway bundle issued with --secret-generation {secret_generation}"
+    )]
+    OutdatedBundle {
+        /// The generation of that key's secret.
+        secret_generation: u16,
+    },
     /// No range of write epochs is left.
     #[error("the cluster has used all {MAX_RECOVERY_EPOCH} recovery epochs")]
     EpochsExhausted,
@@ -280,6 +290,7 @@ impl Recovery {
         let mut holes = if let Some(epoch) = cluster_epoch {
             report_step("reconciling the volume table with the slot files");
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
+            tag_secrets::check_unlisted_volumes(&cluster).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
             withdrawals::restore_withdrawals(metadata).await?;
             volumes::restore_volumes(&cluster, &certifier, epoch, report).await?
@@ -460,6 +471,7 @@ impl Recovery {
         let cluster = join
             .await
             .map_err(|_| RecoveryError::Timeout(GroupId::Cluster))??;
+        tag_secrets::check_recorded_key(&cluster)?;
         let view = cluster.get_view();
         let members =
             (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
