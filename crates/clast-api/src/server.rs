@@ -64,6 +64,7 @@ pub(crate) struct HttpServer {
 
 impl HttpServer {
     /// Serves connections until `shutdown` is cancelled, then waits for the requests in flight.
+    /// It drops those that exceed [`DRAIN_TIMEOUT`], which counts them and abandons their chunks.
     pub(crate) async fn serve_endpoint(
         self: &Arc<Self>,
         listener: TcpListener,
@@ -74,7 +75,7 @@ impl HttpServer {
             self.max_connection_count + MAX_REFUSAL_COUNT,
         ));
         let service_permits = Arc::new(Semaphore::new(self.max_connection_count));
-        let connections = TaskTracker::new();
+        let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
         while let Some((stream, socket_permit)) = shutdown
             .run_until_cancelled(accept_connection(&listener, &socket_permits))
             .await
@@ -86,8 +87,10 @@ impl HttpServer {
                 shutdown: shutdown.child_token(),
                 service_permit: service_permits.clone().try_acquire_owned().ok(),
             };
+            let abort = abort.child_token();
             connections.spawn(async move {
-                if let Err(error) = connection.serve_stream(stream).await {
+                let service = abort.run_until_cancelled(connection.serve_stream(stream));
+                if let Some(Err(error)) = service.await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }
                 drop(socket_permit);
@@ -100,6 +103,8 @@ impl HttpServer {
                 connection_count = connections.len(),
                 "stopping with requests in flight"
             );
+            abort.cancel();
+            connections.wait().await;
         }
     }
 
@@ -113,14 +118,14 @@ impl HttpServer {
         let mut request = request.map(Body::from);
         let request_id = RequestId::get_or_assign(&mut request);
         if let Some(service) = find_service(connection.endpoint, &request, &self.domains) {
-            let accounting = self.router.get().map(|router| router.gateway.accounting());
-            update_record(|record| record.start_request(&request, request_id, service, accounting));
+            update_record(|record| record.start_request(&request, request_id, service));
         }
         let has_cors = connection.endpoint == Endpoint::S3;
         let allowed_origin = self.cors.find_allowed_origin(&request, &self.domains);
         let mut response = if connection.service_permit.is_none() {
             self.create_refusal(request)
         } else if has_cors && cors::find_preflight_method(&request).is_some() {
+            self.attach_accounting();
             let result = cors::answer_preflight(&request, allowed_origin.is_some());
             ErrorContext::new(&mut request, &self.domains).encode_result(result)
         } else {
@@ -140,8 +145,18 @@ impl HttpServer {
         request: HttpRequest,
     ) -> HttpResponse {
         match timeout(STARTUP_TIMEOUT, self.router.wait()).await {
-            Ok(router) => router.handle_request(endpoint, peer, request).await,
+            Ok(router) => {
+                self.attach_accounting();
+                router.handle_request(endpoint, peer, request).await
+            }
             Err(_) => self.startup_router.handle_request(endpoint, request).await,
+        }
+    }
+
+    /// Lets the current request count as usage, if the gateway has started.
+    fn attach_accounting(&self) {
+        if let Some(router) = self.router.get() {
+            update_record(|record| record.attach_accounting(router.gateway.accounting()));
         }
     }
 

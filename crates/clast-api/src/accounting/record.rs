@@ -101,16 +101,11 @@ impl RequestRecord {
         }
     }
 
-    pub(crate) fn start_request(
-        &mut self,
-        request: &HttpRequest,
-        id: RequestId,
-        service: Service,
-        accounting: Option<&Arc<Accounting>>,
-    ) {
-        if self.accounting.is_none() {
-            self.accounting = accounting.cloned();
-        }
+    pub(crate) fn attach_accounting(&mut self, accounting: &Arc<Accounting>) {
+        self.accounting.get_or_insert_with(|| accounting.clone());
+    }
+
+    pub(crate) fn start_request(&mut self, request: &HttpRequest, id: RequestId, service: Service) {
         self.request = Some(RequestStart {
             id,
             time: Instant::now(),

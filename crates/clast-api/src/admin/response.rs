@@ -38,6 +38,7 @@ pub(crate) fn convert_response(response: HttpResponse) -> S3Response<Body> {
     let (parts, body) = response.into_parts();
     S3Response {
         status: Some(parts.status),
+        extensions: parts.extensions,
         ..S3Response::with_headers(body, parts.headers)
     }
 }
