@@ -30,6 +30,7 @@ pub use crate::accounting::AccessLog;
 pub use crate::cors::{CorsOrigin, CorsPolicy, InvalidCorsOrigin};
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
+pub use crate::s3::{InvalidDomain, parse_domain};
 use crate::server::HttpServer;
 use crate::startup::StartupRouter;
 pub use crate::tls::{TlsError, TlsFiles};

@@ -72,6 +72,21 @@ impl S3Host for Domains {
     }
 }
 
+/// A value of `domains` that no host can match.
+#[derive(Debug, thiserror::Error)]
+#[error("expected a domain such as s3.example.org, without a scheme, a path or `*.`")]
+pub struct InvalidDomain;
+
+/// Checks a value of `domains`. With one that matches no host, virtual-host requests would be taken
+/// for other, path-style operations.
+pub fn parse_domain(text: &str) -> Result<String, InvalidDomain> {
+    let text = text.trim();
+    let (name, port) = text.split_once(':').unwrap_or((text, "0"));
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    let is_valid = name.bytes().all(is_allowed) && port.parse::<u16>().is_ok();
+    is_valid.then(|| text.to_owned()).ok_or(InvalidDomain)
+}
+
 /// Removes the port and outer dots, and converts to lower case.
 fn normalize_host(host: &str) -> String {
     let name = host.split_once(':').map_or(host, |(name, _port)| name);

@@ -37,6 +37,7 @@ pub(super) fn parse_attributes(
     headers: &HeaderMap,
     user_metadata: Option<dto::Metadata>,
 ) -> S3Result<ObjectAttributes> {
+    reject_mixed_words(headers)?;
     let user_metadata: BTreeMap<_, _> = user_metadata.into_iter().flatten().collect();
     let length: usize = user_metadata
         .iter()
@@ -79,6 +80,27 @@ pub(super) fn parse_attributes(
         user_metadata,
         ..Default::default()
     })
+}
+
+/// s3s decodes user metadata that starts and ends with an RFC 2047 word, and drops the plain words
+/// between them.
+fn reject_mixed_words(headers: &HeaderMap) -> S3Result<()> {
+    let is_encoded = |word: &str| word.starts_with("=?") && word.ends_with("?=");
+    for (name, value) in headers {
+        if !name.as_str().starts_with("x-amz-meta-") {
+            continue;
+        }
+        let value = String::from_utf8_lossy(value.as_bytes());
+        let words = value.split_whitespace().map(is_encoded);
+        let encoded_count = words.clone().filter(|&is_encoded| is_encoded).count();
+        if is_encoded(value.trim()) && encoded_count > 0 && encoded_count < words.count() {
+            return Err(s3_error!(
+                InvalidArgument,
+                "{name} has plain words between RFC 2047 words; encode the whole value"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// `aws-chunked` describes the request body, not the object.

@@ -13,7 +13,9 @@ use s3s::{S3Request, S3Result, dto, s3_error};
 use super::body::check_xml_length;
 use super::error::MapS3Error;
 use super::lookup::require_bucket;
-use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
+use super::unsupported::{
+    reject_unknown_parameters, reject_unsupported_headers, reject_write_ranges,
+};
 use super::utf8_headers::find_forwarded_credentials;
 use crate::accounting::update_record;
 
@@ -164,6 +166,7 @@ impl S3Access for Authorizer {
         };
         authorize_operation(&self.gateway, credentials, operation, requirement).await?;
         reject_unsupported_headers(context.headers())?;
+        reject_write_ranges(operation, context.headers())?;
         reject_unknown_parameters(operation, context.uri())?;
         check_xml_length(operation, context.headers())?;
         if let Requirement::Bucket(bucket, _) | Requirement::ReadObjects(bucket) = requirement

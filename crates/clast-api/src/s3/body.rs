@@ -6,8 +6,8 @@ use clast_gateway::Gateway;
 use clast_stripes::write::{Content, ContentTarget};
 use futures::TryStreamExt;
 use http::HeaderMap;
-use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
-use s3s::header::X_AMZ_DECODED_CONTENT_LENGTH;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING};
+use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_DECODED_CONTENT_LENGTH};
 use s3s::{Body, S3ErrorCode, S3Request, S3Result, dto, s3_error};
 
 use super::checksum::{Algorithm, BodyDigests, ChecksumVerifier};
@@ -43,6 +43,21 @@ pub(super) fn check_xml_length(operation: &str, headers: &HeaderMap) -> S3Result
     }
 }
 
+/// s3s decodes a body only if its payload hash says so. The framing of any other would be stored.
+fn reject_undecoded_chunks(headers: &HeaderMap) -> S3Result<()> {
+    let is_chunked = (headers.get_all(CONTENT_ENCODING).iter())
+        .flat_map(|value| value.as_bytes().split(|&byte| byte == b','))
+        .any(|coding| coding.trim_ascii().eq_ignore_ascii_case(b"aws-chunked"));
+    let payload_hash = get_header(headers, X_AMZ_CONTENT_SHA256).unwrap_or_default();
+    if is_chunked && !payload_hash.starts_with("STREAMING-") {
+        return Err(s3_error!(
+            InvalidArgument,
+            "Content-Encoding aws-chunked needs a STREAMING- value in x-amz-content-sha256"
+        ));
+    }
+    Ok(())
+}
+
 /// Stores `body` and verifies it. The content is not visible until the caller commits it.
 ///
 /// `required_algorithm` is the checksum algorithm of the multipart upload, if it has one.
@@ -53,6 +68,7 @@ pub(super) async fn receive_body<T>(
     target: ContentTarget,
     required_algorithm: Option<Algorithm>,
 ) -> S3Result<(Content, BodyDigests)> {
+    reject_undecoded_chunks(&request.headers)?;
     let size = find_content_length(&request.headers)
         .ok_or_else(|| s3_error!(MissingContentLength, "Content-Length is required"))?;
     let mut verifier = ChecksumVerifier::new(&request.headers, required_algorithm)?;

@@ -73,7 +73,10 @@ pub(super) async fn complete_upload(
         Completion::Done {
             manifest,
             proposed_etag,
-        } if proposed_etag == etag => manifest,
+        } if proposed_etag == etag => {
+            checksum::verify_repeated_completion(headers, &manifest, &etag)?;
+            manifest
+        }
         Completion::Done { .. } => {
             return Err(s3_error!(
                 NoSuchUpload,

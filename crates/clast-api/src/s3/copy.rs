@@ -38,13 +38,7 @@ pub(super) async fn copy_object(
         true => parse_tags(headers)?,
         false => source.attributes.tags.clone(),
     };
-    // The only purpose of such a copy is to change metadata, so a success would be false.
-    if (&source.bucket, &source.key) == (&input.bucket, &input.key) {
-        return Err(s3_error!(
-            NotImplemented,
-            "an object cannot be copied onto itself, because its metadata is immutable"
-        ));
-    }
+    reject_self_copy(&source, &input.bucket, &input.key)?;
     check_write_preconditions(gateway, headers, &input.bucket, &input.key).await?;
     let check = gateway.objects().check_copy_destination(
         &source,
@@ -92,6 +86,7 @@ pub(super) async fn copy_part(
 ) -> S3Result<dto::UploadPartCopyOutput> {
     let input = &request.input;
     let source = require_source(gateway, &request).await?;
+    reject_self_copy(&source, &input.bucket, &input.key)?;
     let range = parse_source_range(input.copy_source_range.as_deref(), source.size)?;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
     let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
@@ -121,6 +116,17 @@ pub(super) async fn copy_part(
         copy_part_result: Some(result),
         ..Default::default()
     })
+}
+
+/// The only purpose of such a copy is to change the object or its metadata, so a success would be false.
+fn reject_self_copy(source: &Manifest, bucket: &str, key: &str) -> S3Result<()> {
+    if source.bucket == bucket && source.key == key {
+        return Err(s3_error!(
+            NotImplemented,
+            "an object cannot be copied onto itself, because its metadata is immutable"
+        ));
+    }
+    Ok(())
 }
 
 /// Returns whether the header `directive` selects the request's values instead of the source's.

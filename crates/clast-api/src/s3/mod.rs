@@ -44,6 +44,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{HttpRequest, HttpResponse, S3Result, StdError, s3_error};
 
 pub(crate) use self::addressing::Domains;
+pub use self::addressing::{InvalidDomain, parse_domain};
 use self::auth::Authorizer;
 pub(crate) use self::error_document::ErrorContext;
 use self::operations::Operations;

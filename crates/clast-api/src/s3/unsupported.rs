@@ -38,12 +38,35 @@ pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
     Ok(())
 }
 
+/// s3s ignores a range that `operation` does not define, so other bytes than intended would be stored.
+pub(super) fn reject_write_ranges(operation: &str, headers: &HeaderMap) -> S3Result<()> {
+    let name = match operation {
+        "PutObject" | "UploadPart" => "content-range",
+        "CopyObject" => "x-amz-copy-source-range",
+        _ => return Ok(()),
+    };
+    if headers.get_all(name).iter().any(|value| !value.is_empty()) {
+        return Err(
+            s3_error!(NotImplemented, "{operation} does not support {name}")
+                .with_field("Header", name),
+        );
+    }
+    Ok(())
+}
+
 /// s3s ignores a subresource that it does not know. `PUT /bucket/key?annotation` would become a
 /// PutObject, which permanently stores the annotation under that key.
 pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
     let known_prefixes: &[&str] = match operation {
         "PutObject" | "CopyObject" | "CreateBucket" => &[],
         "GetObject" | "HeadObject" => &["partNumber", "response-", "versionId"],
+        // A listing for a host outside `domains` would otherwise look like that of an empty bucket.
+        "ListBuckets" => &[
+            "bucket-region",
+            "continuation-token",
+            "max-buckets",
+            "prefix",
+        ],
         "ListObjects" => &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
         _ => return Ok(()),
     };

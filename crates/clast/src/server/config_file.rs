@@ -7,6 +7,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Arg, ArgAction, Command, ValueHint};
 use toml::{Table, Value};
 
+use super::paths::{check_later_items, check_path};
+
 const CONFIG_OPTION: &str = "config";
 
 /// Returns `parser` with defaults from the file that the command line names in `--config`, if any.
@@ -82,6 +84,10 @@ fn convert_value(
         let text = match item {
             Value::Array(_) | Value::Table(_) => bail!("expected a single value"),
             Value::String(text) if option.get_value_hint() == ValueHint::AnyPath => {
+                check_path(Path::new(text), base_directory)?;
+                if option.get_value_delimiter().is_some() {
+                    check_later_items(text)?;
+                }
                 base_directory.join(text).to_string_lossy().into_owned()
             }
             Value::String(text) => text.trim().to_owned(),

@@ -55,7 +55,8 @@ pub struct GatewayArguments {
         env = "CLAST_DOMAINS",
         value_name = "DOMAIN",
         value_delimiter = ',',
-        default_value = "localhost,s3.localhost"
+        default_value = "localhost,s3.localhost",
+        value_parser = clast_api::parse_domain
     )]
     domains: Vec<String>,
     /// Origins of web pages that may send signed requests and use presigned URLs; `*` allows all
@@ -150,6 +151,8 @@ pub struct GatewayArguments {
 
 impl GatewayArguments {
     pub fn run(self) -> anyhow::Result<()> {
+        // Once an upgrade has replaced the file, the kernel appends " (deleted)" to this path.
+        let program_path = std::env::current_exe();
         let disk_cache = check_disk_cache(self.disk_cache_directory, self.disk_cache_size)?;
         let config = GatewayConfig {
             bundle: Bundle::load(&self.server.bundle)?,
@@ -204,7 +207,9 @@ impl GatewayArguments {
                 };
                 let result = endpoints.serve_gateway(gateway.clone()).await;
                 if gateway.needs_restart() {
-                    return restart_process().context("cannot restart after a recovery");
+                    return program_path
+                        .and_then(restart_process)
+                        .context("cannot restart after a recovery");
                 }
                 gateway.shut_down().await;
                 Ok(result?)
@@ -233,9 +238,9 @@ async fn start_gateway(
 
 /// Replaces this process with a new run of its command line. Unlike an exit, that needs no service
 /// manager, and it leaves no request or cache of the ended session behind.
-fn restart_process() -> std::io::Result<()> {
+fn restart_process(program_path: PathBuf) -> std::io::Result<()> {
     let mut arguments = std::env::args_os();
-    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let mut command = std::process::Command::new(program_path);
     command
         .arg0(arguments.next().unwrap_or_default())
         .args(arguments);

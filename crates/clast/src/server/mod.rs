@@ -3,6 +3,7 @@
 mod config_file;
 mod gateway;
 mod node;
+mod paths;
 mod signals;
 mod supervisor;
 

@@ -9,6 +9,7 @@ use clast_node::{NodeConfig, run_node};
 use clast_rpc::Bundle;
 use humantime::Duration;
 
+use super::paths::create_path_parser;
 use super::{ServerArguments, resolve_address};
 use crate::units::parse_duration;
 
@@ -29,11 +30,12 @@ pub struct NodeArguments {
         env = "CLAST_DATA_DIRECTORIES",
         value_name = "DIR",
         value_delimiter = ',',
-        required = true
+        required = true,
+        value_parser = create_path_parser()
     )]
     data_directories: Vec<PathBuf>,
     /// Directory for metadata, ideally on an SSD. Existing metadata is moved there [default: the first data directory]
-    #[arg(long, env = "CLAST_METADATA_DIRECTORY", value_name = "DIR")]
+    #[arg(long, env = "CLAST_METADATA_DIRECTORY", value_name = "DIR", value_parser = create_path_parser())]
     metadata_directory: Option<PathBuf>,
     /// Whether this node may take part in creating a new cluster
     #[arg(long, env = "CLAST_MAY_BOOTSTRAP", default_value_t = true, action = ArgAction::Set)]

@@ -12,7 +12,7 @@ use s3s::{S3Error, S3Result, dto, s3_error};
 
 pub(super) use self::algorithm::Algorithm;
 pub(super) use self::multipart::{
-    compute_multipart_etag, parse_upload_checksum, verify_completion,
+    compute_multipart_etag, parse_upload_checksum, verify_completion, verify_repeated_completion,
 };
 pub(super) use self::verifier::{BodyDigests, ChecksumVerifier};
 use super::attributes::insert_header;

@@ -1,7 +1,7 @@
 //! The entity tag and checksum of a multipart object, derived from those of its parts.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clast_metadata::{Checksum, Part};
+use clast_metadata::{Checksum, Manifest, Part};
 use clast_objects::Assembly;
 use http::HeaderMap;
 use s3s::dto::ChecksumType;
@@ -9,7 +9,9 @@ use s3s::header::{X_AMZ_CHECKSUM_TYPE, X_AMZ_MP_OBJECT_SIZE};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::algorithm::Algorithm;
-use super::{create_mismatch_error, encode_checksum, find_checksum};
+use super::{
+    create_mismatch_error, encode_checksum, find_checksum, get_checksum_type, get_object_checksum,
+};
 use crate::s3::{ListedPart, get_header};
 
 /// Validates the checksum options of an upload, and returns its algorithm and checksum type.
@@ -68,15 +70,7 @@ pub(in crate::s3) fn verify_completion(
     listed_parts: &[ListedPart],
     assembly: &Assembly,
 ) -> S3Result<Option<Checksum>> {
-    let size = assembly.size;
-    if let Some(expected) =
-        get_header(headers, X_AMZ_MP_OBJECT_SIZE).filter(|expected| expected.parse() != Ok(size))
-    {
-        return Err(s3_error!(
-            InvalidRequest,
-            "x-amz-mp-object-size is {expected}, but the parts have {size} bytes"
-        ));
-    }
+    verify_size(headers, assembly.size)?;
     for (listed, stored) in listed_parts.iter().zip(&assembly.parts) {
         verify_part(listed, stored)?;
     }
@@ -96,14 +90,61 @@ pub(in crate::s3) fn verify_completion(
         return Ok(None);
     };
     let computed = combine_checksums(algorithm, checksum_type, &assembly.parts)?;
-    // Clients may omit the part count of a composite checksum.
-    if let Some((_, expected)) = expected
-        && expected != computed.value
-        && format!("{expected}-{}", assembly.parts.len()) != computed.value
-    {
-        return Err(create_mismatch_error(&expected, &computed));
+    if let Some((_, expected)) = expected {
+        verify_checksum(&expected, &computed)?;
     }
     Ok(Some(computed))
+}
+
+/// Verifies the size and checksum in a repeated completion request, whose parts gave `etag`.
+///
+/// `manifest` may stem from another upload of the same bytes, so its checksum is compared only if
+/// it was computed as the request's is.
+pub(in crate::s3) fn verify_repeated_completion(
+    headers: &HeaderMap,
+    manifest: &Manifest,
+    etag: &str,
+) -> S3Result<()> {
+    verify_size(headers, manifest.size)?;
+    let Some((algorithm, expected)) = find_checksum(headers)? else {
+        return Ok(());
+    };
+    if algorithm == Algorithm::Crc64Nvme {
+        let stored = encode_checksum(algorithm, &manifest.crc64.to_be_bytes());
+        return verify_checksum(&expected, &stored);
+    }
+    let is_composite = algorithm.as_crc().is_none() || expected.contains('-');
+    let checksum_type = get_header(headers, X_AMZ_CHECKSUM_TYPE)
+        .or(is_composite.then_some(ChecksumType::COMPOSITE));
+    let stored = get_object_checksum(manifest);
+    let is_comparable = stored.algorithm == algorithm.name()
+        && checksum_type == Some(get_checksum_type(&stored))
+        && (checksum_type == Some(ChecksumType::FULL_OBJECT) || manifest.etag == etag);
+    if is_comparable {
+        verify_checksum(&expected, &stored)?;
+    }
+    Ok(())
+}
+
+fn verify_size(headers: &HeaderMap, size: u64) -> S3Result<()> {
+    if let Some(expected) =
+        get_header(headers, X_AMZ_MP_OBJECT_SIZE).filter(|expected| expected.parse() != Ok(size))
+    {
+        return Err(s3_error!(
+            InvalidRequest,
+            "x-amz-mp-object-size is {expected}, but the parts have {size} bytes"
+        ));
+    }
+    Ok(())
+}
+
+fn verify_checksum(expected: &str, computed: &Checksum) -> S3Result<()> {
+    // Clients may omit the part count of a composite checksum.
+    let digest = computed.value.split('-').next();
+    if expected != computed.value && Some(expected) != digest {
+        return Err(create_mismatch_error(expected, computed));
+    }
+    Ok(())
 }
 
 fn merge_option<'a>(
