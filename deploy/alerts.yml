@@ -38,7 +38,9 @@ groups:
           summary: "The repair of {{ $value }} volumes keeps failing"
           action: "`clast status` names the volumes and the reasons."
       - alert: ClastDrainBlocked
-        expr: sum(clast_repair_stuck_volumes) > 0 unless max(clast_cluster_unrepairable_volumes) > 0
+        expr: >
+          sum(clast_repair_stuck_volumes) > 0 and max(clast_cluster_nodes_draining) > 0
+          unless max(clast_cluster_unrepairable_volumes) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -118,6 +120,12 @@ groups:
         annotations:
           summary: A Raft group has no quorum, so writes, listings and uncached lookups fail
           action: Restart its voters. Only if most are destroyed, run `clast cluster recover`.
+      - alert: ClastHistoryLost
+        expr: max(clast_cluster_lost_history) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The metadata is older than the slot files, so writes, listings and repairs are stopped
+          action: Run `clast cluster recover`.
       - alert: ClastMetadataQueriesFailing
         expr: min by (group) (clast_cluster_raft_answers_queries and clast_cluster_raft_has_leader == 1) == 0
         for: 1m

@@ -44,6 +44,8 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("nodes_up", Gauge, "Member nodes that are up", |status| status.nodes_up as f64),
     Definition("nodes_down", Gauge, "Member nodes that are down", |status| status.nodes_down as f64),
     Definition("nodes_quarantined", Gauge, "Member nodes in quarantine", |status| status.nodes_quarantined as f64),
+    Definition("nodes_draining", Gauge, "Nodes that are being drained or removed", |status| status.drains.len() as f64),
+    Definition("lost_history", Gauge, "Whether the metadata is proven to be older than the slot files", |status| status.has_lost_history().into()),
     Definition("faulty_disks", Gauge, "Disks that are not healthy, or have failed and are not replaced", |status| status.faulty_disks.len() as f64),
     Definition("spare_nodes", Gauge, "Nodes that can fail before a new volume cannot be placed", |status| status.count_spare_nodes() as f64),
     Definition("repair_restored_bytes", Counter, "Slot bytes that repair committed", |status| status.repair.restored_bytes as f64),

@@ -83,7 +83,7 @@ pub enum StopFindingKind {
     Undecodable,
     /// A Raft group would keep too little margin.
     QuorumMargin,
-    /// A Raft group has no leader, or fails a query.
+    /// A Raft group has no leader, fails a query, or is older than the slot files.
     MetadataUnavailable,
     /// No gateway would remain.
     LastGateway,
@@ -150,6 +150,9 @@ impl StatusReporter {
             Ok(view) => view,
             Err(error) => return Ok(refuse_without_metadata(&error)),
         };
+        if let Some(message) = self.history.format_lost_history() {
+            return Ok(create_metadata_refusal(message));
+        }
         let mut observations = Observations {
             profile: cluster.profile,
             request,
@@ -171,7 +174,10 @@ impl StatusReporter {
 }
 
 fn refuse_without_metadata(error: &MetadataError) -> StopReport {
-    let message = format!("The volume table cannot be read: {error}.");
+    create_metadata_refusal(format!("The volume table cannot be read: {error}."))
+}
+
+fn create_metadata_refusal(message: String) -> StopReport {
     StopReport {
         reasons: vec![StopFindingKind::MetadataUnavailable.with_message(message)],
         ..StopReport::default()
