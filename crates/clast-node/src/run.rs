@@ -409,12 +409,12 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
     // The entry of an unreconciled volume may cover records that were never committed, and a short
     // file may have the only copy of others. So it must only exist, and the reconciler audits it.
     if is_unreconciled {
-        let length = slot.committed_length.min(1);
         return Some(SlotRequirement {
             slot_file: slot.file,
-            length,
+            length: 0,
             write_epoch: WriteEpoch::UNFINISHED,
-            committed_length: length,
+            committed_length: 0,
+            is_optional: slot.committed_length == 0,
         });
     }
     // A recovery can keep a tail that most files lack, and lists it as their damage.
@@ -434,6 +434,7 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
         length,
         write_epoch,
         committed_length: slot.committed_length,
+        is_optional: slot.committed_length == 0,
     })
 }
 
@@ -468,6 +469,21 @@ mod tests {
             get_required_length(1536, vec![(0, 1536)], vec![]),
             Some(1536)
         );
+    }
+
+    #[test]
+    fn file_of_an_unreconciled_volume_must_exist_but_may_be_empty() {
+        let reserved_epoch = WriteEpoch(1).get_next(true).unwrap();
+        let slot = ExpectedSlot {
+            file: SlotFileId::default(),
+            state: ExpectedSlotState::Active,
+            committed_length: 512,
+            write_epochs: vec![(WriteEpoch(1), 0), (reserved_epoch, 512)],
+            released: Default::default(),
+            damaged: Default::default(),
+        };
+        let requirement = get_requirement(&slot).unwrap();
+        assert_eq!((requirement.length, requirement.is_optional), (0, false));
     }
 
     #[test]

@@ -44,6 +44,12 @@ impl Fingerprint {
     }
 }
 
+/// Returns whether two manifests have the same bytes as far as they show. Content hashes alone do
+/// not, because they depend on the part sizes.
+pub fn have_equal_checksums(left: &Manifest, right: &Manifest) -> bool {
+    Fingerprint::from(left).compare_content(right) != Some(false)
+}
+
 impl Objects {
     /// Fails with [`ObjectError::Conflict`] if the manifest of `key` alone shows that a write of
     /// `proposed` will be refused. It reads no fragments.

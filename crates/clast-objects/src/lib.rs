@@ -52,6 +52,7 @@ pub use self::backfill::BackfillReport;
 use self::cache::ManifestCache;
 pub use self::cache::create_cache;
 pub use self::commit::Committed;
+pub use self::comparison::have_equal_checksums;
 pub use self::correction::{
     CorrectionError, SupersessionCommand, WithdrawalCommand, WithdrawalReport,
 };

@@ -146,8 +146,18 @@ impl<'a> Rebuild<'a> {
     pub(crate) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = find_known_holes(self.cluster.profile, volume);
+        if let Some(holes) = self.holes.lock().get(&id) {
+            scanned.extend(holes.uncommitted.iter());
+        }
         let mut evidence = ReleaseEvidence::default();
-        let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster);
+        // An earlier recovery of `cluster` may have skipped this scan, or lacked the volume's holders.
+        let cluster_epoch = self
+            .cluster
+            .get_view()
+            .next_generation()
+            .get_recovery_epoch();
+        let may_lack_releases = self.epochs.contains_key(&GroupId::Cluster)
+            || (self.purpose == ScanPurpose::Recovery && id.get_recovery_epoch() < cluster_epoch);
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
         slots.rotate_left(id.0 as usize % volume.slots.len());
         if may_lack_releases {
@@ -183,6 +193,7 @@ impl<'a> Rebuild<'a> {
                 }
             }
         }
+        self.scan_retained_files(volume, &mut scanned).await?;
         let mut holes = self.holes.lock();
         let holes = holes.entry(id).or_default();
         if may_lack_releases {
@@ -215,6 +226,35 @@ impl<'a> Rebuild<'a> {
         if self.has_shards() {
             for range in scanned.find_gaps(committed) {
                 self.report.lock().losses.add_range(id, range);
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans the superseded files of `volume` for the ranges that no slot has proven.
+    async fn scan_retained_files(
+        &self,
+        volume: &Volume,
+        scanned: &mut RangeSet,
+    ) -> Result<(), MetadataError> {
+        let (view, mut evidence) = (self.cluster.get_view(), ReleaseEvidence::default());
+        for file in &volume.retained_files {
+            let node = view.topology().get_node(file.node);
+            let Some(node) = node.filter(|node| node.is_up()) else {
+                continue;
+            };
+            let subject = AuditSubject {
+                slot_file: file.get_id(volume.id),
+                ..AuditSubject::for_slot(volume, file.slot, node)
+            };
+            for range in file.ranges.difference(scanned).iter() {
+                if (self
+                    .scan_range(&subject, range, scanned, &mut evidence)
+                    .await?)
+                    .is_break()
+                {
+                    break;
+                }
             }
         }
         Ok(())

@@ -15,6 +15,8 @@ pub(crate) struct SlotCoverage {
     pub chosen: RangeSet,
     /// The records of any of its files.
     pub present: RangeSet,
+    /// Those of them that an audit has shown to be no manifest copies.
+    pub data: RangeSet,
     /// The ranges for which the entry retains a file that is unreachable.
     pub retained: RangeSet,
     /// Those for which it retains a file that its node did not list. A stale entry names such files,
@@ -50,6 +52,9 @@ pub(crate) struct Coverage {
     pub decodable: RangeSet,
     /// Undecodable, and missing from so few slots that no release explains it.
     pub unexplained: RangeSet,
+    /// Undecodable, without a manifest copy, and missing from the inside of a file. If no manifest
+    /// refers to it, it is no loss, and probably a release that some holders missed.
+    pub partly_released: RangeSet,
     /// Undecodable, and missing from the inside of more files than the tolerance, as after a release.
     pub explained: RangeSet,
     /// Explained, and every slot is known to have it or to lack it, so no returning file adds anything.
@@ -73,7 +78,15 @@ pub(crate) fn may_be_committed(profile: Profile, missing_count: usize, file_coun
 impl Coverage {
     pub(crate) fn new(profile: Profile, matrix: &Matrix, slots: &[SlotCoverage]) -> Self {
         let ranges = (slots.iter())
-            .flat_map(|slot| [&slot.chosen, &slot.present, &slot.retained, &slot.unlisted])
+            .flat_map(|slot| {
+                [
+                    &slot.chosen,
+                    &slot.present,
+                    &slot.data,
+                    &slot.retained,
+                    &slot.unlisted,
+                ]
+            })
             .flat_map(RangeSet::iter);
         let mut boundaries = BTreeSet::from([0, u64::MAX]);
         boundaries.extend(ranges.flat_map(|range| [range.start, range.end]));
@@ -136,7 +149,11 @@ impl Coverage {
                 self.settled.insert(range.clone());
             }
         }
-        if is_unexplained {
+        let is_partly_released =
+            slots.iter().any(has_hole) && slots.iter().any(|slot| slot.data.contains(start));
+        if is_unexplained && is_partly_released {
+            self.partly_released.insert(range);
+        } else if is_unexplained {
             self.unexplained.insert(range);
         } else if !can_decode(&|slot| !has_hole(slot)) {
             self.irrecoverable.insert(range);

@@ -11,7 +11,7 @@ use clast_metadata::{
     ChunkRef, Exclusion, IndexState, KeyVersion, Manifest, ManifestInsert, MetadataError,
     OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
 };
-use clast_objects::{InvalidManifestCopy, ManifestCopy};
+use clast_objects::{InvalidManifestCopy, ManifestCopy, have_equal_checksums};
 use clast_protocol::record::ChunkIdentity;
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
@@ -181,7 +181,7 @@ impl Rebuild<'_> {
             };
             // Clients may have seen every key of an open shard.
             let is_conflict = (has_copy || epoch == OPEN_SHARD_EPOCH)
-                && existing.content_hash != manifest.content_hash;
+                && !have_equal_checksums(&existing, manifest);
             let is_accepted = if epoch == OPEN_SHARD_EPOCH {
                 takes_precedence(manifest, &existing, has_copy)
                     && self.permit_open_replacement(manifest, &existing)

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use clast_codec::{Matrix, Profile, RankTracker, certify, draw_combination, draw_matrix};
+use rand::Rng;
 
 const MAX_DRAW_COUNT: usize = 32;
 
@@ -25,7 +26,9 @@ pub(crate) fn complete_matrix(
     } else {
         1
     };
-    let draws = (0..draw_count).map(|_| draw_missing_rows(profile, rows));
+    // A repair can give a neighbour a row with which the unit row of a missing slot never certifies.
+    let draws =
+        (0..draw_count).map(|index| draw_missing_rows(profile, rows, index < MAX_DRAW_COUNT / 2));
     let mut candidates = overlaid.into_iter().chain(draws);
     candidates
         .find(|matrix| certify(profile, matrix).is_ok())
@@ -41,11 +44,15 @@ fn overlay_rows(mut matrix: Matrix, rows: &[Option<&[u8]>]) -> Matrix {
     matrix
 }
 
-/// Fills each group's span with the rows of a new systematic matrix, so that unit rows return where
-/// they can, and fills its last slot with a combination.
-fn draw_missing_rows(profile: Profile, rows: &[Option<&[u8]>]) -> Matrix {
+/// Fills each group's span with new rows, and its last slot with a combination. If `is_systematic`,
+/// unit rows return where they can.
+fn draw_missing_rows(profile: Profile, rows: &[Option<&[u8]>], is_systematic: bool) -> Matrix {
     let rng = &mut rand::rng();
-    let mut matrix = overlay_rows(draw_matrix(profile, rng), rows);
+    let mut matrix = draw_matrix(profile, rng);
+    if !is_systematic {
+        (0..profile.slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
+    }
+    let mut matrix = overlay_rows(matrix, rows);
     for slots in (0..profile.group_count()).map(|group| profile.group_slots(group)) {
         let (mut filled, missing): (Vec<_>, Vec<_>) = slots.partition(|&slot| rows[slot].is_some());
         let mut span = RankTracker::new(profile.symbol_count());
@@ -64,4 +71,22 @@ fn draw_missing_rows(profile: Profile, rows: &[Option<&[u8]>]) -> Matrix {
         }
     }
     matrix
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn rows_of_a_certified_matrix_are_completed_although_a_unit_row_has_changed_its_slot() {
+        let profile = Profile::SMALL;
+        let matrix = clast_codec::draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
+        let mut rows = Vec::from_iter((0..profile.slot_count()).map(|slot| Some(matrix.row(slot))));
+        rows[0] = rows[1].take();
+        let completed = complete_matrix(profile, None, &rows).unwrap();
+        assert_eq!(completed.row(0), matrix.row(1));
+    }
 }

@@ -31,6 +31,8 @@ pub(crate) struct VerifiedFile {
     pub id: SlotFileId,
     pub row: Vec<u8>,
     pub runs: Vec<Run>,
+    /// The audited records that are no manifest copies.
+    pub data_ranges: RangeSet,
     /// The length of the file, unless its transfer is unfinished or ran while the volume was
     /// unreconciled. Such a file lacks committed records, so it is no evidence against any.
     pub witnessed_length: Option<u64>,
@@ -62,6 +64,8 @@ pub(crate) struct Reconciled {
     pub unexplained_holes: RangeSet,
     /// The holes that more files lack than failures can explain.
     pub explained_holes: RangeSet,
+    /// Whether a release can explain every committed record that cannot be decoded, and there is one.
+    pub has_only_released_holes: bool,
     /// Whether any record can be decoded.
     pub is_decodable: bool,
     /// Whether unreachable files could make more records decodable.
@@ -77,6 +81,8 @@ pub(crate) struct Holes {
     /// Those that look like a release in the lost history, unless a manifest refers to them. They are
     /// marked and not released, because damage can look the same (I10).
     pub unreferenced: RangeSet,
+    /// The undecodable ranges that were never committed, so that no client has seen a manifest copy in them.
+    pub uncommitted: RangeSet,
     /// The ranges that slots lack although the entry does not list them as damaged.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
     /// The holes of the slots whose files have no record at all. A scan cannot audit such a file
@@ -112,7 +118,11 @@ impl Evidence {
 
         let get_end = |ranges: &RangeSet| ranges.iter().next_back().map_or(0, |range| range.end);
         let entry_length = get_end(&clip_runs(&entry_runs, &extents));
-        let length = (entry_length.max(get_end(&coverage.decodable))).max(coverage.probable_length);
+        let mut length = entry_length.max(get_end(&coverage.decodable));
+        // No gateway reconciles a staging volume, so a longer entry would lose its absent slots for good.
+        if !self.id.is_staging() {
+            length = length.max(coverage.probable_length);
+        }
         let mut volume = Volume::new(self.id, matrix, Vec::new());
         volume.committed_length = length;
         volume.write_epochs =
@@ -147,17 +157,25 @@ impl Evidence {
             unexplained_holes.extend(coverage.unrefuted.intersection(&tail).iter());
         }
         let open_holes = undecodable.difference(&unreferenced);
-        let is_awaited = |&index: &usize| slots[index].may_have_other_file(&open_holes);
+        // A retained file may have been deleted in the lost history. It stays listed, but nothing waits
+        // for it on account of a marked range that more slots lack than failures can explain.
+        let awaited_holes =
+            open_holes.difference(&coverage.explained.intersection(&volume.unreferenced));
+        let is_awaited = |&index: &usize| slots[index].may_have_other_file(&awaited_holes);
+        let uncommitted = (self.find_uncommitted_tails(&extents)).intersection(&undecodable);
         Some(Reconciled {
             volume,
             awaited_slots: (0..slots.len()).filter(is_awaited).collect(),
             unexplained_holes,
             explained_holes: undecodable.intersection(&coverage.explained),
+            has_only_released_holes: !undecodable.is_empty()
+                && open_holes.difference(&coverage.partly_released).is_empty(),
             is_decodable: !coverage.decodable.is_empty(),
             is_provisional: coverage.possible_length > length || !open_holes.is_empty(),
             holes: Holes {
                 undecodable,
                 unreferenced,
+                uncommitted,
                 absences: BTreeMap::new(),
                 empty_slots: (0..)
                     .map(SlotIndex)
@@ -175,6 +193,27 @@ impl Evidence {
             file.witnessed_length == Some(0) && self.is_of_first_generations(file)
         };
         self.entry.is_none() && !reconciled.is_decodable && self.files.iter().any(is_empty)
+    }
+
+    /// Returns the offsets of each write epoch that lie beyond the end of more of its files than the
+    /// tolerance. A commit needs every slot (I2), so none covered them.
+    fn find_uncommitted_tails(&self, extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
+        let find_tail = |(&epoch, extent): (&WriteEpoch, &Range<u64>)| {
+            let mut slot_lengths = BTreeMap::new();
+            for file in &self.files {
+                if let Some(length) = file.witnessed_length
+                    && (file.runs.last()).is_some_and(|(last_epoch, _)| *last_epoch == epoch)
+                {
+                    let min_length = slot_lengths.entry(file.id.slot).or_insert(length);
+                    *min_length = length.min(*min_length);
+                }
+            }
+            let mut lengths = Vec::from_iter(slot_lengths.into_values());
+            lengths.sort_unstable();
+            let start = *lengths.get(self.profile.tolerance())?;
+            (start < extent.end).then_some(start..extent.end)
+        };
+        extents.iter().filter_map(find_tail).collect()
     }
 
     fn is_current_file(&self, file: &VerifiedFile) -> bool {
@@ -266,6 +305,7 @@ impl Evidence {
             };
             let valid = clip_runs(&file.runs, extents);
             slot.present.extend(valid.iter());
+            (slot.data).extend(valid.intersection(&file.data_ranges).iter());
             if self.can_retain_file(matrix, file) {
                 slot.chosen.extend(valid.iter());
             }

@@ -14,6 +14,7 @@ use clast_metadata::ClusterView;
 use clast_planner::{
     Generation, Membership, Node, NodeId, RangeSet, Topology, Volume, VolumeId, WriteEpoch,
 };
+use clast_protocol::record::ChunkKind;
 use clast_protocol::{
     IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
@@ -24,6 +25,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::RETRY_DELAY;
+use crate::objects::get_record_range;
 use crate::reconcile::{Evidence, VerifiedFile};
 use crate::runs::{intersect_runs, list_committed_runs};
 
@@ -136,6 +138,7 @@ pub(crate) async fn audit_matching_files(
                 if let Some(audited) = audit_file(cluster, node, header).await {
                     // An audit can only take records away, so a node cannot add forged ones.
                     file.runs = intersect_runs(&file.runs, &audited.runs);
+                    file.data_ranges = audited.data_ranges;
                 }
             });
         }
@@ -163,6 +166,7 @@ fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<Veri
         id,
         row: entry.matrix.row(id.slot.as_usize()).to_vec(),
         runs: list_committed_runs(entry),
+        data_ranges: RangeSet::default(),
         witnessed_length: get_witnessed_length(header),
         tag_key_id: None,
     })
@@ -180,6 +184,7 @@ async fn audit_file(
         id: slot_file,
         row: Vec::new(),
         runs: Vec::new(),
+        data_ranges: RangeSet::default(),
         witnessed_length: get_witnessed_length(header),
         tag_key_id: None,
     };
@@ -222,6 +227,11 @@ async fn audit_file(
                 let (outcome, _) = audit.await.ok()?;
                 let key_id = outcome.records.first().map(|record| record.key_id);
                 file.tag_key_id = file.tag_key_id.into_iter().chain(key_id).min();
+                let data_records = (outcome.records.iter())
+                    .filter(|record| record.kind != ChunkKind::ManifestCopy);
+                file.data_ranges.extend(
+                    data_records.map(|record| get_record_range(cluster.profile, record.address)),
+                );
                 valid.insert(start..outcome.end);
                 outcome
                     .damaged

@@ -92,7 +92,7 @@ pub(crate) async fn restore_volumes(
     Ok(holes)
 }
 
-/// Returns the marked ranges of unreconciled volumes that no returning file can make decodable, so
+/// Returns the marked ranges of unreconciled volumes that more files lack than failures explain, so
 /// that a recovery of shards alone does not report them as losses. Changes nothing.
 pub(crate) async fn find_irrecoverable_holes(
     cluster: &ClusterHandle,
@@ -113,7 +113,10 @@ pub(crate) async fn find_irrecoverable_holes(
     for (&id, holes) in &mut holes {
         let evidence = Arc::new(collect_evidence(cluster, view, id, &listing).await);
         if let Some(reconciled) = derive_entry(cluster, certifier, view, evidence).await {
-            holes.undecodable = (reconciled.holes.unreferenced).intersection(&holes.unreferenced);
+            let mut released = reconciled.explained_holes;
+            released.extend(reconciled.holes.unreferenced.iter());
+            holes.undecodable = released.intersection(&holes.unreferenced);
+            holes.uncommitted = reconciled.holes.uncommitted;
         }
     }
     Ok(holes)
@@ -216,7 +219,9 @@ fn record_outcome(
                 .iter_nodes()
                 .any(|node| evidence.listed_nodes.contains(&node))
     };
-    let may_have_data = may_be_committed(evidence.profile, empty_count, file_count)
+    let is_released = reconciled.is_some_and(|reconciled| reconciled.has_only_released_holes);
+    let may_have_data = (!is_released
+        && may_be_committed(evidence.profile, empty_count, file_count))
         || evidence.entry.as_deref().is_some_and(is_unseen)
         || reconciled.is_some_and(|reconciled| !reconciled.unexplained_holes.is_empty());
     if may_have_data && reconciled.is_none_or(|reconciled| !reconciled.is_decodable) {

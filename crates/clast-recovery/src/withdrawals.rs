@@ -6,6 +6,7 @@
 use clast_metadata::{
     Exclusion, FileName, Manifest, MetadataClient, MetadataError, OPEN_SHARD_EPOCH,
 };
+use clast_objects::have_equal_checksums;
 
 use crate::catalog::Rebuild;
 use crate::retry_request;
@@ -29,7 +30,7 @@ impl Rebuild<'_> {
             return Ok(());
         }
         let state = retry_request(|| metadata.get_key_state(name.clone())).await?;
-        if state.is_none_or(|state| state.manifest.content_hash == manifest.content_hash) {
+        if state.is_none_or(|state| have_equal_checksums(&state.manifest, manifest)) {
             retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
         }
         Ok(())

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
+use clast_planner::Membership;
+use clast_raft::GroupId;
 use clast_recovery::{
     FinalizationRequest, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
 };
 use rand::{random, random_bool, random_range};
 use tokio::time::sleep;
 
-use crate::faults::Schedule;
+use crate::faults::{Schedule, change_membership};
 use crate::network::{has_had_faults_since, wait_for_calls};
 use crate::random::{choose_item, choose_items, draw_duration};
 use crate::slot_files::list_holders;
@@ -46,10 +48,13 @@ impl Schedule {
             false => cluster.kill_processes(&stopped),
         }
         for _ in 0..random_range(1..=3) {
-            self.destroy_groups();
+            let has_lost_cluster = self.destroy_groups();
             sleep(draw_duration(0.1..10.0)).await;
             self.wait_until(NoRecovery, async || self.recover_groups(is_tolerated).await)
                 .await?;
+            if has_lost_cluster {
+                self.cancel_restored_drains().await?;
+            }
             if is_tolerated {
                 self.wait_for_write().await?;
             }
@@ -85,6 +90,20 @@ impl Schedule {
         Ok(())
     }
 
+    /// Repeats the cancellations that the survivor lacked, as docs/recovery.md tells the operator to.
+    /// Every drain of a schedule is cancelled in its own round.
+    async fn cancel_restored_drains(self) -> anyhow::Result<()> {
+        let view = self.cluster.observer.load_view()?;
+        let nodes =
+            (view.topology().nodes()).filter(|node| node.membership == Membership::Draining);
+        let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
+        if !names.is_empty() {
+            self.retry_request(|gateway| change_membership(gateway, names, Membership::Active))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Ends the wait for the files of wiped nodes, as their operator must.
     async fn finalize_volumes(self) -> anyhow::Result<()> {
         let load_view = async || Ok(self.cluster.observer.load_view()?);
@@ -104,11 +123,13 @@ impl Schedule {
         Ok(())
     }
 
-    /// Leaves some groups with no replica, or with one whose log may end at any command.
-    fn destroy_groups(self) {
+    /// Leaves some groups with no replica, or with one whose log may end at any command. Returns
+    /// whether `cluster` is among them.
+    fn destroy_groups(self) -> bool {
         let groups = self.cluster.groups.list_groups();
         let lost_count = random_range(1..=groups.len());
-        for group in choose_items(groups, lost_count) {
+        let lost_groups = choose_items(groups, lost_count);
+        for &group in &lost_groups {
             let log_length = self.cluster.groups.get_log_length(group);
             let kept_length = match random_range(0..3) {
                 0 => None,
@@ -124,6 +145,7 @@ impl Schedule {
         self.cluster
             .last_loss_time
             .set(self.cluster.history.get_time());
+        lost_groups.contains(&GroupId::Cluster)
     }
 
     /// Accepts a loss only if the recovery reports one, which it may not if the absences are tolerated.

@@ -281,16 +281,8 @@ impl Schedule {
 
     async fn drain_nodes(self, names: &[String], duration: Duration) -> anyhow::Result<()> {
         let create_request = |membership| {
-            let request = MembershipRequest {
-                names: names.iter().cloned().collect(),
-                dry_run: false,
-            };
-            move |gateway: std::sync::Arc<clast_gateway::Gateway>| async move {
-                Ok(gateway
-                    .membership()
-                    .change_membership(request, membership)
-                    .await?)
-            }
+            let names = names.to_vec();
+            move |gateway| change_membership(gateway, names, membership)
         };
         // A gateway refuses the drain if too few nodes would remain.
         let _ = self
@@ -305,6 +297,19 @@ impl Schedule {
             .await?;
         Ok(())
     }
+}
+
+pub async fn change_membership(
+    gateway: std::sync::Arc<clast_gateway::Gateway>,
+    names: Vec<String>,
+    membership: Membership,
+) -> anyhow::Result<()> {
+    let request = MembershipRequest {
+        names: names.into_iter().collect(),
+        dry_run: false,
+    };
+    (gateway.membership().change_membership(request, membership)).await?;
+    Ok(())
 }
 
 async fn toggle_fault(

@@ -82,6 +82,8 @@ pub struct KeyState {
     pub visible_since: Option<Duration>,
     /// A request that starts earlier may miss the key, because a recovery has accepted a loss.
     required_since: Duration,
+    /// Whether its first write began before a recovery accepted a loss.
+    predates_accepted_loss: bool,
     written_seeds: Vec<u64>,
     /// Those of `written_seeds` that agree with every response.
     candidate_seeds: Vec<u64>,
@@ -109,6 +111,7 @@ impl Checker {
                     last_error: String::new(),
                     visible_since: None,
                     required_since: Duration::ZERO,
+                    predates_accepted_loss: false,
                     written_seeds: content_seeds.clone(),
                     candidate_seeds: content_seeds.clone(),
                 };
@@ -169,13 +172,28 @@ impl Checker {
 
     /// Lets requests miss the keys that are declared by now, until [`Self::forbid_absences`].
     pub fn allow_absences(&mut self) {
-        (self.keys.values_mut()).for_each(|state| state.required_since = Duration::MAX);
+        for state in self.keys.values_mut() {
+            (state.required_since, state.predates_accepted_loss) = (Duration::MAX, true);
+        }
     }
 
     /// Requires every visible key in the responses to requests that start after `time`.
     pub fn forbid_absences(&mut self, time: Duration) {
         (self.keys.values_mut())
             .for_each(|state| state.required_since = state.required_since.min(time));
+    }
+
+    /// Returns the length of the other content of `key`, which only a recovery that accepted a loss
+    /// can have kept.
+    fn observe_alternate_key(&mut self, key: &str) -> Result<u64, Violation> {
+        let state = self.get_key(key)?;
+        let has_two_contents =
+            (state.written_seeds.iter()).any(|&seed| seed != state.written_seeds[0]);
+        ViolationKind::UnwrittenKey
+            .require_that(state.predates_accepted_loss && has_two_contents, || {
+                format!("{key} has an alternate key without an accepted loss or a second content")
+            })?;
+        Ok(state.length)
     }
 
     fn check_listing(
@@ -189,7 +207,10 @@ impl Checker {
                 format!("the listing of {prefix:?} is unsorted or repeats a key")
             })?;
         for (key, size) in entries {
-            let length = self.observe_key(key, period.end, |_| true)?.length;
+            let length = match key.split_once(".conflict-") {
+                Some((original_key, _)) => self.observe_alternate_key(original_key)?,
+                None => self.observe_key(key, period.end, |_| true)?.length,
+            };
             ViolationKind::WrongBytes.require_that(*size == length && key.starts_with(prefix), || format!("the listing of {prefix:?} has {key} with size {size}; {length} bytes were written"))?;
         }
         self.keys

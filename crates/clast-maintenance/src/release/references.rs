@@ -186,7 +186,9 @@ impl ReferenceSearch<'_> {
                     .attachments
                     .iter()
                     .flat_map(|attachment| attachment.chunks.iter());
-                self.remove_ranges(part.stripes.iter_chunks().chain(attachments.copied()));
+                // Shared chunks belong to their key, which releases them once it has replaced them.
+                let chunks = part.stripes.iter_chunks().filter(|_| !part.shares_chunks);
+                self.remove_ranges(chunks.chain(attachments.copied()));
             }
         }
         Ok(())

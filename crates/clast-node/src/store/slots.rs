@@ -21,6 +21,8 @@ pub struct SlotRequirement {
     pub write_epoch: WriteEpoch,
     /// The length at which the volume is reopened. Everything beyond `length` is released.
     pub committed_length: u64,
+    /// The volume has no records, so the file may never have been created.
+    pub is_optional: bool,
 }
 
 /// A file that is in no open directory.
@@ -60,6 +62,7 @@ impl SlotTable {
                     length: slot.length(),
                     write_epoch: slot.get_write_epoch(),
                     committed_length: slot.length(),
+                    is_optional: false,
                 },
                 is_lost: slot.is_lost(),
                 condition: slot.get_condition(),
@@ -100,7 +103,7 @@ impl Store {
     pub async fn check_slots(&self, requirements: &[SlotRequirement]) {
         self.slots.write().is_checked = true;
         for &requirement in requirements {
-            let (id, is_optional) = (requirement.slot_file, requirement.length == 0);
+            let (id, is_optional) = (requirement.slot_file, requirement.is_optional);
             let slot = {
                 let table = &mut *self.slots.write();
                 if !table.files.contains_key(&id) {

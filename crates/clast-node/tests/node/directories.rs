@@ -59,6 +59,7 @@ async fn the_file_of_an_empty_volume_is_created_again_only_if_no_disk_is_missing
         length: 0,
         write_epoch: WriteEpoch::UNFINISHED,
         committed_length: 0,
+        is_optional: true,
     };
     let directories = ["healthy", "file/data"].map(|name| network.get_directory(name));
     fs::write(network.get_directory("file"), "").unwrap();

@@ -91,6 +91,7 @@ async fn the_records_of_a_file_that_fails_the_restart_check_can_be_salvaged() {
         length: volume.get_length(),
         write_epoch: WriteEpoch(1),
         committed_length: volume.get_length(),
+        is_optional: false,
     });
     let node = network.start_node("node", &requirements).await;
     for (slot_file, record_count) in [(short, 1), (headerless, 2)] {

@@ -14,6 +14,7 @@ fn create_requirement(slot_file: SlotFileId, volume: &TestVolume) -> SlotRequire
         length: volume.get_length(),
         write_epoch: volume.get_span().write_epochs.last().unwrap().0,
         committed_length: volume.get_length(),
+        is_optional: false,
     }
 }
 

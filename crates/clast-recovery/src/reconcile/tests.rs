@@ -20,6 +20,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     let files = entry.iter_slots().map(|(index, slot)| VerifiedFile {
         node: slot.node,
         tag_key_id: None,
+        data_ranges: RangeSet::default(),
         witnessed_length: Some(runs.last().map_or(0, |(_, range)| range.end)),
         id: entry.get_slot_file(index),
         row: entry.matrix.row(index.as_usize()).to_vec(),
@@ -398,5 +399,70 @@ fn interrupted_first_append_stays_uncommitted_when_empty_files_are_lost() {
     for (file_count, expected) in [(9, false), (5, true), (4, false)] {
         evidence.files.truncate(file_count);
         assert_eq!(is_uncommitted(&evidence), expected, "{file_count} files");
+    }
+}
+
+#[test]
+fn release_that_holders_missed_is_a_loss_only_if_it_may_hold_a_manifest_copy() {
+    for (data_ranges, unexplained) in [(vec![(0, 100)], vec![]), (vec![(0, 50)], vec![(50, 100)])] {
+        let mut evidence = create_evidence(&[(1, 0..100)]);
+        evidence.files.truncate(6);
+        for file in &mut evidence.files[..3] {
+            file.data_ranges = data_ranges.clone().into();
+        }
+        for file in &mut evidence.files[3..] {
+            file.runs.clear();
+        }
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(list_bounds(&reconciled.unexplained_holes), unexplained);
+        assert_eq!(reconciled.has_only_released_holes, unexplained.is_empty());
+        assert!(reconciled.is_provisional && reconciled.holes.unreferenced.is_empty());
+    }
+}
+
+#[test]
+fn tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_before_it() {
+    for (tail_epoch, uncommitted) in [(1, vec![(80, 100)]), (2, vec![])] {
+        let mut evidence = create_evidence(&[(1, 0..80)]);
+        for file in &mut evidence.files[..3] {
+            file.runs.push((WriteEpoch(tail_epoch), 80..100));
+            file.witnessed_length = Some(100);
+        }
+        Arc::make_mut(evidence.entry.as_mut().unwrap()).unreconciled = true;
+        let holes = evidence.reconcile_volume().unwrap().holes;
+        assert_eq!(list_bounds(&holes.undecodable), [(80, 100)]);
+        assert_eq!(list_bounds(&holes.uncommitted), uncommitted);
+    }
+}
+
+#[test]
+fn undecodable_tail_of_a_staging_volume_loses_no_absent_slot() {
+    let mut evidence = create_evidence(&[(1, 0..120)]);
+    evidence.id = VolumeId(VolumeId::STAGING_BASE.0 + 1);
+    evidence.files.truncate(3);
+    evidence.listed_nodes = Arc::new(evidence.files.iter().map(|file| file.node).collect());
+    let volume = evidence.reconcile_volume().unwrap().volume;
+    assert_eq!(volume.committed_length, 100);
+    assert!(volume.slots.iter().all(Slot::is_intact));
+}
+
+#[test]
+fn deleted_retained_file_is_not_awaited_for_a_marked_release() {
+    for (unreferenced, awaited_slots) in [(vec![], vec![8]), (vec![(40, 60)], vec![])] {
+        let mut evidence = create_evidence(&[(1, 0..40), (1, 60..100)]);
+        for index in [0, 1, 3] {
+            evidence.files[index].runs = vec![(WriteEpoch(1), 0..100)];
+        }
+        let entry = Arc::make_mut(evidence.entry.as_mut().unwrap());
+        entry.unreferenced = unreferenced.into();
+        entry.unreconciled = true;
+        entry.retained_files.push(RetainedFile {
+            slot: SlotIndex(8),
+            node: NodeId::default(),
+            generation: Generation(1),
+            ranges: vec![(40, 60)].into(),
+        });
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(reconciled.awaited_slots, awaited_slots);
     }
 }

@@ -62,6 +62,11 @@ impl Tail<'_> {
                 for copy in assembler.add_chunk(&chunk).into_iter().flatten() {
                     let Manifest { bucket, key, .. } = &copy.manifest;
                     let mut proof = compare_with_volumes(cluster, view, &copy.manifest);
+                    if proof.is_some() {
+                        // The volume may have been reopened, and this copy written, after `view`.
+                        let later_view = cluster.refresh_view().await?;
+                        proof = compare_with_volumes(cluster, &later_view, &copy.manifest);
+                    }
                     if closed_shards.contains(&cluster.metadata.compute_shard(bucket, key)) {
                         verdict = TailVerdict::NeededByClosedShard;
                     } else if proof.is_none() {

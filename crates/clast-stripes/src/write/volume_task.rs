@@ -208,9 +208,16 @@ impl VolumeTask {
     /// on the holders, which would otherwise be in use until the volume is reopened.
     pub(super) async fn discard_uncommitted_records(self) {
         let (appender, range) = (Arc::clone(&self.appender), self.unproposed_range.clone());
+        let cluster = Arc::clone(&self.cluster);
         drop(self);
-        if !range.is_empty() {
-            tokio::time::sleep(DISCARD_DELAY).await;
+        if range.is_empty() {
+            return;
+        }
+        tokio::time::sleep(DISCARD_DELAY).await;
+        // A recovery ends every session, and may then commit these records for a manifest copy among them.
+        if let Ok(view) = cluster.refresh_view().await
+            && (view.gateways()).any(|record| record.is_live && record.session == cluster.session)
+        {
             appender
                 .deallocate_range(range.start..range.end + DISCARD_PADDING)
                 .await;

@@ -1,0 +1,11 @@
+# Two races in the new examination of tails
+
+The simulation found both before the change was released.
+
+- **A healthy cluster stopped with `lost_history`.** A gateway listed a tail and took a view. The volume was then reopened, and a new manifest copy was written at the same
+  offset. Its chunks were committed after the view, which counted as a proof. A proof now needs a view that is later than the read of the copy.
+- **A writer deallocated a tail that a recovery had just committed** for its manifest copy, which gave a false report, or a key without a copy until the next scrub. A writer now
+  discards its tail only while its session lasts. A request that is delayed across the recovery can still do this; it affects no acknowledged change, because
+  the writer never proposed those records.
+
+Only the simulation tests these.
