@@ -12,7 +12,7 @@ slot files that the failing recovery saw.
 | Conflicting object | The same bytes were written again in other part sizes, which changes the content hash | Sizes and checksums are compared too |
 
 Tests: `release_that_holders_missed_is_a_loss_only_if_it_may_hold_a_manifest_copy` and
-`tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_before_it`. The other three fixes have only the simulation as their test.
+`tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_before_it`, both seen to fail without the fixes. The other three fixes have only the simulation as their test.
 
 One case is left. If at most 3 reachable files lack an interrupted manifest copy, and the absent holders could complete it, the files look exactly like those of an
 acknowledged key with old disks. The recovery must report that.

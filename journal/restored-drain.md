@@ -3,4 +3,4 @@
 Found by the simulation, in 3 of 3,524 schedules with `LostGroups` and `DrainNodes`: with three nodes down, only 7 or 8 qualified for a volume.
 
 This is no bug of the system. A survivor that has a drain but not its cancellation cannot know of it, and step 7 of docs/recovery.md tells the operator to repeat
-such changes. The simulation omitted that step, and now cancels the drains that a recovery has restored. Its checks are unchanged.
+such changes. The simulation omitted that step, and now cancels the drains that a recovery of `cluster` has restored. Its checks are unchanged.

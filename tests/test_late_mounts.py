@@ -47,13 +47,13 @@ class Machines:
             for disk in DISK_NAMES:
                 self.unmount_path(self.get_mount_point(name, disk))
 
-    def start_nodes(self, names: list[str]) -> None:
+    def start_nodes(self, names: list[str], prefix=()) -> None:
         for name in names:
             self.cluster.environment |= {
                 "CLAST_DATA_DIRECTORIES": str(self.get_mount_point(name, "hdd") / "clast"),
                 "CLAST_METADATA_DIRECTORY": str(self.get_mount_point(name, "ssd") / "clast"),
             }
-            self.cluster.run_dev_command("start", name)
+            self.cluster.run_dev_command("start", name, prefix=prefix)
 
     def wait_for_all_voters(self) -> None:
         def has_all_voters() -> bool:
@@ -126,6 +126,20 @@ def test_nothing_is_created_below_empty_mount_points_and_nodes_resume_after_the_
     restart_without_disks(machines, [])
     assert not list(machines.cluster.directory.glob("srv/*/*/*"))
     check_late_mounts(machines)
+
+
+def test_node_serves_its_slots_if_the_mount_point_of_its_metadata_disk_is_unreadable(machines):
+    cluster, name = machines.cluster, NODE_NAMES[0]
+    mount_point = machines.get_mount_point(name, "ssd")
+    cluster.run_dev_command("kill", name)
+    machines.unmount_path(mount_point)
+    mount_point.chmod(0)
+    ready_count = read_log(cluster, name).count("node is ready")
+    machines.start_nodes([name], ["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
+    wait_until(lambda: read_log(cluster, name).count("node is ready") > ready_count, "it serves")
+    mount_point.chmod(0o755)
+    machines.mount_at(mount_point, "--bind", machines.backing_directory / name / "ssd")
+    machines.wait_for_all_voters()
 
 
 def test_a_store_that_a_mount_hides_is_exchanged_for_the_mounted_one(machines):

@@ -71,8 +71,8 @@ class Cluster:
     def admin_endpoint(self) -> str:
         return self.description["gateways"][0]["admin_endpoint"]
 
-    def run_dev_command(self, subcommand: str, *arguments: str) -> None:
-        command = [self.binary, "dev", subcommand, "--dir", self.directory, *arguments]
+    def run_dev_command(self, subcommand: str, *arguments: str, prefix=()) -> None:
+        command = [*prefix, self.binary, "dev", subcommand, "--dir", self.directory, *arguments]
         subprocess.run(command, check=True, env=self.environment, timeout=COMMAND_TIMEOUT_SECONDS)
 
     def get_report(self, *arguments: str):

@@ -20,7 +20,7 @@ use crate::retry_request;
 const SUFFIX_DIGIT_COUNT: usize = 16;
 
 /// Returns `key` with a suffix, and shortened if necessary.
-fn derive_alternate_key(key: &str, content_hash: &Hash) -> String {
+pub(crate) fn derive_alternate_key(key: &str, content_hash: &Hash) -> String {
     let hash = hash_symbol(&[&content_hash.0[..], key.as_bytes()].concat()).to_string();
     let suffix = format!(".conflict-{}", &hash[..SUFFIX_DIGIT_COUNT]);
     key[..key.floor_char_boundary(MAX_KEY_LENGTH - suffix.len())].to_owned() + &suffix

@@ -9,10 +9,11 @@ use clast_metadata::{
 use clast_objects::have_equal_checksums;
 
 use crate::catalog::Rebuild;
+use crate::conflicts::derive_alternate_key;
 use crate::retry_request;
 
 impl Rebuild<'_> {
-    /// Records the withdrawal in `exclusion`, if it has one and the key gets the content of `manifest`.
+    /// Records the withdrawal in `exclusion`, if it has one, for the key that gets the content of `manifest`.
     /// For a closed shard, only [`Self::record_deferred_withdrawals`] can decide that.
     pub(crate) async fn restore_withdrawal(
         &self,
@@ -21,7 +22,7 @@ impl Rebuild<'_> {
         exclusion: Option<&Exclusion>,
     ) -> Result<(), MetadataError> {
         let (metadata, name) = (&self.cluster.metadata, manifest.get_name());
-        let Some(withdrawal) = exclusion.and_then(|exclusion| exclusion.to_withdrawal(&name))
+        let Some(mut withdrawal) = exclusion.and_then(|exclusion| exclusion.to_withdrawal(&name))
         else {
             return Ok(());
         };
@@ -30,10 +31,10 @@ impl Rebuild<'_> {
             return Ok(());
         }
         let state = retry_request(|| metadata.get_key_state(name.clone())).await?;
-        if state.is_none_or(|state| have_equal_checksums(&state.manifest, manifest)) {
-            retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        if state.is_some_and(|state| !have_equal_checksums(&state.manifest, manifest)) {
+            withdrawal.name.key = derive_alternate_key(&name.key, &manifest.content_hash);
         }
-        Ok(())
+        retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await
     }
 
     /// Must follow the scan of all volumes.

@@ -125,7 +125,13 @@ impl Location {
         let records = (data_directories.iter())
             .filter_map(|path| read_record(&path.join(RECORD_FILE_NAME)).transpose())
             .collect::<Result<Vec<_>, _>>()?;
+        // An unreadable mount point hides no store while its disk is not mounted.
+        let is_unmounted = |record: &Record| {
+            !find_mount_point(&record.directory).starts_with(&record.mount_point)
+                && (options.has_had_store || !has_visible_store(&record.directory))
+        };
         let recorded = (records.iter())
+            .filter(|record| record.move_source.is_some() || !is_unmounted(record))
             .flat_map(|record| std::iter::once(&record.directory).chain(&record.move_source));
         let mut candidates = Vec::new();
         for path in configured.iter().chain(recorded).chain(&data_directories) {
@@ -140,9 +146,7 @@ impl Location {
             let record = (records.iter().chain(&copy)).find(|record| record.directory == *path);
             let may_create =
                 !options.has_had_store && (record.is_some() || !data_directories.is_empty());
-            if let Some(record) = record.filter(|_| options.has_had_store || !has_store(path))
-                && !find_mount_point(path).starts_with(&record.mount_point)
-            {
+            if let Some(record) = record.filter(|record| is_unmounted(record)) {
                 return Err(LocationError::Unmounted(record.mount_point.clone()));
             }
             if !may_create && !has_store(path) {
@@ -238,6 +242,11 @@ impl Location {
 /// A directory that only has the name of a store, such as an empty one, is not a store.
 fn has_store(parent: &Path) -> bool {
     clast_raft::is_host_directory(&parent.join(STORE_NAME))
+}
+
+/// Unlike [`has_store`], this is false if `parent` cannot be read.
+fn has_visible_store(parent: &Path) -> bool {
+    parent.join(STORE_NAME).is_dir() && has_store(parent)
 }
 
 /// Fails if one of `candidates` is inside a store, because a move would copy and delete it.

@@ -428,7 +428,9 @@ fn tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_b
             file.runs.push((WriteEpoch(tail_epoch), 80..100));
             file.witnessed_length = Some(100);
         }
-        Arc::make_mut(evidence.entry.as_mut().unwrap()).unreconciled = true;
+        let entry = Arc::make_mut(evidence.entry.as_mut().unwrap());
+        entry.unreconciled = true;
+        (entry.write_epochs).extend((tail_epoch > 1).then_some((WriteEpoch(tail_epoch), 80)));
         let holes = evidence.reconcile_volume().unwrap().holes;
         assert_eq!(list_bounds(&holes.undecodable), [(80, 100)]);
         assert_eq!(list_bounds(&holes.uncommitted), uncommitted);

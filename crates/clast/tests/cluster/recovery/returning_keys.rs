@@ -47,6 +47,11 @@ async fn list_alternate_keys(cluster: &TestCluster) -> Vec<String> {
 async fn returning_keys_neither_displace_nor_close_later_files() {
     let cluster = start_cluster(&OPTIONS).await;
     let client = cluster.create_client(0);
+    // The scan of these copies separates the first copy of key 1 from that of its withdrawal.
+    for index in 0..300 {
+        let key = format!("filler-{index}");
+        client.put_object(BUCKET, &key, "x".into()).await.unwrap();
+    }
     withdraw_key(&cluster, "1");
     let holders = cluster.get_holders(BUCKET, "0").await;
     let absent = [1, 2, 4, 5, 7, 8].map(|slot| holders[slot].clone());
@@ -65,7 +70,15 @@ async fn returning_keys_neither_displace_nor_close_later_files() {
     }
     withdraw_key(&cluster, "2");
 
-    cluster.run_dev("start", &absent);
+    cluster.run_dev("start", &absent[..1]);
+    wait_until("the scan has reached the last copies", async || {
+        for _ in 0..200 {
+            assert_eq!(client.list_objects(BUCKET, "1").await.unwrap().len(), 1);
+        }
+        client.list_objects(BUCKET, "filler").await.unwrap().len() == 300
+    })
+    .await;
+    cluster.run_dev("start", &absent[1..]);
     let mut alternate_keys = Vec::new();
     wait_until("the keys have returned", async || {
         assert_withdrawn(&client, "2").await;
