@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `scheduler`, `queue` | Follow cluster changes, and start due volumes in priority order |
+//! | `downtime` | Add up the outages of a node that keeps restarting |
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
 //! | `throttle` | Bound the traffic per node and per pair of sites |
@@ -27,6 +28,7 @@ mod collector;
 mod concurrency;
 mod coordinator;
 mod diagnosis;
+mod downtime;
 mod failures;
 mod metrics;
 mod omission;
@@ -162,6 +164,10 @@ pub fn create_workers(
     };
     vec![
         Worker::new(scheduler::run_scheduler(Arc::new(coordinator))).require_history_check(),
+        Worker::new(downtime::accumulate_downtimes(
+            cluster.clone(),
+            config.delays.repair_delay,
+        )),
         Worker::new(collector::run_collector(cluster.clone())).require_history_check(),
     ]
 }

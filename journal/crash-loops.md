@@ -1,0 +1,10 @@
+# A node that kept restarting was never repaired
+
+An independent tester (a model) restarted a node every 12 s with a `repair_delay` of 20 s. It was down nearly all the time and kept its slots, because each registration ended its outage.
+
+Each gateway now counts a node's time down, subtracts its time up, and caps the sum at `repair_delay`. One of them moves the start of a repeated outage back by that sum, with the command that probers already use,
+so no format changes. Maintenance windows do not count.
+
+The cost: a node that fails again soon after a long outage is repaired sooner, and is listed as down since up to `repair_delay` before its last failure. The sums are in memory, so a gateway that restarts counts from zero.
+
+`outages_add_up_unless_the_node_is_up_for_as_long_or_in_maintenance` tests the rule.
