@@ -89,6 +89,29 @@ def test_second_node_process_that_starts_without_a_leader_fails_once_there_is_on
     wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "every node is up")
 
 
+def test_node_restores_damaged_revocations_from_their_copy_or_names_the_remedy(cluster):
+    options = ["--dir", cluster.directory / "credentials", "--allow-unregistered"]
+    cluster.get_report("cluster", "revoke", *options, "node-99")
+    path = cluster.directory / "data/node-8/revocations.toml"
+    wait_until(path.exists, "the node has stored the revocation")
+    cluster.run_dev_command("kill", "node-8")
+    intact = path.read_text()
+    damaged = intact.replace("node-99", "node-98")
+    path.write_text(damaged)
+    cluster.run_dev_command("start", "node-8")
+    wait_until(lambda: path.read_text() == intact, "the file is restored")
+
+    cluster.run_dev_command("kill", "node-8")
+    path.write_text(damaged)
+    next(cluster.directory.glob("*/node-8.revocations")).unlink()
+    status, log = start_again(cluster, "node-8")
+    assert status == 1
+    assert "from another node" in log
+    path.write_text(intact)
+    cluster.run_dev_command("start", "node-8")
+    wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "every node is up")
+
+
 def test_removed_node_exits_with_the_status_that_its_unit_does_not_restart(cluster):
     cluster.run_dev_command("add", "--site=site-0")
     name = cluster.description["nodes"][-1]["name"]

@@ -68,8 +68,15 @@ pub enum NodeError {
     WrongRole { name: String },
     #[error(transparent)]
     Directory(#[from] DirectoryError),
-    #[error(transparent)]
-    Revocations(#[from] CredentialError),
+    #[error(
+        "cannot load the certificate revocations: {error}; replace {} with the file of that name \
+         from another node, with mode 0600, and start this node again",
+        path.display()
+    )]
+    Revocations {
+        path: PathBuf,
+        error: CredentialError,
+    },
     #[error("node {name} is already running at {address}; stop that process first")]
     AlreadyRunning { name: String, address: SocketAddr },
     #[error("cannot listen on {address}: {error}")]
@@ -112,9 +119,9 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
     let store = Store::new(&bundle, &config.data_directories)?;
     let opening = async {
         store.open_stamped_directories().await?;
-        attach_revocation_file(&bundle, &store)?;
+        attach_revocation_file(&config, &store)?;
         open_remaining_directories(&config, &store, &raft).await?;
-        attach_revocation_file(&bundle, &store)
+        attach_revocation_file(&config, &store)
     };
     match shutdown.run_until_cancelled(opening).await {
         Some(result) => result?,
@@ -174,7 +181,7 @@ pub async fn run_node(config: NodeConfig, shutdown: CancellationToken) -> Result
         }
         tracing::info!("restarting the metadata service, because a disk has returned");
         service.shut_down().await;
-        attach_revocation_file(&bundle, &node.store)?;
+        attach_revocation_file(&config, &node.store)?;
         has_had_store = service.has_had_store();
         // Each restart closes the node's connections, so a disk that keeps failing must cause few.
         restart_delay = match host.has_opened_directory() {
@@ -265,14 +272,21 @@ async fn maintain_membership(
     }
 }
 
-/// Loads and uses the file of the open data directory that has one, otherwise of the first.
-fn attach_revocation_file(bundle: &Bundle, store: &Store) -> Result<(), NodeError> {
+/// Loads and uses the file of the open data directory that has one, otherwise of the first, and its
+/// copy beside the disk list.
+fn attach_revocation_file(config: &NodeConfig, store: &Store) -> Result<(), NodeError> {
     let directories = store.list_directories().into_iter();
     let paths = directories.map(|directory| directory.join(REVOCATION_FILE_NAME));
-    if let Some(path) = paths.min_by_key(|path| !path.exists()) {
-        bundle.revocations().attach_file(path)?;
-    }
-    Ok(())
+    let path = paths.min_by_key(|path| !path.exists());
+    let copy_path = config.disk_list_path.with_extension("revocations");
+    (config
+        .bundle
+        .revocations()
+        .attach_file_with_copy(path.clone(), copy_path))
+    .map_err(|error| {
+        let path = path.unwrap_or_default();
+        NodeError::Revocations { path, error }
+    })
 }
 
 /// Returns the listener and the address to advertise.

@@ -4,7 +4,12 @@
 //! A process merges what it receives by taking the maximum for each name. Order and repetition are
 //! therefore irrelevant, and no message can undo a revocation.
 
-use std::{collections::BTreeMap, io, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use parking_lot::Mutex;
@@ -62,6 +67,10 @@ struct RevocationFile {
     revocations: Vec<Revocation>,
 }
 
+fn store_revocations(path: &Path, revocations: Vec<Revocation>) -> Result<(), CredentialError> {
+    replace_file(path, FILE_FORMAT, &RevocationFile { revocations })
+}
+
 /// The revocations that one process enforces on all its connections.
 pub struct RevocationList {
     authority_key: UnparsedPublicKey<Vec<u8>>,
@@ -72,6 +81,7 @@ pub struct RevocationList {
 #[derive(Default)]
 struct AttachedFile {
     path: Option<PathBuf>,
+    copy_path: Option<PathBuf>,
     is_outdated: bool,
 }
 
@@ -88,12 +98,44 @@ impl RevocationList {
 
     /// Loads the file at `path` if it exists, and stores later additions there.
     pub fn attach_file(&self, path: PathBuf) -> Result<(), CredentialError> {
-        if path.exists() {
-            let file: RevocationFile = load_file(&path, FILE_FORMAT)?;
-            self.add_revocations(&file.revocations)?;
-        }
+        self.load_revocations(&path)?;
         self.file.lock().path = Some(path);
         Ok(())
+    }
+
+    /// Like [`Self::attach_file`], but also keeps a copy at `copy_path`, which replaces a damaged
+    /// file. A copy that cannot be read or written is ignored. Blocks.
+    pub fn attach_file_with_copy(
+        &self,
+        path: Option<PathBuf>,
+        copy_path: PathBuf,
+    ) -> Result<(), CredentialError> {
+        // A copy that cannot be written may have missed a revocation.
+        let has_copy = matches!(self.load_revocations(&copy_path), Ok(true))
+            && store_revocations(&copy_path, self.list_revocations()).is_ok();
+        match path.as_deref().map(|path| self.load_revocations(path)) {
+            Some(Err(error)) if !has_copy => return Err(error),
+            Some(Err(error)) => tracing::warn!(%error, "replacing the revocations with their copy"),
+            _ => {}
+        }
+        *self.file.lock() = AttachedFile {
+            path,
+            copy_path: Some(copy_path),
+            is_outdated: !self.entries.borrow().is_empty(),
+        };
+        if let Err(error) = self.add_revocations(&[]) {
+            tracing::warn!(%error, "cannot store the revocations");
+        }
+        Ok(())
+    }
+
+    /// Enforces the revocations in the file at `path`, and returns whether it exists.
+    fn load_revocations(&self, path: &Path) -> Result<bool, CredentialError> {
+        if !path.exists() {
+            return Ok(false);
+        }
+        let file: RevocationFile = load_file(path, FILE_FORMAT)?;
+        self.add_revocations(&file.revocations).map(|()| true)
     }
 
     /// Checks that this cluster's authority signed `revocation`.
@@ -127,9 +169,14 @@ impl RevocationList {
             self.entries.send_replace(entries.clone());
             file.is_outdated = true;
         }
+        if let (Some(path), true) = (&file.copy_path, file.is_outdated)
+            && let Err(error) = store_revocations(path, self.list_revocations())
+        {
+            tracing::warn!(%error, "cannot store the copy of the revocations");
+            let _ = std::fs::remove_file(path);
+        }
         if let (Some(path), true) = (&file.path, file.is_outdated) {
-            let revocations = entries.into_values().collect();
-            replace_file(path, FILE_FORMAT, &RevocationFile { revocations })?;
+            store_revocations(path, self.list_revocations())?;
             file.is_outdated = false;
         }
         result
