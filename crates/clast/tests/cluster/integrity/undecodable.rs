@@ -271,6 +271,21 @@ async fn an_undecodable_range_to_which_nothing_refers_is_marked_and_released_onl
 
 #[tokio::test]
 async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_the_record() {
+    check_salvage(|_| ()).await;
+}
+
+#[tokio::test]
+async fn a_superseded_file_that_its_node_reports_as_lost_restores_the_record() {
+    let damage_header = |path: &std::path::Path| {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+    };
+    check_salvage(damage_header).await;
+}
+
+/// Calls `alter_file` with a superseded file whose holder then returns to restore a record.
+async fn check_salvage(alter_file: impl Fn(&std::path::Path)) {
     let (fixture, original) = start_cluster("fresh").await;
     let (cluster, holder) = (&fixture.cluster, &original.slots[8].node);
     cluster.run_dev("kill", &[holder]);
@@ -282,6 +297,7 @@ async fn a_file_that_was_superseded_with_another_row_before_the_damage_restores_
     fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
     assert_eq!(fixture.list_unreadable_keys(), ["0"]);
 
+    alter_file(&fixture.get_slot_path(&original, 8));
     cluster.run_dev("start", &[holder]);
     fixture.wait_until_safe().await;
     wait_until("the superseded file is collected", async || {
