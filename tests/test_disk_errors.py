@@ -1,6 +1,8 @@
 """Errors that say nothing about the stored bytes, on nodes with one disk each."""
 
 import errno
+import urllib.error
+import urllib.request
 import uuid
 from contextlib import ExitStack, contextmanager
 
@@ -10,7 +12,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 
 from support.cluster import start_cluster, wait_until
 from support.disk_faults import inject_fault, install_shim
-from support.processes import read_log
+from support.processes import read_log, run_stop_check
 from support.s3 import generate_bytes, read_object
 
 NODE_NAMES = [f"node-{index}" for index in range(12)]
@@ -118,6 +120,42 @@ def test_raft_groups_resume_after_a_lack_of_descriptors(cluster):
     wait_until_safe(cluster)
     assert not list(cluster.directory.glob("data/*/raft/damaged/*"))
     assert_no_slot_is_lost(cluster)
+
+
+def test_a_voter_of_an_idle_shard_does_not_count_while_its_disk_hangs(cluster):
+    def get_shard() -> dict:
+        return cluster.get_report("status")["raft_groups"][1]
+
+    wait_until(lambda: get_shard()["quorum_margin"] == 4, "every voter counts")
+    leaders = {group["leader"] for group in cluster.get_report("status")["raft_groups"]}
+    name = next(name for name in get_shard()["voters"] if name not in leaders)
+    with inject_faults(cluster, [name], disk_delay_ms=3_600_000):
+        assert name in get_shard()["inactive_voters"]
+    wait_until(lambda: get_shard()["quorum_margin"] == 4, "the voter counts again")
+    wait_until_safe(cluster)
+
+
+def test_health_checks_fail_while_full_metadata_disks_refuse_uploads(cluster):
+    def get_health_error() -> str | None:
+        try:
+            urllib.request.urlopen(f"{cluster.admin_endpoint}/health").close()
+        except urllib.error.HTTPError as error:
+            return error.read().decode()
+        return None
+
+    for name in NODE_NAMES:
+        cluster.set_faults(name, {"metadata_free_size": 0})
+    try:
+        wait_until(lambda: "are full" in (get_health_error() or ""), "/health names the cause")
+        result = run_stop_check(cluster, "--require-writes", "node-0")
+        assert result.returncode != 0
+        assert "metadata disk is full" in result.stdout + result.stderr
+        assert "are full" in cluster.get_report("status")["write_error"]
+    finally:
+        for name in NODE_NAMES:
+            cluster.set_faults(name, {})
+    wait_until(lambda: get_health_error() is None, "/health succeeds")
+    wait_until_safe(cluster)
 
 
 def fail_disks(cluster, names: list[str]) -> None:

@@ -151,7 +151,7 @@ impl Objects {
         Ok(self.cluster.metadata.require_format(version)?)
     }
 
-    /// Succeeds if a write would: a volume is open, and every Raft group has a quorum.
+    /// Succeeds if a write would: a volume is open, and every Raft group has a quorum with free space.
     pub async fn check_ready(&self) -> Result<(), ObjectError> {
         self.check_writable()?;
         // A listing reads every catalog shard.
@@ -171,7 +171,8 @@ impl Objects {
         };
         let result = tokio::time::timeout(READINESS_TIMEOUT, reads).await;
         result.map_err(describe_timeout)??;
-        Ok(())
+        let space = self.cluster.metadata.raft().check_write_space().await;
+        space.map_err(|error| ObjectError::Unavailable(error.to_string()))
     }
 
     /// Stores `body`, which must have `size` bytes, and shows them to `observer`.

@@ -13,6 +13,7 @@ extern crate self as clast_raft;
 mod client;
 mod config;
 mod directory;
+mod disk_protocol;
 mod fences;
 mod group;
 mod host;

@@ -19,7 +19,7 @@ pub struct RaftGroupReport {
     pub leader: Option<String>,
     /// The names of the voters.
     pub voters: Vec<String>,
-    /// Those of them that are down, have not rejoined after a restart, or are far behind.
+    /// Those of them that are down, have not rejoined after a restart, are far behind, or cannot write.
     pub inactive_voters: Vec<String>,
     /// If no leader answered, the voters that did not answer either.
     pub unreachable_voters: Vec<String>,
@@ -35,6 +35,15 @@ pub struct RaftGroupReport {
 pub(super) struct GroupCheck {
     pub(super) survey: VoterSurvey,
     pub(super) query_error: Option<String>,
+}
+
+impl GroupCheck {
+    /// Returns why the group refuses commands although it has a quorum.
+    pub(super) fn describe_write_refusal(&self) -> Option<String> {
+        let group = self.survey.description.group;
+        (self.survey.lacks_write_space(|_| false))
+            .then(|| format!("the metadata disks of the voters of {group} are full"))
+    }
 }
 
 impl From<GroupCheck> for RaftGroupReport {
@@ -62,7 +71,7 @@ pub(super) async fn check_groups(cluster: &ClusterHandle) -> Vec<GroupCheck> {
     let (raft, view) = (cluster.metadata.raft(), cluster.get_view());
     let down_nodes = Vec::from_iter(view.topology().nodes().filter(|node| !node.is_up()));
     let is_down = |name: &str| down_nodes.iter().any(|node| node.name == name);
-    join_all(raft.list_groups().map(|group| async move {
+    let mut checks = join_all(raft.list_groups().map(|group| async move {
         let (survey, queries) = tokio::join!(
             raft.survey_voters(group, is_down),
             check_queries(cluster, group)
@@ -72,7 +81,10 @@ pub(super) async fn check_groups(cluster: &ClusterHandle) -> Vec<GroupCheck> {
             query_error: queries.err(),
         }
     }))
-    .await
+    .await;
+    let surveys = checks.iter_mut().map(|check| &mut check.survey).collect();
+    raft.probe_voter_disks(surveys).await;
+    checks
 }
 
 async fn check_queries(cluster: &ClusterHandle, group: GroupId) -> Result<(), String> {

@@ -107,7 +107,8 @@ impl StatusReporter {
             .objects
             .check_writable()
             .err()
-            .map(|error| error.to_string());
+            .map(|error| error.to_string())
+            .or_else(|| groups.iter().find_map(GroupCheck::describe_write_refusal));
         run_blocking(move || StatusReport {
             traffic,
             space: Some(reporter.accounting.space.describe_space()),

@@ -2,20 +2,26 @@
 //!
 //! A node that is up is not enough: after a restart it is a member, but has no vote until it has rejoined.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use clast_rpc::{CallError, Peer};
+use clast_rpc::{CallError, Payload, Peer};
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use tokio::time::{sleep, timeout};
 
-use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient};
+use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient, RaftError};
 use crate::GroupId;
+use crate::disk_protocol::{CheckWriteSpace, DISK_PROBE_TIMEOUT, ProbeMetadataDisk};
+use crate::plan::space::SpaceLevel;
 use crate::protocol::{NodeReport, Refusal, ReplicaReport};
 use crate::types::{Member, ReplicaId};
 
 const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Keeps a leader that does not answer from delaying a health check.
+const WRITE_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A failed request ends a route earlier.
+const MAX_ROUTE_AGE: Duration = Duration::from_secs(60);
 /// A voter that lacks more entries than this may need a snapshot before it can acknowledge one.
 const MAX_VOTER_LAG: u64 = 5000;
 
@@ -34,6 +40,8 @@ pub struct VoterSurvey {
     pub unreachable_voters: Vec<String>,
     /// The nodes whose replica is damaged, or on a stalled, full or failed disk, with the cause.
     pub damaged_replicas: BTreeMap<String, String>,
+    /// The members whose metadata disk is full.
+    pub full_members: BTreeSet<String>,
 }
 
 impl VoterSurvey {
@@ -50,6 +58,19 @@ impl VoterSurvey {
             .map(compute_margin)
             .min()
             .unwrap_or(-1)
+    }
+
+    /// Returns whether the group would have a quorum without those that are `is_excluded`, but would
+    /// refuse commands, because every quorum needs a voter whose disk is full.
+    pub fn lacks_write_space(&self, is_excluded: impl Fn(&str) -> bool) -> bool {
+        let is_unwritable = |name: &str| is_excluded(name) || self.full_members.contains(name);
+        self.description.group != GroupId::Cluster
+            && self.compute_quorum_margin(&is_excluded) >= 0
+            && self.compute_quorum_margin(is_unwritable) < 0
+    }
+
+    fn is_active_voter(&self, name: &str) -> bool {
+        (self.voter_sets.iter()).any(|voters| voters.get(name) == Some(&true))
     }
 
     /// Returns the voters that do not count, in name order.
@@ -95,6 +116,7 @@ impl RaftClient {
                 voter_sets: vec![voters.collect()],
                 description,
                 unreachable_voters,
+                full_members: collect_full_members(&reports),
                 damaged_replicas: collect_damage(&reports),
             };
         };
@@ -121,8 +143,69 @@ impl RaftClient {
                 .map(|ids| ids.iter().map(assess_voter).collect())
                 .collect(),
             unreachable_voters: Vec::new(),
+            full_members: collect_full_members(&reports),
             damaged_replicas: collect_damage(&reports),
         }
+    }
+
+    /// Has each active voter of `surveys` sync a test write, and makes those that report a failure inactive.
+    pub async fn probe_voter_disks(&self, mut surveys: Vec<&mut VoterSurvey>) {
+        let mut members = BTreeMap::new();
+        for survey in &surveys {
+            let voters = self
+                .discovery
+                .list_voters(survey.description.group)
+                .into_iter();
+            let active_voters = voters.filter(|voter| survey.is_active_voter(&voter.name));
+            members.extend(active_voters.map(|voter| (voter.name.clone(), voter)));
+        }
+        let (peers, call_timeout) = (&self.discovery.peers, DISK_PROBE_TIMEOUT + VOTER_TIMEOUT);
+        let probes = Vec::from_iter(
+            (members.values())
+                .map(|member| peers.call_member(member, &ProbeMetadataDisk {}, call_timeout)),
+        );
+        for (name, result) in members.keys().zip(join_all(probes).await) {
+            let Err(CallError::Remote(Refusal::Storage(cause))) = result else {
+                continue;
+            };
+            for survey in surveys
+                .iter_mut()
+                .filter(|survey| survey.is_active_voter(name))
+            {
+                (survey
+                    .voter_sets
+                    .iter_mut()
+                    .filter_map(|voters| voters.get_mut(name)))
+                .for_each(|is_active| *is_active = false);
+                survey.damaged_replicas.insert(name.clone(), cause.clone());
+            }
+        }
+    }
+
+    /// Fails if the leader of a catalog shard says that full metadata disks make it refuse commands.
+    pub async fn check_write_space(&self) -> Result<(), RaftError> {
+        let check_group = |group| async move {
+            let call = async {
+                let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await?;
+                let (rpc, request) = (&self.discovery.peers.rpc, CheckWriteSpace { group });
+                (rpc.call(&leader, &request, Payload::empty(), WRITE_SPACE_TIMEOUT)
+                    .await)
+                    .err()
+            };
+            match timeout(WRITE_SPACE_TIMEOUT, call).await {
+                Ok(Some(CallError::Remote(Refusal::Storage(reason)))) => {
+                    Err(RaftError::Unavailable { group, reason })
+                }
+                _ => Ok(()),
+            }
+        };
+        let shards = self
+            .list_groups()
+            .filter(|&group| group != GroupId::Cluster);
+        join_all(Vec::from_iter(shards.map(check_group)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     /// Returns whether most of the last known voters of `group` answer, with or without a leader.
@@ -196,6 +279,16 @@ impl RaftClient {
         }
         None
     }
+}
+
+fn collect_full_members(reports: &BTreeMap<String, Answer>) -> BTreeSet<String> {
+    let is_full = |report: &NodeReport| {
+        (report.replica.as_ref()).is_some_and(|replica| replica.disk.space == SpaceLevel::Full)
+    };
+    let full_reports = reports
+        .iter()
+        .filter(|(_, answer)| answer.as_ref().is_ok_and(is_full));
+    full_reports.map(|(name, _)| name.clone()).collect()
 }
 
 fn collect_damage(reports: &BTreeMap<String, Answer>) -> BTreeMap<String, String> {

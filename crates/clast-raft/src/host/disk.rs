@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::{Host, RaftHost};
 use crate::plan::space::SpaceLevel;
 use crate::protocol::Refusal;
+use crate::replica::Instance;
 use crate::storage::{Activity, STALL_TIMEOUT, resize_ballast};
 use crate::{GroupId, SpaceUsage};
 
@@ -34,6 +35,7 @@ pub(super) struct DiskState {
     pub activity: Activity,
     /// Wakes the measurements of a node that had no replica.
     pub replica_added: tokio::sync::Notify,
+    pub probe: super::probe::DiskProbe,
     usage: watch::Sender<SpaceUsage>,
 }
 
@@ -82,6 +84,20 @@ impl Host {
             let directory = self.config.directory.display();
             let cause = format!("{directory} has no room for a replica of {size} bytes");
             return Err(self.build_storage_refusal(cause));
+        }
+        Ok(())
+    }
+
+    /// Fails if `instance`, which leads `group`, must refuse commands because of full voters.
+    pub(super) fn check_write_space(
+        &self,
+        group: GroupId,
+        instance: &Instance,
+    ) -> Result<(), Refusal> {
+        // The cluster group must still register the nodes that will replace its voters.
+        if group != GroupId::Cluster && instance.needs_full_voter.load(Ordering::Relaxed) {
+            let cause = "the metadata disks of its voters are full; add nodes or free space";
+            return Err(self.build_storage_refusal(cause.to_owned()));
         }
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! Executes clients' commands and queries on a leader.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,11 +67,7 @@ pub(super) async fn execute_operation(
                 return Err(Refusal::from_transient("the command precedes a recovery"));
             }
             check_command_length(&body).map_err(Refusal::Rejected)?;
-            // The cluster group must still register the nodes that will replace its voters.
-            if group != GroupId::Cluster && instance.needs_full_voter.load(Ordering::Relaxed) {
-                let cause = "the metadata disks of its voters are full; add nodes or free space";
-                return Err(host.build_storage_refusal(cause.to_owned()));
-            }
+            host.check_write_space(group, &instance)?;
             let active_format = instance.get_format_version();
             // The copy returns the transport's buffer, which the log's tail would otherwise hold.
             let authorize = move || {

@@ -13,6 +13,7 @@ mod identity;
 mod leader;
 mod leadership;
 mod monitor;
+mod probe;
 mod recovery;
 mod reopen;
 mod replica_starter;
@@ -132,6 +133,7 @@ impl RaftHost {
         let opening = tokio::spawn(startup::start_replicas(host.0.clone()));
         let _ = tokio::time::timeout(STALL_TIMEOUT, opening).await;
         handlers::register_methods(&host.0, router);
+        probe::register_methods(&host.0, router);
         Ok(host)
     }
 

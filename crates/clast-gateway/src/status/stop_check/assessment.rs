@@ -286,9 +286,19 @@ impl Observations {
                     MetadataUnavailable.with_message(message),
                 );
             }
+            if survey.lacks_write_space(|name| !live_names.contains(name)) {
+                let message = format!(
+                    "Writes would stop: every quorum of {group} would need a voter whose metadata disk is full."
+                );
+                report.add_finding(
+                    self.request.require_writes,
+                    WritesStop.with_message(message),
+                );
+            }
             if margin < required_margin {
-                let inactive_voters = format_names(&survey.list_inactive_voters())
-                    .map(|names| format!(" These voters are down or have not rejoined: {names}."));
+                let inactive_voters = format_names(&survey.list_inactive_voters()).map(|names| {
+                    format!(" These voters are down, cannot write or have not rejoined: {names}.")
+                });
                 report.reasons.push(QuorumMargin.with_message(format!(
                     "The quorum margin of {group} would be {margin}, but must be at least {required_margin}.{}",
                     inactive_voters.unwrap_or_default()

@@ -35,6 +35,7 @@ impl Fixture {
             },
             unreachable_voters: Vec::new(),
             damaged_replicas: Default::default(),
+            full_members: Default::default(),
         };
         let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
         let slots = nodes
