@@ -7,4 +7,4 @@ so no format changes. Maintenance windows do not count.
 
 The cost: a node that fails again soon after a long outage is repaired sooner, and is listed as down since up to `repair_delay` before its last failure. The sums are in memory, so a gateway that restarts counts from zero.
 
-`outages_add_up_unless_the_node_is_up_for_as_long_or_in_maintenance` tests the rule.
+`outages_add_up_unless_the_node_is_up_for_as_long_or_in_maintenance` tests the rule, and the tester's script passes.
