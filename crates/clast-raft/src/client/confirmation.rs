@@ -5,8 +5,11 @@
 
 use std::collections::{HashMap, HashSet};
 
+use clast_rpc::Peer;
+
+use super::relay::LeaderRoute;
 use crate::protocol::{InstanceReport, LogSummary, NodeReport, ReplicaReport};
-use crate::types::Member;
+use crate::types::{Member, collect_voters};
 
 /// The answers of one search, by node name.
 pub(super) struct Evidence {
@@ -54,6 +57,37 @@ impl Evidence {
 
     pub(super) fn has_trusted_follower(&self, leader: &str) -> bool {
         (self.list_followers(leader)).any(|name| self.trusted_names.contains(name))
+    }
+
+    /// Returns a route through each follower of a leader that has not answered. Another trusted node
+    /// must follow the same leader and list the relay as a voter, because the relay's answers are believed.
+    pub(super) fn list_relayed_routes(&self) -> Vec<LeaderRoute> {
+        let get_peer = |member: &Member| Peer::new(member.name.as_str(), member.address);
+        let routes = self.reports.values().filter_map(|report| {
+            let (relay, replica) = (&report.member, report.replica.as_ref()?);
+            let leader = replica.instance.as_ref()?.leader.as_ref()?;
+            let is_witness = |(name, log, instance): (&String, &LogSummary, &InstanceReport)| {
+                self.trusted_names.contains(name)
+                    && (instance.leader.as_ref()).is_some_and(|other| other.name == leader.name)
+                    && (collect_voters(&log.effective).values())
+                        .any(|voter| voter.name == relay.name)
+            };
+            let is_usable = !self.reports.contains_key(&leader.name)
+                && self.list_other_instances(&relay.name).any(is_witness);
+            is_usable.then(|| LeaderRoute {
+                leader: get_peer(leader),
+                relay: Some(get_peer(relay)),
+            })
+        });
+        routes.collect()
+    }
+
+    /// Whether one node follows a leader that has not answered, and no other confirms it yet.
+    pub(super) fn lacks_relay_witness(&self) -> bool {
+        let mut leaders = (self.reports.values())
+            .filter_map(|report| report.replica.as_ref()?.instance.as_ref()?.leader.as_ref());
+        leaders.any(|leader| !self.reports.contains_key(&leader.name))
+            && self.list_relayed_routes().is_empty()
     }
 
     /// Whether any trusted node but `leader` runs a replica, and so could have confirmed it. A learner

@@ -3,7 +3,8 @@
 //! A replica refers to its leader. Another node refers to the group's voters if it has the group
 //! directory, and otherwise to the cluster group's voters. Nodes are asked one at a time, so that
 //! thousands of starting processes do not each connect to every voter. A node's claim to lead counts
-//! only when [`super::confirmation`] confirms it.
+//! only when [`super::confirmation`] confirms it. A leader that does not answer is reached through a
+//! [`super::relay`].
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::PathBuf;
@@ -11,15 +12,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
+use clast_common::task::start_task;
 use clast_rpc::{Bundle, Peer};
-use futures::StreamExt;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::sync::OwnedMutexGuard;
+use tokio::task::JoinHandle;
 
 use super::confirmation::Evidence;
 use super::peer_cache::{PeerCache, PeerCacheFile};
+use super::relay::{LeaderRoute, select_relay};
 use crate::GroupId;
 use crate::peers::Peers;
 use crate::protocol::ReplicaReport;
@@ -39,10 +45,20 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OUTAGE_GAP: Duration = Duration::from_secs(5);
 /// How long a node that was confirmed as the leader is believed when it claims to lead again.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a search waits for the leader before it also tries relays.
+const RELAY_DELAY: Duration = Duration::from_secs(1);
+/// A search that has found a relay waits this long for the leader itself, and not for other nodes.
+const DIRECT_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A search for an unreachable leader takes seconds, so a route with a relay is used meanwhile if it
+/// is younger than this.
+const MAX_RELAYED_ROUTE_AGE: Duration = Duration::from_secs(60);
+
+/// A running [`select_relay`].
+type RelaySearch = Shared<BoxFuture<'static, Option<(LeaderRoute, ReplicaReport)>>>;
 
 #[derive(Default)]
 struct Route {
-    leader: Option<Peer>,
+    leader: Option<LeaderRoute>,
     /// The history of the last leader found or, once that is pinned, of the first.
     history: Option<BootstrapId>,
     voters: Vec<Member>,
@@ -113,12 +129,57 @@ impl Discovery {
         discovery
     }
 
-    /// Returns the leader of `group` as of at most `max_age` ago. Concurrent calls share a search.
+    /// Returns the leader of `group` as of at most `max_age` ago, if this process reaches it directly.
     pub(crate) async fn find_leader(
         self: &Arc<Self>,
         group: GroupId,
         max_age: Duration,
     ) -> Option<Peer> {
+        let route = self.wait_for_route(group, max_age).await?;
+        route.relay.is_none().then_some(route.leader)
+    }
+
+    /// Returns a route to the leader of `group`, and refreshes one that is older than `max_age`.
+    pub(super) async fn find_route(
+        self: &Arc<Self>,
+        group: GroupId,
+        max_age: Duration,
+    ) -> Option<LeaderRoute> {
+        {
+            let (route, now) = (self.lock_route(group), Instant::now());
+            if (route.leader.as_ref()).is_some_and(|leader| leader.relay.is_some())
+                && route.is_current(now, MAX_RELAYED_ROUTE_AGE)
+            {
+                if !route.is_current(now, max_age)
+                    && let Ok(search_guard) = route.search_lock.clone().try_lock_owned()
+                {
+                    self.start_search(group, search_guard);
+                }
+                return route.leader.clone();
+            }
+        }
+        self.wait_for_route(group, max_age).await
+    }
+
+    /// The search has its own task, so a cancelled caller does not make the others start over.
+    fn start_search(
+        self: &Arc<Self>,
+        group: GroupId,
+        guard: OwnedMutexGuard<()>,
+    ) -> JoinHandle<()> {
+        let discovery = self.clone();
+        tokio::spawn(async move {
+            discovery.refresh_route(group).await;
+            drop(guard);
+        })
+    }
+
+    /// Returns the route to the leader as of at most `max_age` ago. Concurrent calls share a search.
+    async fn wait_for_route(
+        self: &Arc<Self>,
+        group: GroupId,
+        max_age: Duration,
+    ) -> Option<LeaderRoute> {
         let requested_at = Instant::now();
         let search_lock = {
             let route = self.lock_route(group);
@@ -129,13 +190,7 @@ impl Discovery {
         };
         let search_guard = search_lock.lock_owned().await;
         if !self.lock_route(group).is_current(requested_at, max_age) {
-            // The search has its own task, so a cancelled caller does not make the others start over.
-            let discovery = self.clone();
-            let search = tokio::spawn(async move {
-                discovery.refresh_route(group).await;
-                drop(search_guard);
-            });
-            search.await.ok()?;
+            self.start_search(group, search_guard).await.ok()?;
         }
         self.lock_route(group).leader.clone()
     }
@@ -183,7 +238,7 @@ impl Discovery {
     pub(crate) fn forget_leader(&self, group: GroupId, leader: &Peer) {
         self.lock_route(group)
             .leader
-            .take_if(|current| current == leader);
+            .take_if(|current| current.leader == *leader);
     }
 
     pub(super) fn get_leaderless_duration(&self, group: GroupId) -> Duration {
@@ -219,7 +274,7 @@ impl Discovery {
         if found.is_some() {
             route.hint = None;
         }
-        route.leader = found.map(|(leader, _)| Peer::new(leader.name, leader.address));
+        route.leader = found.map(|(leader, _)| leader);
         route.searched_at = Some(Instant::now());
     }
 
@@ -245,7 +300,10 @@ impl Discovery {
             self.peers
                 .resolve_members(members.choose_multiple(&mut rand::rng(), count))
         };
-        let mut peers = VecDeque::from_iter(self.lock_route(group).leader.clone());
+        let mut peers = VecDeque::new();
+        if let Some(LeaderRoute { leader, relay }) = self.lock_route(group).leader.clone() {
+            peers.extend([leader].into_iter().chain(relay));
+        }
         let hint = self.lock_route(group).hint.clone();
         peers.extend(self.peers.resolve_members(&hint));
         peers.extend(sample_members(self.list_voters(group), usize::MAX));
@@ -284,9 +342,43 @@ impl Discovery {
             })
     }
 
-    async fn search_leader(&self, group: GroupId) -> Option<(Member, ReplicaReport)> {
-        let mut evidence = Evidence::new(self.list_trusted_names(group));
-        if let Some((leader, report)) = self.follow_referrals(group, &mut evidence).await {
+    async fn search_leader(&self, group: GroupId) -> Option<(LeaderRoute, ReplicaReport)> {
+        let (mut evidence, mut relay_search) =
+            (Evidence::new(self.list_trusted_names(group)), None);
+        let found = self.search_directly(group, &mut evidence, &mut relay_search);
+        if let Some((leader, report)) = found.await {
+            let leader = Peer::new(leader.name, leader.address);
+            return Some((
+                LeaderRoute {
+                    leader,
+                    relay: None,
+                },
+                report,
+            ));
+        }
+        let relay_search = relay_search.or_else(|| self.start_relay_search(group, &evidence))?;
+        (relay_search.await).filter(|(_, report)| self.is_current(group, report.bootstrap_id))
+    }
+
+    /// Starts to try the relays in `evidence`, the current one first, if there are any.
+    fn start_relay_search(&self, group: GroupId, evidence: &Evidence) -> Option<RelaySearch> {
+        let mut candidates = evidence.list_relayed_routes();
+        let current = self.lock_route(group).leader.clone();
+        candidates.sort_by_key(|candidate| Some(candidate) != current.as_ref());
+        (!candidates.is_empty()).then(|| {
+            start_task(select_relay(self.peers.clone(), group, candidates))
+                .boxed()
+                .shared()
+        })
+    }
+
+    async fn search_directly(
+        &self,
+        group: GroupId,
+        evidence: &mut Evidence,
+        relay_search: &mut Option<RelaySearch>,
+    ) -> Option<(Member, ReplicaReport)> {
+        if let Some((leader, report)) = self.follow_referrals(group, evidence, relay_search).await {
             // If a claim renewed its own confirmation, a removed leader would be believed forever.
             if evidence.has_trusted_follower(&leader.name) {
                 self.record_confirmation(group, &leader);
@@ -307,12 +399,21 @@ impl Discovery {
         &self,
         group: GroupId,
         evidence: &mut Evidence,
+        relay_search: &mut Option<RelaySearch>,
     ) -> Option<(Member, ReplicaReport)> {
-        let mut queue = self.list_starting_peers(group);
+        let (mut queue, started_at) = (self.list_starting_peers(group), Instant::now());
         let mut visited = HashSet::new();
         let mut pending = FuturesUnordered::new();
         let (mut leaderless_count, mut has_claim) = (0, false);
         loop {
+            if relay_search.is_none() && started_at.elapsed() >= RELAY_DELAY {
+                *relay_search = self.start_relay_search(group, evidence);
+            }
+            if started_at.elapsed() >= DIRECT_SEARCH_TIMEOUT
+                && let Some(Some(_)) = relay_search.clone().and_then(FutureExt::now_or_never)
+            {
+                return None;
+            }
             if let Some(peer) =
                 std::iter::from_fn(|| queue.pop_front()).find(|peer| visited.insert(peer.clone()))
             {
@@ -372,7 +473,10 @@ impl Discovery {
                 .resolve_members(instance.and_then(|instance| instance.leader.as_ref()));
             hints.retain(|peer| !visited.contains(peer));
             leaderless_count += usize::from(hints.is_empty());
-            if has_claim || leaderless_count < MAX_LEADERLESS_REPORTS {
+            if has_claim
+                || leaderless_count < MAX_LEADERLESS_REPORTS
+                || evidence.lacks_relay_witness()
+            {
                 queue.extend(
                     self.peers
                         .resolve_members(collect_voters(&replica.log.effective).values()),

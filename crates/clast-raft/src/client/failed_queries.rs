@@ -63,7 +63,7 @@ impl RaftClient {
     }
 
     async fn repeat_query(self, group: GroupId, query: Bytes) -> Result<(), String> {
-        let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await;
+        let leader = self.discovery.find_route(group, MAX_ROUTE_AGE).await;
         let leader = leader.ok_or("no leader with a quorum was found")?;
         let request = Execute {
             recovery_epoch: None,
@@ -71,7 +71,7 @@ impl RaftClient {
             operation: Operation::Query,
         };
         let rpc = &self.discovery.peers.rpc;
-        let call = rpc.call(&leader, &request, query.clone().into(), REQUEST_TIMEOUT);
+        let call = leader.send_request(rpc, &request, query.clone(), REQUEST_TIMEOUT);
         match call.await {
             // A rejection is the answer to an invalid query, which a healthy leader gives too.
             Ok(_) | Err(CallError::Remote(Refusal::Rejected(_))) => {

@@ -7,6 +7,7 @@ mod history;
 mod lineage;
 mod peer_cache;
 pub(crate) mod reachability;
+pub(crate) mod relay;
 pub(crate) mod restore;
 mod running_node;
 pub(crate) mod voters;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clast_common::retry::sleep_with_jitter;
-use clast_rpc::{Bundle, CallError, FormatVersion, Peer};
+use clast_rpc::{Bundle, CallError, FormatVersion};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -28,6 +29,7 @@ use crate::peers::Peers;
 use crate::protocol::{Execute, Operation, Refusal};
 use discovery::Discovery;
 use failed_queries::FailedQueries;
+use relay::LeaderRoute;
 
 /// The largest command that a group accepts, in bytes.
 pub const MAX_COMMAND_LENGTH: usize = 16 << 20;
@@ -161,7 +163,7 @@ impl RaftClient {
         join_all(self.list_groups().map(|group| async move {
             let search = async {
                 loop {
-                    match self.discovery.find_leader(group, Duration::ZERO).await {
+                    match self.discovery.find_route(group, Duration::ZERO).await {
                         Some(leader) => return leader,
                         None => sleep(RETRY_INTERVAL).await,
                     }
@@ -172,7 +174,7 @@ impl RaftClient {
             GroupDescription {
                 group,
                 leader: leader
-                    .and_then(|leader| leader.name)
+                    .and_then(|route| route.leader.name)
                     .map(|name| name.to_string()),
                 voters: voters.into_iter().map(|voter| voter.name).collect(),
             }
@@ -203,7 +205,7 @@ impl RaftClient {
         let deadline = start + REQUEST_TIMEOUT;
         let mut last_error = None;
         while let Ok(leader) =
-            timeout_at(deadline, self.discovery.find_leader(group, MAX_ROUTE_AGE)).await
+            timeout_at(deadline, self.discovery.find_route(group, MAX_ROUTE_AGE)).await
         {
             if let Some(leader) = leader {
                 let history = self.discovery.get_history(group);
@@ -219,7 +221,7 @@ impl RaftClient {
                     }
                     Err(error) => last_error = Some(format!("leader {leader}: {error}")),
                 }
-                self.discovery.forget_leader(group, &leader);
+                self.discovery.forget_leader(group, &leader.leader);
             }
             let is_outage = self.discovery.get_leaderless_duration(group) > REQUEST_TIMEOUT;
             if start.elapsed()
@@ -237,10 +239,11 @@ impl RaftClient {
         Err(RaftError::Unavailable { group, reason })
     }
 
-    /// Waits for a slow leader until `deadline`, but abandons one that has been replaced.
+    /// Waits for a slow leader until `deadline`, but abandons one that has been replaced or that
+    /// is now reached in another way.
     async fn call_leader(
         &self,
-        leader: &Peer,
+        leader: &LeaderRoute,
         request: &Execute,
         body: Bytes,
         deadline: Instant,
@@ -250,19 +253,15 @@ impl RaftClient {
                 sleep(LEADER_CHECK_INTERVAL).await;
                 let current = self
                     .discovery
-                    .find_leader(request.group, LEADER_CHECK_INTERVAL)
+                    .find_route(request.group, LEADER_CHECK_INTERVAL)
                     .await;
                 if current.is_some_and(|current| current != *leader) {
                     break;
                 }
             }
         };
-        let call = self.discovery.peers.rpc.call(
-            leader,
-            request,
-            body.clone().into(),
-            deadline - Instant::now(),
-        );
+        let (rpc, timeout) = (&self.discovery.peers.rpc, deadline - Instant::now());
+        let call = leader.send_request(rpc, request, body.clone(), timeout);
         tokio::select! {
             result = call => match result {
                 Ok((applied_index, body)) => Ok(Reply { applied_index, body }),
@@ -272,7 +271,7 @@ impl RaftClient {
                 }
                 Err(error) => Err(Refusal::from_transient(error)),
             },
-            () = wait_for_other_leader => Err(Refusal::from_transient("another node became the leader")),
+            () = wait_for_other_leader => Err(Refusal::from_transient("the leader or the route to it changed")),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::protocol::Operation;
 impl RaftClient {
     /// Returns whether the `cluster` group has a leader, without waiting for an election.
     pub async fn has_cluster_leader(&self) -> bool {
-        let search = self.discovery.find_leader(GroupId::Cluster, Duration::ZERO);
+        let search = self.discovery.find_route(GroupId::Cluster, Duration::ZERO);
         search.await.is_some()
     }
 

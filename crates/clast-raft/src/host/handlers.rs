@@ -1,8 +1,11 @@
 //! Routes the Raft layer's RPC methods to replicas.
 
+mod relay;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use clast_common::task::run_blocking;
 use clast_rpc::{Identity, Method, Payload, Role, Router};
 use openraft::raft::VoteResponse;
@@ -14,7 +17,7 @@ use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
-    Addressed, DescribeHost, Execute, Fence, FenceGroup, Initialize, Inspect, NodeReport, Refusal,
+    Addressed, DescribeHost, Fence, FenceGroup, Initialize, Inspect, NodeReport, Refusal,
     RequestVote, RestoreGroup, Resume, StartReplica,
 };
 use crate::replica::{Instance, Replica};
@@ -63,14 +66,10 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     registry.add_method(|host, _, request: RestoreGroup| async move {
         host.handle_restore_group(request).await
     });
-
-    let host = host.clone();
-    router.register(move |caller, request: Execute, body| {
-        run_handler(
-            &host,
-            execute_operation(host.clone(), caller, request, body),
-        )
-    });
+    registry.add_payload_method(execute_operation);
+    registry.add_method(relay::inspect_leader);
+    registry.add_payload_method(relay::relay_request);
+    registry.add_payload_method(relay::execute_relayed_request);
 }
 
 /// Runs `handler` on the host's runtime, so that it cannot block that of the RPC server.
@@ -91,6 +90,18 @@ struct Registry<'a> {
 }
 
 impl Registry<'_> {
+    /// Registers a method whose request and response have a payload.
+    fn add_payload_method<M, F>(&mut self, handler: fn(Arc<Host>, Arc<Identity>, M, Bytes) -> F)
+    where
+        M: Method<Error = Refusal>,
+        F: Future<Output = Result<(M::Response, Payload), Refusal>> + Send + 'static,
+    {
+        let host = self.host.clone();
+        self.router.register(move |caller, request: M, body| {
+            run_handler(&host, handler(host.clone(), caller, request, body))
+        });
+    }
+
     /// Registers a method that has no payload.
     fn add_method<M, F>(
         &mut self,

@@ -10,6 +10,8 @@ mod faults;
 mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
+#[cfg(feature = "fault-injection")]
+mod links;
 mod maintenance;
 mod membership;
 #[cfg(feature = "fault-injection")]

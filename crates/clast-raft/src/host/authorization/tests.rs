@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_rpc::{Bundle, CallError, Method, Role};
+use clast_rpc::encoding::encode;
+use clast_rpc::{Bundle, CallError, ClusterId, Identity, Method, Role};
 use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 
+use crate::client::relay::RelayedExecute;
 use crate::directory::GroupRecord;
 use crate::peers::Peers;
 use crate::peers::tests::{create_leader_report, start_claimed_leader};
@@ -158,6 +160,17 @@ async fn assert_requests_refused(peers: &Peers, node: &Member, group: GroupId) {
         },
     )
     .await;
+    let execute = Execute {
+        group,
+        operation: Operation::Query,
+        recovery_epoch: None,
+    };
+    let cluster_id = ClusterId([0; 16]);
+    let request = RelayedExecute {
+        request: encode(&execute).into(),
+        caller: Identity::new(cluster_id, Role::Gateway, "gateway", "site-0", false).unwrap(),
+    };
+    assert_refused(peers, node, request).await;
 
     let report = inspect_node(peers, node, group).await.unwrap();
     assert!(report.log.term < FORGED_TERM && report.is_intact_voter());

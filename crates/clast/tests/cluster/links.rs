@@ -1,0 +1,49 @@
+//! Requests over links that have failed or are slow, while every process is healthy.
+
+use clast_gateway::status::StatusReport;
+use clast_harness::{TestCluster, wait_until};
+use clast_load::Content;
+use serde_json::json;
+
+const BUCKET: &str = "links";
+
+#[tokio::test]
+async fn a_gateway_that_cannot_reach_the_leaders_uses_their_followers() {
+    let cluster = TestCluster::start_small(crate::PROGRAM, &["--catalog-shards=1"]);
+    let (client, other_client) = (cluster.create_client(0), cluster.create_client(1));
+    client.create_bucket(BUCKET).await.unwrap();
+    let list_leaders = async || {
+        let status: StatusReport = other_client.get_report("status", &[]).await.unwrap();
+        Vec::from_iter(
+            status
+                .raft_groups
+                .into_iter()
+                .flat_map(|group| group.leader),
+        )
+    };
+    let leaders = list_leaders().await;
+    assert_eq!(leaders.len(), 2);
+    for leader in &leaders {
+        let rules = json!([{"senders": ["gateway-0"], "is_blocked": true}]);
+        cluster.set_fault(leader, "network", rules);
+    }
+    // A node reloads its faults every 20 ms.
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+
+    let bytes = Content::new(1).generate_bytes(1000);
+    wait_until("the gateway stores a file", async || {
+        (client.put_object(BUCKET, "key", bytes.clone()).await).is_ok()
+    })
+    .await;
+    assert_eq!(other_client.get_object(BUCKET, "key").await.unwrap(), bytes);
+    wait_until("the gateway reports the leaders", async || {
+        let status = client.get_report::<StatusReport>("status", &[]).await;
+        status.is_ok_and(|status| {
+            status
+                .raft_groups
+                .iter()
+                .all(|group| group.leader.is_some())
+        })
+    })
+    .await;
+}
