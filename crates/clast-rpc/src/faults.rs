@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Identity,
     frame::{FrameReader, IncomingFrame},
+    receive_clock::ReceiveClock,
     socket::{ByteSource, DEAD_PEER_TIMEOUT},
 };
 
@@ -36,6 +37,8 @@ struct LinkRule {
     /// The probability that one transmission of a frame is lost.
     loss_percent: u32,
     is_blocked: bool,
+    /// Limits the throughput of each connection.
+    bytes_per_second: Option<u32>,
 }
 
 /// A frame reader that applies the rules for its peer.
@@ -46,11 +49,14 @@ pub(crate) struct FaultyReader {
     /// Received frames with their delivery times. An error is the last entry.
     held: VecDeque<(Instant, io::Result<IncomingFrame>)>,
     held_bytes: usize,
+    pub receive_clock: ReceiveClock,
 }
 
 impl FaultyReader {
     pub fn new(source: ByteSource) -> Self {
-        let frames = stream::unfold(FrameReader::new(source), |mut reader| async {
+        let reader = FrameReader::new(source);
+        let receive_clock = reader.receive_clock.clone();
+        let frames = stream::unfold(reader, |mut reader| async {
             Some((reader.read_frame().await, reader))
         });
         Self {
@@ -58,6 +64,7 @@ impl FaultyReader {
             labels: Vec::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            receive_clock,
         }
     }
 
@@ -90,8 +97,13 @@ impl FaultyReader {
     }
 
     fn hold_frame(&mut self, mut frame: io::Result<IncomingFrame>) {
-        let mut delay = Duration::ZERO;
+        let length = frame.as_ref().map_or(0, IncomingFrame::wire_length);
+        let (mut delay, mut start_time) = (Duration::ZERO, Instant::now());
         for rule in self.list_rules() {
+            if let Some(rate) = rule.bytes_per_second {
+                let idle_time = self.held.back().map_or(start_time, |(time, _)| *time);
+                start_time = start_time.max(idle_time) + Duration::from_secs(length as u64) / rate;
+            }
             delay += Duration::from_millis(rule.delay_ms);
             let mut backoff = RETRANSMISSION_TIMEOUT;
             while delay < DEAD_PEER_TIMEOUT && rand::random_ratio(rule.loss_percent, 100) {
@@ -103,7 +115,7 @@ impl FaultyReader {
             (delay, frame) = (DEAD_PEER_TIMEOUT, Err(io::ErrorKind::TimedOut.into()));
         }
         self.held_bytes += frame.as_ref().map_or(0, IncomingFrame::wire_length);
-        self.held.push_back((Instant::now() + delay, frame));
+        self.held.push_back((start_time + delay, frame));
     }
 
     fn list_rules(&self) -> Vec<LinkRule> {

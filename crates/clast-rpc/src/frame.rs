@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use clast_buffer::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::payload::Payload;
+use crate::{payload::Payload, receive_clock::ReceiveClock};
 
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
@@ -151,6 +151,8 @@ fn check_lengths(message_length: usize, payload_length: usize) -> io::Result<()>
 pub struct FrameReader<R> {
     source: R,
     buffered: BytesMut,
+    /// Records each part of a long frame.
+    pub(crate) receive_clock: ReceiveClock,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -158,6 +160,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Self {
             source,
             buffered: BytesMut::new(),
+            receive_clock: ReceiveClock::default(),
         }
     }
 
@@ -208,6 +211,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             let read_length = self.source.read(&mut buffer[filled_length..]).await?;
             check_not_closed(read_length)?;
             filled_length += read_length;
+            self.receive_clock.record_receipt();
         }
         self.buffered
             .extend_from_slice(&buffer[length..filled_length]);

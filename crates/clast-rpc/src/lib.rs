@@ -20,6 +20,7 @@ mod handshake;
 mod link;
 mod method;
 mod payload;
+mod receive_clock;
 mod send_queue;
 mod server;
 #[cfg(feature = "fault-injection")]
@@ -28,7 +29,7 @@ mod socket;
 mod tcp;
 mod warm_up;
 
-pub use client::{ByteCounts, Client, Peer};
+pub use client::{ByteCounts, Client, ConnectionMonitor, Peer};
 pub use credentials::{
     Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
     KeyPurpose, Revocation, RevocationList, Role, TAG_KEYS_PER_SECRET, Ticket, TicketError,

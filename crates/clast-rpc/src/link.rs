@@ -8,6 +8,7 @@ use clast_common::task::spawn_blocking;
 use crate::{
     Activation, ActiveFormat, FormatVersion,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
+    receive_clock::ReceiveClock,
     socket::{Socket, SocketReader, SocketWriter},
 };
 
@@ -66,6 +67,10 @@ pub(crate) struct LinkReader {
 }
 
 impl LinkReader {
+    pub fn get_receive_clock(&self) -> &ReceiveClock {
+        &self.socket.receive_clock
+    }
+
     /// Reads the next frame of a call. Not cancel-safe.
     pub async fn read_frame(&mut self) -> io::Result<IncomingFrame> {
         loop {

@@ -21,6 +21,7 @@ use crate::{
     CallError, Certificate, Identity, TransportError,
     frame::{FrameKind, OutgoingFrame},
     link::{Link, LinkReader, LinkWriter},
+    receive_clock::ReceiveClock,
     send_queue::{SendQueue, SendQueueReceiver},
     server::MAX_RUNNING_REQUESTS,
     tcp::connect_stream,
@@ -39,6 +40,7 @@ pub(super) struct Connection {
     queue: SendQueue,
     /// Set before the first request is written.
     pub server: OnceLock<Arc<Identity>>,
+    pub receive_clock: OnceLock<ReceiveClock>,
     pub has_started_warm_up: AtomicBool,
     /// Set before a failed connection leaves the pool.
     pub has_failed: AtomicBool,
@@ -54,6 +56,7 @@ impl Connection {
                 in_flight_limit,
                 queue,
                 server: OnceLock::new(),
+                receive_clock: OnceLock::new(),
                 has_started_warm_up: AtomicBool::new(false),
                 has_failed: AtomicBool::new(false),
             }),
@@ -112,8 +115,10 @@ impl Connection {
     }
 
     async fn read_responses(&self, endpoint: &Endpoint, mut reader: LinkReader) -> io::Result<()> {
+        let clock = (self.receive_clock).get_or_init(|| reader.get_receive_clock().clone());
         loop {
             let frame = reader.read_frame().await?;
+            clock.record_receipt();
             endpoint
                 .received_bytes
                 .fetch_add(frame.wire_length() as u64, Ordering::Relaxed);

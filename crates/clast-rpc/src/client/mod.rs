@@ -7,7 +7,7 @@ use std::{
     fmt,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -17,6 +17,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
@@ -75,6 +76,17 @@ pub struct ByteCounts {
     pub sent: u64,
     /// Bytes read from peers.
     pub received: u64,
+}
+
+/// Observes one connection, without keeping it open.
+#[derive(Default)]
+pub struct ConnectionMonitor(Weak<Connection>);
+
+impl ConnectionMonitor {
+    /// Returns when the connection last received a response or a part of one, for any call.
+    pub fn get_receive_time(&self) -> Option<Instant> {
+        self.0.upgrade()?.receive_clock.get()?.get_time()
+    }
 }
 
 /// Calls methods on nodes. Clones share connections, which close when the last clone is dropped.
@@ -156,6 +168,15 @@ impl Client {
         }
         let connection = self.get_connection(peer, M::LANE);
         send_request(&connection, request, payload, timeout).await
+    }
+
+    /// Returns a monitor of the connection that carries the next call to `peer` on `lane`.
+    pub fn monitor_connection(&self, peer: &Peer, lane: Lane) -> ConnectionMonitor {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_simulated() {
+            return ConnectionMonitor::default();
+        }
+        ConnectionMonitor(Arc::downgrade(&self.get_connection(peer, lane)))
     }
 
     /// Starts to open the connection to `peer` on `lane` unless it exists, and postpones its idle

@@ -23,7 +23,9 @@ impl CongestionMeter {
     /// Records a response that took `delay` longer than the fastest one of its node.
     pub fn record_delay(&self, delay: Duration) {
         let mut state = self.0.lock();
-        let total = get_recent_mean(*state) * (SAMPLE_COUNT - 1) + delay.min(MAX_QUEUE_DELAY);
+        // One slow node has a bounded effect, but the queue of a saturated link is measured in full.
+        let mean = get_recent_mean(*state);
+        let total = mean * (SAMPLE_COUNT - 1) + delay.min(MAX_QUEUE_DELAY + 2 * mean);
         *state = Some((Instant::now(), total / SAMPLE_COUNT));
     }
 

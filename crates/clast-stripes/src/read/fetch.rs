@@ -11,7 +11,7 @@ use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::attempt::{Attempt, AttemptError, ReadOrigin};
 use super::budget::RecoveryBudget;
@@ -20,14 +20,19 @@ use super::disk_cache::DiskCache;
 use super::metrics::ReadMetrics;
 use super::request::{RecodingFailures, RecordSource};
 use super::segment::Segment;
+use super::shedding::CONGESTION_THRESHOLD;
 use super::window::{ChunkRead, SymbolMap, Window};
 use super::{ReadConfig, ReadError};
+use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
-/// How long a fetch waits for holders that neither answer nor refuse, if it cannot do without them.
+/// How long a fetch waits for holders that send nothing, if it cannot do without them.
 pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request whose first bytes are still queued on a link gets `SlowDown` at this age, which is below
+/// the 60 s read timeout of the AWS SDKs.
+const FIRST_BYTES_TIMEOUT: Duration = Duration::from_secs(40);
 /// Short, because when many holders are down the `cluster` group may have no quorum either.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a read that cannot be refused waits for an overload to end.
+/// How long a read that cannot be refused waits for an overload to end, unless other reads progress.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -95,11 +100,15 @@ impl Fetcher {
         origin: ReadOrigin,
     ) -> Result<Vec<Bytes>, ReadError> {
         self.metrics.symbols.inc_by(count_symbols(&segment.reads));
-        let deadline = Instant::now() + OVERLOAD_TIMEOUT;
+        let start_time = Instant::now();
+        let get_timeout = || match self.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD {
+            true => MAX_TRANSFER_DURATION,
+            false => OVERLOAD_TIMEOUT,
+        };
         loop {
             match self.get_symbols(&segment.reads, origin).await {
                 Err(ReadError::SlowDown)
-                    if origin != ReadOrigin::NewRequest && Instant::now() < deadline =>
+                    if origin != ReadOrigin::NewRequest && start_time.elapsed() < get_timeout() =>
                 {
                     sleep_with_jitter(OVERLOAD_RETRY_DELAY).await;
                 }
@@ -171,10 +180,11 @@ impl Fetcher {
             }
             result => return result,
         };
+        let failure_time = Instant::now();
         // The retry is useful without a refresh too: it replaces connections that were stale.
         let _ = timeout(refresh_timeout, Box::pin(self.cluster.refresh_view())).await;
-        self.run_attempt(window, origin, deadline + REFRESH_TIMEOUT)
-            .await
+        let deadline = deadline.max(failure_time) + REFRESH_TIMEOUT;
+        self.run_attempt(window, origin, deadline).await
     }
 
     async fn run_attempt(
@@ -199,9 +209,20 @@ impl Fetcher {
             topology: view.topology(),
             volume,
             window,
+            awaited_connections: Default::default(),
         };
         let attempt = Attempt::new(&source, window, origin, &self.budget, &self.metrics);
-        (timeout_at(deadline, attempt.fetch_symbols()).await).unwrap_or(Err(AttemptError::Timeout))
+        let get_progress_time = || source.get_progress_time();
+        let fetch = attempt.fetch_symbols();
+        let fetch = run_while_progressing(deadline, FETCH_TIMEOUT, get_progress_time, fetch);
+        let max_duration = match origin {
+            ReadOrigin::NewRequest => FIRST_BYTES_TIMEOUT,
+            _ => MAX_TRANSFER_DURATION,
+        };
+        match timeout(max_duration, fetch).await {
+            Ok(result) => result.unwrap_or(Err(AttemptError::Timeout)),
+            Err(_) => Err(AttemptError::Overloaded),
+        }
     }
 }
 

@@ -4,13 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use clast_planner::{NodeId, SiteId};
 use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
-use clast_rpc::{CallError, FormatVersion, Payload, TransportError};
+use clast_rpc::{CallError, FormatVersion, TransportError};
 use clast_runtime::cluster::get_peer;
 use clast_runtime::peers::OpenRequest;
 use tokio::time::Instant;
 
 use super::holders::{Combiners, SumRequest, SumResponse};
-use super::request::{MAX_QUEUE_DELAY, REQUEST_TIMEOUT, RecordSource, is_node_failure};
+use super::request::{MAX_QUEUE_DELAY, RecordSource, is_node_failure};
 use super::window::IndexSet;
 
 /// Shorter runs cost less to send than their ticket costs to verify.
@@ -122,7 +122,7 @@ impl Combiners for RecordSource<'_> {
         let (peer, peer_health) = (get_peer(combiner), self.peer_health);
         let open_request = |&slot| (slot, peer_health.open_request(self.get_holder_id(slot)));
         let open_requests = Vec::from_iter(request.sums.slots.iter().map(open_request));
-        let call = (self.cluster.rpc).call(&peer, &combine, Payload::empty(), REQUEST_TIMEOUT);
+        let call = self.call_holder(&peer, &combine);
         let start_time = Instant::now();
         match call.await {
             Ok((results, bytes)) => {

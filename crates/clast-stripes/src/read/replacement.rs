@@ -32,21 +32,25 @@ impl Fetcher {
         window: Window<'_>,
         origin: ReadOrigin,
     ) -> Result<SymbolMap, ReadError> {
-        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let mut deadline = Instant::now() + FETCH_TIMEOUT;
         if window.reads.len() > 1
             && !window
                 .reads
                 .iter()
                 .any(|read| self.is_released(&read.chunk))
         {
-            tokio::select! {
+            let is_timeout = tokio::select! {
                 biased;
                 result = self.fetch_from_holders(window, origin, deadline) => match result {
                     Ok(symbols) => return Ok(symbols),
                     Err(AttemptError::Overloaded) => return Err(ReadError::SlowDown),
-                    Err(_) => {}
+                    Err(error) => error == AttemptError::Timeout,
                 },
-                () = self.wait_until_beyond_tolerance(window) => {}
+                () = self.wait_until_beyond_tolerance(window) => false,
+            };
+            // Progress may have kept the attempt running beyond `deadline`.
+            if !is_timeout {
+                deadline = deadline.max(Instant::now() + FETCH_TIMEOUT / 2);
             }
         }
         let chunks = window.split_chunks().into_iter();

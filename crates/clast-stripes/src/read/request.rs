@@ -2,24 +2,25 @@
 
 use std::{ops::Range, time::Duration};
 
+use bytes::Bytes;
 use clast_codec::Matrix;
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_protocol::record::Record;
 use clast_protocol::{IoClass, Read, SlotError};
-use clast_rpc::{CallError, Payload, TransportError};
+use clast_rpc::{CallError, ConnectionMonitor, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
 use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::{PeerHealth, PeerLoad, Transfer};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::holders::{Holders, Lateness, RequestError, RequestResult};
 use super::metrics::ReadMetrics;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::window::Window;
+use crate::progress::MAX_TRANSFER_DURATION;
 
-/// Longer than any attempt, whose own timeout cancels its requests.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request is overdue when it is this much older than twice its holder's queue delay plus twice
 /// the congestion delay.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
@@ -57,9 +58,37 @@ pub(super) struct RecordSource<'a> {
     pub topology: &'a Topology,
     pub volume: &'a Volume,
     pub window: Window<'a>,
+    /// The connection of each request, until that has ended.
+    pub awaited_connections: Mutex<Vec<ConnectionMonitor>>,
 }
 
 impl RecordSource<'_> {
+    /// Sends `request`. The timeout of the attempt cancels it.
+    pub(super) async fn call_holder<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+    ) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+        let rpc = &self.cluster.rpc;
+        let index = {
+            let mut connections = self.awaited_connections.lock();
+            connections.push(rpc.monitor_connection(peer, M::LANE));
+            connections.len() - 1
+        };
+        let result = (rpc.call(peer, request, Payload::empty(), MAX_TRANSFER_DURATION)).await;
+        self.awaited_connections.lock()[index] = ConnectionMonitor::default();
+        result
+    }
+
+    /// Returns when a holder that owes a response last sent anything.
+    pub(super) fn get_progress_time(&self) -> Option<Instant> {
+        let connections = self.awaited_connections.lock();
+        (connections
+            .iter()
+            .filter_map(ConnectionMonitor::get_receive_time))
+        .max()
+    }
+
     pub(super) fn locate_record(&self, slot: usize, chunk: usize) -> (SlotFileId, NodeId) {
         let offset = self.window.reads[chunk].chunk.address.offset;
         self.volume
@@ -152,14 +181,11 @@ impl Holders for RecordSource<'_> {
     }
 
     async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
-        let (rpc, peer_health) = (&self.cluster.rpc, self.peer_health);
+        let peer_health = self.peer_health;
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
         let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
         let (open_request, start_time) = (peer_health.open_request(holder.id), Instant::now());
-        match rpc
-            .call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT)
-            .await
-        {
+        match self.call_holder(&peer, &request).await {
             Ok((report, bytes)) if bytes.len() as u64 == request.length => {
                 tracing::trace!(node = holder.name, length = request.length,
                     latency = ?start_time.elapsed(), ?report, "received a run");

@@ -12,7 +12,7 @@ use clast_metadata::ChunkRef;
 use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
 use clast_protocol::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
-use clast_rpc::{CallError, Method, Payload, Peer};
+use clast_rpc::{CallError, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::compute::run_job;
 use clast_runtime::peers::PeerHealth;
@@ -23,7 +23,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stripe::StripeData;
+use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
+/// An append fails when its holder has answered no request of this gateway for this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A holder has stalled when it takes this much longer than twice the time that most holders took.
@@ -227,8 +229,15 @@ impl Appender {
             let request = build_request(self.volume.get_slot_file(slot));
             let (rpc, peer) = (&self.cluster.rpc, &self.peers[slot.as_usize()]);
             calls.push(async move {
-                let result = rpc.call(peer, &request, payload, CALL_TIMEOUT).await;
-                (slot.as_usize(), result)
+                let connection = rpc.monitor_connection(peer, M::LANE);
+                let result = run_while_progressing(
+                    Instant::now() + CALL_TIMEOUT,
+                    CALL_TIMEOUT,
+                    || connection.get_receive_time(),
+                    rpc.call(peer, &request, payload, MAX_TRANSFER_DURATION),
+                );
+                let timeout_error = CallError::OutcomeUnknown(TransportError::Timeout);
+                (slot.as_usize(), result.await.unwrap_or(Err(timeout_error)))
             });
         }
         let started_at = Instant::now();

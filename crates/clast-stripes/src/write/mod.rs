@@ -26,6 +26,7 @@ mod stripe;
 mod volume_task;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use clast_metadata::Stripe;
@@ -37,8 +38,10 @@ use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::TaskGroup;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 
 pub use self::body::{MAX_CONTENT_SIZE, ReceiveError};
 pub use self::content::ContentRequest;
@@ -53,10 +56,14 @@ use self::spool::Spool;
 pub use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
 use crate::pending::{AbandonedChunks, PendingChunk};
+use crate::progress::run_while_progressing;
 
-/// The time within which a stripe must be committed, over all attempts. It is below the 60 s read
+/// A stripe fails when this gateway has committed none for this long. It is below the 60 s read
 /// timeout of the AWS SDKs, so that clients see the cause.
 const STORE_TIMEOUT: Duration = Duration::from_secs(50);
+/// A stripe that has failed in this many volumes is not just waiting behind others, so their commits
+/// do not extend its timeout.
+const MAX_QUEUED_RETRY_COUNT: usize = 3;
 
 /// Why bytes could not be stored. A retry may succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -93,6 +100,7 @@ pub struct Writer {
     spool: Spool,
     pub written_bytes: Counter,
     retry_count: Counter,
+    last_commit_time: Mutex<Option<Instant>>,
 }
 
 impl Writer {
@@ -132,6 +140,7 @@ impl Writer {
             ),
             written_bytes: registry
                 .add_metric("written_bytes", "Bytes committed to volumes, before coding"),
+            last_commit_time: Mutex::default(),
             retry_count: registry.add_metric(
                 "write_retries",
                 "Stripes submitted again because their volume failed before the commit",
@@ -241,21 +250,29 @@ impl Writer {
             VolumeClass::Archive => &self.archive_pool,
             VolumeClass::Staging => &self.staging_pool,
         };
+        let retry_count = AtomicUsize::new(0);
         let attempts = async {
             loop {
                 match pool.submit_stripe(kind, &data).await?.await {
                     Ok(result) => return result,
                     Err(_volume_failed) => self.retry_count.inc(),
                 };
+                retry_count.fetch_add(1, Ordering::Relaxed);
             }
         };
-        let chunks = tokio::time::timeout(STORE_TIMEOUT, attempts)
+        let get_progress_time = || {
+            (*self.last_commit_time.lock())
+                .filter(|_| retry_count.load(Ordering::Relaxed) < MAX_QUEUED_RETRY_COUNT)
+        };
+        let deadline = Instant::now() + STORE_TIMEOUT;
+        let chunks = run_while_progressing(deadline, STORE_TIMEOUT, get_progress_time, attempts)
             .await
-            .map_err(|_| {
+            .ok_or_else(|| {
                 WriteError::Unavailable(format!(
                     "no volume committed a stripe in {STORE_TIMEOUT:?}"
                 ))
             })??;
+        *self.last_commit_time.lock() = Some(Instant::now());
         self.written_bytes.inc_by(data.geometry().length());
         let references = chunks.iter().map(PendingChunk::get_reference);
         let stripe = Stripe::new(data.geometry(), references);

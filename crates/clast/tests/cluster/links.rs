@@ -1,8 +1,11 @@
 //! Requests over links that have failed or are slow, while every process is healthy.
 
+use clast_client::Request;
 use clast_gateway::status::StatusReport;
 use clast_harness::{TestCluster, wait_until};
 use clast_load::Content;
+use futures::future::join_all;
+use http::Method;
 use serde_json::json;
 
 const BUCKET: &str = "links";
@@ -46,4 +49,33 @@ async fn a_gateway_that_cannot_reach_the_leaders_uses_their_followers() {
         })
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_download_over_slow_links_outlasts_the_fetch_timeout() {
+    /// Of all downloads together. Each holder of a unit row sends a quarter at [`BYTES_PER_SECOND`], which takes 13 s.
+    const SIZE: usize = 26 << 20;
+    const BYTES_PER_SECOND: usize = 512 << 10;
+    const DOWNLOAD_COUNT: usize = 13;
+    let cluster = TestCluster::start_small(crate::PROGRAM, &["--cache-size=0", "--nodes=9"]);
+    let client = cluster.create_client(0);
+    client.create_bucket(BUCKET).await.unwrap();
+    let bytes = Content::new(1).generate_bytes((SIZE / DOWNLOAD_COUNT) as _);
+    client
+        .put_object(BUCKET, "key", bytes.clone())
+        .await
+        .unwrap();
+    let nodes = cluster.load_cluster_file().nodes.into_iter();
+    let names = Vec::from_iter(nodes.map(|node| node.name));
+    let rules = json!([{"senders": names, "bytes_per_second": BYTES_PER_SECOND}]);
+    cluster.set_fault("gateway-0", "network", rules);
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+
+    let download = async |_| {
+        let request = Request::for_object(Method::GET, BUCKET, "key");
+        client.send_request(&request).await
+    };
+    for response in join_all((0..DOWNLOAD_COUNT).map(download)).await {
+        assert!(*response.unwrap().body() == bytes);
+    }
 }
