@@ -2,6 +2,9 @@
 //!
 //! Freed memory goes to the waiting access key that holds the least. Each key has its own bounded
 //! queue, so the backlog of one key neither delays nor displaces the requests of another.
+//!
+//! Bytes are granted whether or not their waiter is polled. So the owner of a future that waits for
+//! them must keep polling it, or must await only what needs none of these bytes.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -36,14 +39,33 @@ struct State {
     used_bytes_by_key: HashMap<Arc<str>, usize>,
     /// No queue is empty.
     queues: HashMap<Arc<str>, VecDeque<Waiter>>,
+    next_waiter_number: u64,
 }
 
 struct Waiter {
+    /// Orders the waiters of keys that hold equally much.
+    number: u64,
     byte_count: usize,
     sender: oneshot::Sender<Permit>,
 }
 
 impl State {
+    fn push_waiter(
+        &mut self,
+        access_key: &Arc<str>,
+        byte_count: usize,
+    ) -> oneshot::Receiver<Permit> {
+        let (sender, receiver) = oneshot::channel();
+        self.next_waiter_number += 1;
+        let waiter = Waiter {
+            number: self.next_waiter_number,
+            byte_count,
+            sender,
+        };
+        (self.queues.entry(access_key.clone()).or_default()).push_back(waiter);
+        receiver
+    }
+
     fn get_usage(&self, access_key: &str) -> usize {
         self.used_bytes_by_key.get(access_key).copied().unwrap_or(0)
     }
@@ -73,18 +95,18 @@ impl Admission {
         access_key: &Arc<str>,
         byte_count: usize,
     ) -> Option<Permit> {
-        let (sender, receiver) = oneshot::channel();
-        {
+        let receiver = {
             let mut state = self.state.lock();
-            let queue = state.queues.entry(access_key.clone()).or_default();
-            if queue.len() >= self.limits.waiters_per_key {
+            if let Some(queue) = state.queues.get_mut(access_key)
+                && queue.len() >= self.limits.waiters_per_key
+            {
                 queue.retain(|waiter| !waiter.sender.is_closed());
+                if queue.len() >= self.limits.waiters_per_key {
+                    return None;
+                }
             }
-            if queue.len() >= self.limits.waiters_per_key {
-                return None;
-            }
-            queue.push_back(Waiter { byte_count, sender });
-        }
+            state.push_waiter(access_key, byte_count)
+        };
         let permit = self.wait_for_permit(receiver);
         tokio::time::timeout(self.limits.queue_timeout, permit)
             .await
@@ -97,14 +119,7 @@ impl Admission {
         access_key: &Arc<str>,
         byte_count: usize,
     ) -> Permit {
-        let (sender, receiver) = oneshot::channel();
-        let waiter = Waiter { byte_count, sender };
-        self.state
-            .lock()
-            .queues
-            .entry(access_key.clone())
-            .or_default()
-            .push_back(waiter);
+        let receiver = self.state.lock().push_waiter(access_key, byte_count);
         self.wait_for_permit(receiver).await
     }
 
@@ -126,20 +141,24 @@ impl Admission {
                 && key_usage + byte_count <= self.limits.bytes_per_key
     }
 
-    /// Admits read-ahead, which may use only the first half of the capacity.
+    /// Admits read-ahead, which may use only the first half of the capacity, and overtakes no waiter.
     pub fn try_admit_read_ahead(
         self: &Arc<Self>,
         access_key: &Arc<str>,
         byte_count: usize,
     ) -> Option<Permit> {
         let mut state = self.state.lock();
-        (state.used_bytes + byte_count <= self.limits.total_bytes / 2)
+        (state.queues.is_empty() && state.used_bytes + byte_count <= self.limits.total_bytes / 2)
             .then(|| self.create_permit(&mut state, access_key.clone(), byte_count))
     }
 
     async fn wait_for_permit(self: &Arc<Self>, receiver: oneshot::Receiver<Permit>) -> Permit {
         self.grant_permits();
-        receiver
+        let mut wait = PendingWait {
+            admission: self,
+            receiver,
+        };
+        (&mut wait.receiver)
             .await
             .expect("a waiter is discarded only after its receiver")
     }
@@ -173,11 +192,9 @@ impl Admission {
 
     fn dequeue_waiter(self: &Arc<Self>) -> Option<(oneshot::Sender<Permit>, Permit)> {
         let state = &mut *self.state.lock();
-        let access_key = state
-            .queues
-            .keys()
-            .min_by_key(|key| state.get_usage(key))?
-            .clone();
+        let (access_key, _) = (state.queues.iter())
+            .min_by_key(|(key, queue)| (state.get_usage(key), queue[0].number))?;
+        let access_key = access_key.clone();
         let usage = state.get_usage(&access_key);
         let queue = state.queues.get_mut(&access_key)?;
         let waiter = queue.pop_front_if(|waiter| {
@@ -191,6 +208,21 @@ impl Admission {
             waiter.sender,
             self.create_permit(state, access_key, waiter.byte_count),
         ))
+    }
+}
+
+/// A cancelled wait admits the requests that it held back.
+struct PendingWait<'a> {
+    admission: &'a Arc<Admission>,
+    receiver: oneshot::Receiver<Permit>,
+}
+
+impl Drop for PendingWait<'_> {
+    fn drop(&mut self) {
+        if !self.receiver.is_terminated() {
+            self.receiver.close();
+            self.admission.grant_permits();
+        }
     }
 }
 
@@ -270,6 +302,34 @@ mod tests {
         assert!(
             state.used_bytes == 0 && state.used_bytes_by_key.is_empty() && state.queues.is_empty()
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn oversized_waiter_is_overtaken_by_neither_read_ahead_nor_later_waiters() {
+        let admission = Arc::new(Admission::new(LIMITS));
+        let keys = Vec::from_iter((0..16).map(|index| Arc::from(format!("key-{index}"))));
+        let permit = admission.admit_request(&keys[0], 10).await.unwrap();
+        let mut oversized = Box::pin(admission.admit_continuation(&keys[1], 80));
+        assert!(poll!(&mut oversized).is_pending());
+        assert!(admission.try_admit_read_ahead(&keys[0], 10).is_none());
+        let mut waiters = Vec::new();
+        for key in &keys[2..] {
+            waiters.push(Box::pin(admission.admit_continuation(key, 1)));
+            assert!(poll!(waiters.last_mut().unwrap()).is_pending());
+        }
+        drop(permit);
+        assert!(poll!(&mut oversized).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_waiter_admits_those_behind_it() {
+        let (admission, key) = (Arc::new(Admission::new(LIMITS)), Arc::from("key"));
+        let _permit = admission.admit_request(&key, 10).await.unwrap();
+        let mut large_waiter = Box::pin(admission.admit_request(&key, 70));
+        let mut small_waiter = Box::pin(admission.admit_continuation(&key, 1));
+        assert!(poll!(&mut large_waiter).is_pending() && poll!(&mut small_waiter).is_pending());
+        drop(large_waiter);
+        assert!(poll!(&mut small_waiter).is_ready());
     }
 
     #[tokio::test(start_paused = true)]
