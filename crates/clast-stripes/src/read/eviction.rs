@@ -1,9 +1,9 @@
-//! Takes memory back from downloads whose client has stopped reading.
+//! Takes memory back from downloads whose client is slow or has stopped reading.
 //!
 //! Nothing polls the stream of a stalled download, so it cannot free its own buffers. Between two
 //! polls it therefore rests in a shared cell, from which a periodic sweep drops it if other reads
 //! are waiting for memory. The download then resumes at its offset, with short reads that double
-//! in length, so that little is fetched in vain for a client that stays slow.
+//! in length up to what its client takes in [`RESUME_DURATION`].
 
 use std::{
     ops::Range,
@@ -18,7 +18,7 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{ReadError, ReadStream, Reader, stream::resume_stream};
+use super::{ReadError, ReadStream, Reader, client_rate::ClientRate, stream::resume_stream};
 
 const STALL_DURATION: Duration = Duration::from_millis(750);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,8 +26,35 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 const SEND_BUFFER_LENGTH: u64 = 512 << 10;
 const INITIAL_RESUME_LENGTH: u64 = 512 << 10;
 
-/// A stream between two polls, and the time of the first of them.
-type StreamCell = Mutex<Option<(ReadStream, Instant)>>;
+/// A client is slow if it needs this long for the bytes that its stream may hold.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(1);
+/// Below [`MAX_DRAIN_DURATION`], so that a client of constant rate is evicted only once.
+const RESUME_DURATION: Duration = Duration::from_millis(500);
+/// What a long stream holds: a full stripe of the default profile.
+const TYPICAL_HELD_LENGTH: u64 = 32 << 20;
+
+/// A stream between two polls.
+struct IdleStream {
+    stream: ReadStream,
+    /// The time of the first of them.
+    idle_since: Instant,
+    /// The bytes that `stream` has yet to yield.
+    length: u64,
+    rate: ClientRate,
+}
+
+impl IdleStream {
+    fn should_evict(&self) -> bool {
+        let (pause, mut rate) = (self.idle_since.elapsed(), self.rate);
+        rate.record_pause(pause);
+        let max_length = (rate.estimate_length(MAX_DRAIN_DURATION)).max(2 * INITIAL_RESUME_LENGTH);
+        pause >= STALL_DURATION
+            || rate.client_time >= STALL_DURATION
+                && self.length.min(TYPICAL_HELD_LENGTH) > max_length
+    }
+}
+
+type StreamCell = Mutex<Option<IdleStream>>;
 
 /// The cells of all downloads in progress.
 pub(super) struct DownloadRegistry {
@@ -66,12 +93,20 @@ impl Reader {
         access_key: Arc<str>,
         send_buffer: Permit,
     ) -> ReadStream {
-        let cell = Arc::new(Mutex::new(Some((stream, Instant::now()))));
+        let cell = Arc::new(Mutex::new(Some(IdleStream {
+            stream,
+            idle_since: Instant::now(),
+            length: range.end - range.start,
+            rate: ClientRate::default(),
+        })));
         self.downloads.cells.lock().push(Arc::downgrade(&cell));
         let download = Download {
             reader: self.clone(),
             stripes,
+            stream_end: range.end,
             remaining: range,
+            rate: ClientRate::default(),
+            idle_since: Instant::now(),
             access_key,
             cell,
             _send_buffer: send_buffer,
@@ -97,10 +132,8 @@ impl Reader {
             }
             let cells = self.downloads.cells.lock().clone();
             for cell in cells.iter().filter_map(Weak::upgrade) {
-                let stalled = cell
-                    .lock()
-                    .take_if(|(_, since)| since.elapsed() >= STALL_DURATION);
-                if stalled.is_some() {
+                let evicted = cell.lock().take_if(|idle| idle.should_evict());
+                if evicted.is_some() {
                     self.fetcher.metrics.evictions.inc();
                 }
             }
@@ -112,6 +145,10 @@ struct Download {
     reader: Reader,
     stripes: StripeList,
     remaining: Range<u64>,
+    /// The offset at which the current stream ends.
+    stream_end: u64,
+    rate: ClientRate,
+    idle_since: Instant,
     access_key: Arc<str>,
     cell: Arc<StreamCell>,
     _send_buffer: Permit,
@@ -123,25 +160,36 @@ impl Download {
         if self.remaining.is_empty() {
             return Ok(None);
         }
+        self.rate.record_pause(self.idle_since.elapsed());
         let retained = self.cell.lock().take();
         let mut stream = match retained {
-            Some((stream, _)) => stream,
+            Some(idle) => idle.stream,
             None => self.resume_read(INITIAL_RESUME_LENGTH)?,
         };
         loop {
             if let Some(buffer) = stream.try_next().await? {
                 self.remaining.start += buffer.len() as u64;
-                *self.cell.lock() = Some((stream, Instant::now()));
+                self.rate.record_bytes(buffer.len());
+                self.idle_since = Instant::now();
+                *self.cell.lock() = Some(IdleStream {
+                    stream,
+                    idle_since: self.idle_since,
+                    length: self.stream_end - self.remaining.start,
+                    rate: self.rate,
+                });
                 return Ok(Some(buffer));
             }
-            stream = self.resume_read(2 * self.resume_length)?;
+            let length = (2 * self.resume_length).min(self.rate.estimate_length(RESUME_DURATION));
+            // A power of two ends at a symbol boundary, so that no symbol is fetched twice.
+            stream = self.resume_read(1 << length.max(INITIAL_RESUME_LENGTH).ilog2())?;
         }
     }
 
     fn resume_read(&mut self, length: u64) -> Result<ReadStream, ReadError> {
         self.resume_length = length;
         let Range { start, end } = self.remaining;
-        let range = start..end.min(start + length);
+        self.stream_end = end.min(start + length);
+        let range = start..self.stream_end;
         let segments = self.reader.split_segments(self.stripes.clone(), range)?;
         Ok(resume_stream(
             &self.reader,

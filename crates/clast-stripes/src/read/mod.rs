@@ -6,7 +6,7 @@
 //! | `memory` | Divides `read_memory` between data, recoveries and send buffers |
 //! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
-//! | `eviction` | Takes memory back from stalled downloads |
+//! | `eviction`, `client_rate` | Take memory back from stalled and slow downloads |
 //! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
 //! | `disk_cache` | Keeps runs on a local disk |
 //! | `window` | Groups the chunks that one request per holder can read |
@@ -21,6 +21,7 @@
 mod attempt;
 mod budget;
 mod cache;
+mod client_rate;
 mod disk_cache;
 mod eviction;
 mod export;
