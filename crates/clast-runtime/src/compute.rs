@@ -15,20 +15,18 @@ pub async fn run_job<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static
     CORE_LIMIT.run_job(job).await
 }
 
-/// A bound on the jobs that run at once.
-pub(crate) struct JobLimit(Arc<Semaphore>);
+/// A bound on the jobs that run at once. Clones share it.
+#[derive(Clone)]
+pub struct JobLimit(Arc<Semaphore>);
 
 impl JobLimit {
-    pub(crate) fn new(job_count: usize) -> Self {
+    pub fn new(job_count: usize) -> Self {
         Self(Arc::new(Semaphore::new(job_count)))
     }
 
     /// Queues `job` at the first poll, and runs it without another. Dropping the future cancels a
     /// job that has not started.
-    pub(crate) async fn run_job<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         // The thread owns the permit, because it keeps running if the caller is cancelled.
         let run_with_permit = |permit| {
             run_blocking(move || {

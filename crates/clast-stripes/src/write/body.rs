@@ -3,7 +3,7 @@
 //! A stripe is copied once, from the connection's buffers into pooled buffers whose slices go to
 //! the holders' sockets. Those are reserved while the client fills them, so a few slow clients could
 //! hold the whole budget. While it is exhausted, a slow stripe therefore continues in the spool, and
-//! returns to memory when it is complete. If the spool is full too, a stalled body is refused.
+//! returns to memory when it is complete. If the spool is full or hung, a stalled body is refused.
 
 use std::io;
 use std::time::Duration;
@@ -119,7 +119,7 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         while file.length() < stripe_length {
             self.fill_frame().await?;
             let length = self.frame.len().min(stripe_length - file.length());
-            let result = file.try_append(&self.frame[..length]).await;
+            let result = file.try_append(self.frame.slice(..length)).await;
             if !result.map_err(convert_spool_error)? {
                 break;
             }
@@ -202,15 +202,19 @@ mod tests {
         MemoryBudget::new(Profile::SMALL, 1)
     }
 
+    fn create_spool(size: u64) -> Spool {
+        Spool::new(Some(size), Default::default())
+    }
+
     /// Receives a body that is declared as two chunks of three bytes.
     async fn receive_body(
         frames: impl Stream<Item = Frame> + Unpin,
         memory: &MemoryBudget,
-        spool_size: u64,
+        spool: Spool,
     ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let mut body = Body::new(frames, 6);
         let mut account = memory.open_account("key");
-        let (spool, mut chunks) = (Spool::new(Some(spool_size), Default::default()), Vec::new());
+        let mut chunks = Vec::new();
         for _ in 0..2 {
             chunks.push(
                 body.receive_stripe(3, &mut account, &spool)
@@ -231,7 +235,12 @@ mod tests {
     #[tokio::test]
     async fn chunks_do_not_depend_on_frame_boundaries() {
         for frames in [&["abcdef"][..], &["a", "", "bcde", "f", ""]] {
-            let chunks = receive_body(create_stream(frames), &create_minimal_budget(), 3).await;
+            let chunks = receive_body(
+                create_stream(frames),
+                &create_minimal_budget(),
+                create_spool(3),
+            )
+            .await;
             assert_eq!(chunks.unwrap(), ["abc", "def"]);
         }
     }
@@ -239,7 +248,12 @@ mod tests {
     #[tokio::test]
     async fn wrong_length_is_rejected() {
         for frames in [&[][..], &["abc"], &["abcde"], &["abcdef", "g"]] {
-            let result = receive_body(create_stream(frames), &create_minimal_budget(), 3).await;
+            let result = receive_body(
+                create_stream(frames),
+                &create_minimal_budget(),
+                create_spool(3),
+            )
+            .await;
             assert!(matches!(result, Err(ReceiveError::LengthMismatch { .. })));
         }
     }
@@ -247,29 +261,23 @@ mod tests {
     #[tokio::test]
     async fn error_after_the_last_byte_is_reported() {
         let frames = create_stream(&["abcdef"]).chain(stream::iter([Err("wrong signature")]));
-        let result = receive_body(frames, &create_minimal_budget(), 3).await;
+        let result = receive_body(frames, &create_minimal_budget(), create_spool(3)).await;
         assert!(matches!(result, Err(ReceiveError::Body("wrong signature"))));
     }
 
     /// Receives a body that stalls after two bytes until another body has been received.
-    async fn receive_stalled_body(
-        spool_size: u64,
-    ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
+    async fn receive_stalled_body(spool: Spool) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let memory = create_minimal_budget();
         let (sender, receiver) = mpsc::unbounded();
         sender.unbounded_send(Ok(Bytes::from("uv"))).unwrap();
         let receive_other_body = async {
             assert!(memory.is_exhausted());
-            let chunks = receive_body(create_stream(&["abcdef"]), &memory, 0).await;
+            let chunks = receive_body(create_stream(&["abcdef"]), &memory, create_spool(0)).await;
             assert_eq!(chunks.unwrap(), ["abc", "def"]);
             let _ = sender.unbounded_send(Ok(Bytes::from("wxyz")));
             sender.close_channel();
         };
-        futures::join!(
-            receive_body(receiver, &memory, spool_size),
-            receive_other_body
-        )
-        .0
+        futures::join!(receive_body(receiver, &memory, spool), receive_other_body).0
     }
 
     #[tokio::test]
@@ -277,18 +285,24 @@ mod tests {
         // The smaller spool becomes full before the stripe is complete.
         for spool_size in [2, 3] {
             assert_eq!(
-                receive_stalled_body(spool_size).await.unwrap(),
+                receive_stalled_body(create_spool(spool_size))
+                    .await
+                    .unwrap(),
                 ["uvw", "xyz"]
             );
         }
     }
 
     #[tokio::test]
-    async fn stalled_client_is_refused_if_the_spool_is_full() {
-        let result = receive_stalled_body(1).await;
-        assert!(matches!(
-            result,
-            Err(ReceiveError::Write(WriteError::Overloaded))
-        ));
+    async fn stalled_client_is_refused_if_the_spool_is_full_or_hung() {
+        let mut hung_spool = create_spool(3);
+        let _blocker = hung_spool.block_operations();
+        for spool in [create_spool(1), hung_spool] {
+            let result = receive_stalled_body(spool).await;
+            assert!(matches!(
+                result,
+                Err(ReceiveError::Write(WriteError::Overloaded))
+            ));
+        }
     }
 }

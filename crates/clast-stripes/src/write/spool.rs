@@ -1,24 +1,36 @@
 //! Unlinked temporary files that hold the incomplete stripes of slow bodies, within a size limit.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use clast_common::task::spawn_blocking;
+use bytes::Bytes;
+use clast_runtime::compute::JobLimit;
+use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
 
 use super::stripe::StripeBuffer;
 
 const MAX_DEFAULT_CAPACITY: u64 = 4 << 30;
 
-/// Bounds the buffer that tokio keeps for each file, which is outside the memory budget.
+/// Bounds the copy that each operation makes, which is outside the memory budget.
 const FILE_BUFFER_BYTES: usize = 128 << 10;
+
+/// Bounds the threads that a hung directory takes from the pool, which all CPU-bound work needs.
+const MAX_CONCURRENT_OPERATIONS: usize = 16;
+/// Half of the time for which other uploads wait for the memory that the caller may hold.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The space of all spool files.
 pub(super) struct Spool {
     capacity: u64,
     used_bytes: Gauge<u64, AtomicU64>,
+    job_limit: JobLimit,
+    /// Is alive while an operation that has timed out is still running, or no other could start.
+    hung_operation: Mutex<Weak<()>>,
 }
 
 impl Spool {
@@ -34,10 +46,45 @@ impl Spool {
         Self {
             capacity,
             used_bytes,
+            job_limit: JobLimit::new(MAX_CONCURRENT_OPERATIONS),
+            hung_operation: Mutex::default(),
         }
     }
 
-    /// Copies `buffer` to a new file. Returns `None` if the spool has no space for it.
+    fn is_hung(&self) -> bool {
+        self.hung_operation.lock().strong_count() > 0
+    }
+
+    /// Drops `value` once an operation could start, and on its thread.
+    fn drop_in_job(&self, value: impl Send + 'static) {
+        let job_limit = self.job_limit.clone();
+        tokio::spawn(async move { job_limit.run_job(|| drop(value)).await });
+    }
+
+    /// Runs the blocking `operation`, and fails if it takes [`OPERATION_TIMEOUT`].
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let guard = Arc::new(());
+        let job_guard = Arc::clone(&guard);
+        let job = self.job_limit.run_job(move || {
+            let _guard = job_guard;
+            operation()
+        });
+        let result = tokio::time::timeout(OPERATION_TIMEOUT, job).await;
+        result.unwrap_or_else(|_| {
+            if !self.is_hung() {
+                *self.hung_operation.lock() = Arc::downgrade(&guard);
+                // `operation` may not have started, because others hang in every thread.
+                self.drop_in_job(guard);
+            }
+            let message = format!("an operation did not end within {OPERATION_TIMEOUT:?}");
+            Err(io::Error::new(io::ErrorKind::TimedOut, message))
+        })
+    }
+
+    /// Copies `buffer` to a new file. Returns `None` if the spool has no space for it, or is hung.
     pub(super) async fn create_file(
         &self,
         buffer: &StripeBuffer,
@@ -46,16 +93,21 @@ impl Spool {
             spool: self,
             length: 0,
         };
-        if !allocation.try_extend(buffer.filled_length()) {
+        if self.is_hung() || !allocation.try_extend(buffer.filled_length()) {
             return Ok(None);
         }
-        let mut file = File::from_std(spawn_blocking(tempfile::tempfile).await??);
-        file.set_max_buf_size(FILE_BUFFER_BYTES);
-        for bytes in Vec::from_iter(buffer.iter_filled_slices()) {
-            file.write_all(bytes).await?;
+        let file = SpoolFile {
+            file: Some(Arc::new(self.run_operation(tempfile::tempfile).await?)),
+            allocation,
+        };
+        let mut offset = 0;
+        let slices = buffer.iter_filled_slices();
+        for bytes in Vec::from_iter(slices.flat_map(|slice| slice.chunks(FILE_BUFFER_BYTES))) {
+            file.write_bytes(Bytes::copy_from_slice(bytes), offset)
+                .await?;
+            offset += bytes.len();
         }
-        file.flush().await?;
-        Ok(Some(SpoolFile { file, allocation }))
+        Ok(Some(file))
     }
 }
 
@@ -83,7 +135,8 @@ impl Drop for Allocation<'_> {
 
 /// The first bytes of one stripe.
 pub(super) struct SpoolFile<'spool> {
-    file: File,
+    /// Is `None` only during the drop.
+    file: Option<Arc<File>>,
     allocation: Allocation<'spool>,
 }
 
@@ -93,22 +146,58 @@ impl SpoolFile<'_> {
     }
 
     /// Appends `bytes`. Returns `false` if the spool has no space for them.
-    pub(super) async fn try_append(&mut self, bytes: &[u8]) -> io::Result<bool> {
+    pub(super) async fn try_append(&mut self, bytes: Bytes) -> io::Result<bool> {
+        let offset = self.length();
         if !self.allocation.try_extend(bytes.len()) {
             return Ok(false);
         }
-        self.file.write_all(bytes).await?;
+        self.write_bytes(bytes, offset).await?;
         Ok(true)
     }
 
     /// Moves the bytes to `buffer`, which must be empty.
-    pub(super) async fn restore_buffer(mut self, buffer: &mut StripeBuffer) -> io::Result<()> {
-        self.file.flush().await?;
-        self.file.rewind().await?;
-        while buffer.filled_length() < self.length() {
-            let output = buffer.extend_section(self.length() - buffer.filled_length());
-            self.file.read_exact(output).await?;
+    pub(super) async fn restore_buffer(self, buffer: &mut StripeBuffer) -> io::Result<()> {
+        for offset in (0..self.length()).step_by(FILE_BUFFER_BYTES) {
+            let mut bytes = vec![0; FILE_BUFFER_BYTES.min(self.length() - offset)];
+            let read_bytes = move |file: &File| {
+                file.read_exact_at(&mut bytes, offset as u64)
+                    .map(|()| bytes)
+            };
+            buffer.append_bytes(&self.access_file(read_bytes).await?);
         }
         Ok(())
+    }
+
+    async fn write_bytes(&self, bytes: Bytes, offset: usize) -> io::Result<()> {
+        self.access_file(move |file| file.write_all_at(&bytes, offset as u64))
+            .await
+    }
+
+    async fn access_file<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.file.clone().expect("the file is open");
+        (self.allocation.spool)
+            .run_operation(move || operation(&file))
+            .await
+    }
+}
+
+impl Drop for SpoolFile<'_> {
+    /// Closing an unlinked file writes to its file system, so it can hang too.
+    fn drop(&mut self) {
+        self.allocation.spool.drop_in_job(self.file.take());
+    }
+}
+
+#[cfg(test)]
+impl Spool {
+    /// Makes every operation hang until the returned sender is dropped.
+    pub(super) fn block_operations(&mut self) -> std::sync::mpsc::Sender<()> {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.job_limit = JobLimit::new(1);
+        futures::FutureExt::now_or_never(self.job_limit.run_job(move || receiver.recv()));
+        sender
     }
 }

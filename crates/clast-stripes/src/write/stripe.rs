@@ -66,7 +66,7 @@ impl StripeBuffer {
     }
 
     /// Returns up to `max_length` of the missing bytes, which the caller must overwrite.
-    pub(super) fn extend_section(&mut self, max_length: usize) -> &mut [u8] {
+    fn extend_section(&mut self, max_length: usize) -> &mut [u8] {
         let section_length = self.profile.chunk_size();
         let index = self.filled_length / section_length;
         if index == self.sections.len() {
