@@ -4,6 +4,9 @@
 //! evicted together and need no copy. Symbols are identified by chunk hash and need no invalidation.
 //! A read claims all of its unclaimed symbols in one step: claiming them one by one would split a
 //! stripe between concurrent reads, and each of them would fetch k runs if it has to be decoded.
+//!
+//! Whether a fetch fails depends on its addresses and on all its symbols. So a read joins only fetches
+//! of its own addresses, and accepts the failure only of one that needs nothing else.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -31,6 +34,7 @@ type RunKey = (Hash, usize);
 /// Symbols with the hashes of their chunks.
 type CachedRun = Arc<[(Hash, Symbol)]>;
 type FetchFuture = BoxFuture<'static, Result<Arc<SymbolMap>, ReadError>>;
+type JoinedFetch = (Arc<[ChunkRead]>, Shared<FetchFuture>);
 
 #[derive(Clone)]
 struct RunWeighter;
@@ -67,6 +71,14 @@ struct FetchRegistration {
 fn split_stripes(reads: &[ChunkRead]) -> impl Iterator<Item = (Hash, &[ChunkRead])> {
     let stripes = reads.chunk_by(|left, right| left.stripe_key == right.stripe_key);
     stripes.map(|reads| (reads[0].stripe_key, reads))
+}
+
+/// Returns whether `reads` need every symbol that `other_reads` do, from the same addresses.
+fn contains_reads(reads: &[ChunkRead], other_reads: &[ChunkRead]) -> bool {
+    other_reads.iter().all(|other| {
+        let equal_reads = reads.iter().filter(|read| read.chunk == other.chunk);
+        other.symbols & !equal_reads.fold(0, |set, read| set | read.symbols) == 0
+    })
 }
 
 impl Drop for FetchRegistration {
@@ -128,14 +140,27 @@ impl RunCache {
     pub async fn get_or_fetch<F>(
         self: &Arc<Self>,
         reads: &[ChunkRead],
-        fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
+        fetch: impl Fn(Arc<[ChunkRead]>) -> F,
     ) -> Result<SymbolMap, ReadError>
     where
         F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
-        let (mut symbols, futures) = self.claim_symbols(reads.to_vec(), fetch);
-        for fetched in try_join_all(futures).await? {
-            symbols.extend(Arc::unwrap_or_clone(fetched));
+        let (mut symbols, fetches) = self.claim_symbols(reads.to_vec(), &fetch);
+        let wait_for_fetch = |(other_reads, future): JoinedFetch| async move {
+            match future.await {
+                Err(ReadError::Unavailable(_)) if !contains_reads(reads, &other_reads) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let mut is_complete = true;
+        for fetched in try_join_all(fetches.into_iter().map(wait_for_fetch)).await? {
+            is_complete &= fetched.is_some();
+            symbols.extend(fetched.into_iter().flat_map(Arc::unwrap_or_clone));
+        }
+        if !is_complete {
+            let missing_reads = reads.iter().map(|read| read.exclude_symbols(&symbols));
+            let fetched = fetch(missing_reads.collect()).await?;
+            symbols.extend(fetched);
         }
         Ok(symbols)
     }
@@ -169,7 +194,7 @@ impl RunCache {
         self: &Arc<Self>,
         mut unclaimed: Vec<ChunkRead>,
         fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
-    ) -> (SymbolMap, Vec<Shared<FetchFuture>>)
+    ) -> (SymbolMap, Vec<JoinedFetch>)
     where
         F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
@@ -182,12 +207,13 @@ impl RunCache {
                 let others = running
                     .reads
                     .iter()
-                    .filter(|other| other.chunk.hash == read.chunk.hash);
+                    .filter(|other| other.chunk == read.chunk);
                 let shared_symbols =
                     read.symbols & others.fold(0, |set, other| set | other.symbols);
                 let id = running.reads.as_ptr();
                 if shared_symbols != 0 && !futures.contains_key(&id) {
-                    futures.extend(running.future.upgrade().map(|future| (id, future)));
+                    let future = running.future.upgrade();
+                    futures.extend(future.map(|future| (id, (running.reads.clone(), future))));
                 }
                 if futures.contains_key(&id) {
                     read.symbols &= !shared_symbols;
@@ -204,7 +230,7 @@ impl RunCache {
                 fetch(reads.clone()).map(|result| Ok(registration.insert_symbols(result?)));
             let shared = future.boxed().shared();
             let future = shared.downgrade().expect("future has not been polled");
-            futures.insert(reads.as_ptr(), shared);
+            futures.insert(reads.as_ptr(), (reads.clone(), shared));
             let running = RunningFetch { reads, future };
             for (stripe_key, _) in split_stripes(&running.reads) {
                 fetches.entry(stripe_key).or_default().push(running.clone());
@@ -273,6 +299,30 @@ mod tests {
         second.await;
         read_symbols(&cache, &log, [0b1111, 0b1111]).await;
         assert_eq!(*log.lock(), [[0b0110, 0b0010], [0b1001, 0b1101]]);
+    }
+
+    #[tokio::test]
+    async fn failure_is_shared_only_with_reads_that_need_the_whole_fetch() {
+        let failing_reads = create_reads([1, 1]);
+        let mut other_address = failing_reads;
+        for read in &mut other_address {
+            read.chunk.address.offset += 1;
+        }
+        for (reads, is_success_expected) in [
+            (other_address, true),
+            (create_reads([1, 0]), true),
+            (failing_reads, false),
+        ] {
+            let cache = Arc::new(RunCache::new(Profile::DEFAULT, 64 << 20));
+            let fail_fetch =
+                |_| tokio::task::yield_now().map(|()| Err(ReadError::Unavailable(String::new())));
+            let (failure, result) = futures::join!(
+                cache.get_or_fetch(&failing_reads, fail_fetch),
+                cache.get_or_fetch(&reads, |reads| async move { Ok(create_symbols(&reads)) }),
+            );
+            assert!(failure.is_err());
+            assert_eq!(result.is_ok(), is_success_expected);
+        }
     }
 
     #[tokio::test]

@@ -132,9 +132,9 @@ impl Fetcher {
         let Some(cache) = &self.cache else {
             return self.load_symbols(reads, origin).await;
         };
-        let fetcher = self.clone();
-        let fetch = move |reads: Arc<[ChunkRead]>| async move {
-            fetcher.load_symbols(&reads, origin).await
+        let fetch = |reads: Arc<[ChunkRead]>| {
+            let fetcher = self.clone();
+            async move { fetcher.load_symbols(&reads, origin).await }
         };
         cache.get_or_fetch(reads, fetch).await
     }
