@@ -13,17 +13,17 @@ use std::{
 
 use bytes::Bytes;
 use clast_metadata::StripeList;
-use clast_runtime::admission::{Admission, AdmissionLimits, Permit};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{ReadError, ReadStream, Reader, client_rate::ClientRate, stream::resume_stream};
+use super::{
+    ReadError, ReadStream, Reader, client_rate::ClientRate, send_buffer::SendBuffer,
+    stream::resume_stream,
+};
 
 const STALL_DURATION: Duration = Duration::from_millis(750);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// The write buffer of an HTTP connection, rounded up to whole symbols.
-const SEND_BUFFER_LENGTH: u64 = 512 << 10;
 const INITIAL_RESUME_LENGTH: u64 = 512 << 10;
 
 /// A client is slow if it needs this long for the bytes that its stream may hold.
@@ -57,30 +57,9 @@ impl IdleStream {
 type StreamCell = Mutex<Option<IdleStream>>;
 
 /// The cells of all downloads in progress.
+#[derive(Default)]
 pub(super) struct DownloadRegistry {
     cells: Mutex<Vec<Weak<StreamCell>>>,
-    /// Bounds the bytes that connections have taken but not sent, which no eviction can free.
-    send_buffers: Arc<Admission>,
-}
-
-impl DownloadRegistry {
-    pub fn new(limits: AdmissionLimits) -> Self {
-        Self {
-            cells: Mutex::default(),
-            send_buffers: Arc::new(Admission::new(limits)),
-        }
-    }
-
-    pub fn reserve_send_buffer(
-        &self,
-        access_key: &Arc<str>,
-        length: u64,
-    ) -> Result<Permit, ReadError> {
-        let byte_count = length.min(SEND_BUFFER_LENGTH) as usize;
-        self.send_buffers
-            .try_admit_request(access_key, byte_count)
-            .ok_or(ReadError::SlowDown)
-    }
 }
 
 impl Reader {
@@ -91,7 +70,7 @@ impl Reader {
         stripes: StripeList,
         range: Range<u64>,
         access_key: Arc<str>,
-        send_buffer: Permit,
+        send_buffer: SendBuffer,
     ) -> ReadStream {
         let cell = Arc::new(Mutex::new(Some(IdleStream {
             stream,
@@ -109,7 +88,7 @@ impl Reader {
             idle_since: Instant::now(),
             access_key,
             cell,
-            _send_buffer: send_buffer,
+            send_buffer,
             resume_length: INITIAL_RESUME_LENGTH,
         };
         Box::pin(stream::try_unfold(download, |mut download| async {
@@ -151,7 +130,7 @@ struct Download {
     idle_since: Instant,
     access_key: Arc<str>,
     cell: Arc<StreamCell>,
-    _send_buffer: Permit,
+    send_buffer: SendBuffer,
     resume_length: u64,
 }
 
@@ -177,7 +156,7 @@ impl Download {
                     length: self.stream_end - self.remaining.start,
                     rate: self.rate,
                 });
-                return Ok(Some(buffer));
+                return Ok(Some(self.send_buffer.prepare_buffer(buffer)));
             }
             let length = (2 * self.resume_length).min(self.rate.estimate_length(RESUME_DURATION));
             // A power of two ends at a symbol boundary, so that no symbol is fetched twice.

@@ -7,6 +7,7 @@
 //! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
 //! | `eviction`, `client_rate` | Take memory back from stalled and slow downloads |
+//! | `send_buffer` | Bounds the bytes that connections have taken but not sent |
 //! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
 //! | `disk_cache` | Keeps runs on a local disk |
 //! | `window` | Groups the chunks that one request per holder can read |
@@ -35,6 +36,7 @@ mod recoded_request;
 mod replacement;
 mod request;
 mod segment;
+mod send_buffer;
 mod shedding;
 mod stream;
 #[cfg(test)]
@@ -66,6 +68,7 @@ use self::{
     fetch::Fetcher,
     memory::ReadBudget,
     segment::{Segment, SegmentCursor},
+    send_buffer::SendBuffer,
     shedding::LoadShedder,
 };
 
@@ -112,6 +115,7 @@ pub struct Reader {
     admission: Arc<Admission>,
     shedder: Arc<LoadShedder>,
     downloads: Arc<DownloadRegistry>,
+    send_buffers: Arc<Admission>,
     max_segment_length: usize,
 }
 
@@ -128,6 +132,7 @@ impl Reader {
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         let budget = ReadBudget::new(config.read_memory, thread_count);
         let reader = Self {
+            send_buffers: Arc::new(Admission::new(budget.send_buffers)),
             fetcher: Arc::new(Fetcher::new(
                 cluster,
                 config,
@@ -138,7 +143,7 @@ impl Reader {
             )),
             admission: Arc::new(Admission::new(budget.data)),
             shedder: Arc::new(LoadShedder::new()),
-            downloads: Arc::new(DownloadRegistry::new(budget.send_buffers)),
+            downloads: Arc::default(),
             max_segment_length: budget.data.total_bytes / MIN_CONCURRENT_SEGMENTS,
         };
         tasks.spawn(reader.clone().evict_stalled_downloads());
@@ -163,9 +168,11 @@ impl Reader {
             let congestion_delay = self.fetcher.peer_health.get_congestion_delay();
             let opening = (self.shedder.try_admit_read(&access_key, congestion_delay))
                 .ok_or(ReadError::SlowDown)?;
-            let send_buffer = self
-                .downloads
-                .reserve_send_buffer(&access_key, range.end - range.start)?;
+            let send_buffer = SendBuffer::reserve_bytes(
+                &self.send_buffers,
+                &access_key,
+                range.end - range.start,
+            )?;
             let stream = stream::open_stream(self, segments, access_key.clone()).await?;
             opening.record_success();
             Ok(self.register_download(stream, stripes, range, access_key, send_buffer))
