@@ -1,9 +1,11 @@
 """Nodes that start before their data and metadata disks are mounted. Mounting needs root."""
 
+import contextlib
 import subprocess
 from pathlib import Path
 
 import pytest
+from botocore.exceptions import ClientError
 
 from support.cluster import start_cluster, wait_until
 from support.processes import get_pid, read_log
@@ -101,7 +103,15 @@ def check_late_mounts(machines: Machines) -> None:
     pids = [get_pid(cluster, name) for name in NODE_NAMES]
     machines.mount_disks(NODE_NAMES)
     machines.wait_for_all_voters()
-    assert read_object(cluster.create_client(), "archive", "key") == b"content"
+
+    # Status lags behind the disks, so it can say "safe" before every directory is open again.
+    def is_readable() -> bool:
+        with contextlib.suppress(ClientError):
+            assert read_object(cluster.create_client(), "archive", "key") == b"content"
+            return True
+        return False
+
+    wait_until(is_readable, "the nodes serve their slots")
     assert [get_pid(cluster, name) for name in NODE_NAMES] == pids
 
 

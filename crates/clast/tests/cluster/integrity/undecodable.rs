@@ -439,6 +439,21 @@ async fn a_returning_holder_restores_a_volume_around_a_record_that_it_lacks() {
     fixture.assert_command_fails(&["scrub", "--wait"], "clast integrity unreadable");
     let volume = fixture.reload_volume(&original).await;
     let lost_slots = [vec![0], fixture.list_surplus_slots(&volume)].concat();
+    // A slot that was rewritten while the damage was found has retained files, which would restore it.
+    let nodes = cluster.load_cluster_file().nodes;
+    for node in nodes.iter().filter(|node| node.name != *holder) {
+        let files = fs::read_dir(cluster.get_data_directory(&node.name).join("volumes")).unwrap();
+        for path in files.map(|file| file.unwrap().path()) {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            if lost_slots.iter().any(|&slot| {
+                name.starts_with(&format!("{}-{slot}-", volume.id))
+                    && path != fixture.get_slot_path(&volume, slot)
+            }) {
+                // The collector may delete it first.
+                fs::remove_file(path).ok();
+            }
+        }
+    }
     fixture.delete_slot_files(&volume, &lost_slots);
     wait_until("both objects are unreadable", async || {
         fixture.list_unreadable_keys() == ["0", "1"]
