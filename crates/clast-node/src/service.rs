@@ -12,6 +12,7 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_common::task::run_blocking;
 use clast_planner::{SlotFileId, Timestamp};
+use clast_protocol::record::get_record_length;
 use clast_protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
     DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
@@ -308,8 +309,12 @@ impl StorageNode {
         range: Range<u64>,
     ) -> Result<(Bytes, IoReport), SlotError> {
         let length = range.end.saturating_sub(range.start);
-        if length > MAX_READ_LENGTH {
-            let message = format!("read length {length} exceeds {MAX_READ_LENGTH}");
+        // Earlier releases accepted profiles whose records exceed `MAX_READ_LENGTH`.
+        let profile = self.get_profile();
+        let max_length =
+            MAX_READ_LENGTH.max(get_record_length(&profile, profile.chunk_size()) as u64);
+        if length > max_length {
+            let message = format!("read length {length} exceeds {max_length}");
             return Err(SlotError::InvalidRequest { message });
         }
         let (bytes, report) = self.get_slot(slot_file)?.read_range(class, range).await?;

@@ -1,4 +1,6 @@
+use clast_codec::Profile;
 use clast_planner::WriteEpoch;
+use clast_protocol::record::get_record_length;
 use clast_protocol::{Append, DeleteSlot, IoClass, ListSlots, MAX_READ_LENGTH, Probe, SlotError};
 use futures::future::try_join_all;
 use rand::SeedableRng;
@@ -127,4 +129,21 @@ async fn deletion_removes_only_the_named_generation() {
     );
     node.assert_content(current, &volume, volume.matrix.row(0))
         .await;
+}
+
+#[tokio::test]
+async fn read_limit_admits_one_record_of_any_profile() {
+    let profile = Profile::new(4, 3, 3, 3, 64 << 20).unwrap();
+    let network = TestNetwork::with_profile(&std::env::temp_dir(), profile);
+    let node = network.start_node("node", &[]).await;
+    let record_length = get_record_length(&profile, profile.chunk_size()) as u64;
+    assert!(record_length > MAX_READ_LENGTH);
+    // The length is checked before the slot file is looked up.
+    let read_prefix = |length| node.read_range(create_slot_id(0, 1), 0..length);
+    assert_eq!(read_prefix(record_length).await, Err(SlotError::NotFound));
+    let result = read_prefix(record_length + 1).await;
+    assert!(
+        matches!(result, Err(SlotError::InvalidRequest { .. })),
+        "{result:?}"
+    );
 }

@@ -135,7 +135,11 @@ impl TestNetwork {
     }
 
     pub fn new_in(parent_directory: &Path) -> Self {
-        let authority = Authority::generate(PROFILE, 1).unwrap();
+        Self::with_profile(parent_directory, PROFILE)
+    }
+
+    pub fn with_profile(parent_directory: &Path, profile: Profile) -> Self {
+        let authority = Authority::generate(profile, 1).unwrap();
         let gateway = authority.issue(Role::Gateway, "gateway", "site").unwrap();
         Self {
             client: create_client(&gateway),
