@@ -8,7 +8,8 @@ from support.cluster import start_cluster
 from support.station_service import start_station_service
 from support.waveforms import Archive
 
-NETWORK_NUMBERS = itertools.count(10)
+# Two-digit codes would not suffice for one process that runs every test.
+NETWORK_CODES = map("".join, itertools.product("123456789ABCDEFGH", "0123456789"))
 
 
 @pytest.fixture(scope="package")
@@ -24,7 +25,7 @@ def waveform_cluster(clast_binary, tmp_path_factory):
 
 @pytest.fixture(scope="package")
 def create_archive(waveform_cluster):
-    return lambda: Archive(waveform_cluster, str(next(NETWORK_NUMBERS)))
+    return lambda: Archive(waveform_cluster, next(NETWORK_CODES))
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 //! Record headers of miniSEED 2 (SEED 2.4, chapter 8) and miniSEED 3.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
 use chrono::NaiveDate;
@@ -18,8 +19,23 @@ pub(crate) const TIME_CORRECTION_APPLIED: u8 = 0x02;
 pub(crate) const NANOSECONDS_PER_TICK: i64 = 100_000;
 
 /// A publication version; higher is better. The version 2 codes R, D, Q and M are 1 to 4.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+///
+/// An unknown version (0) has the code D, so it ranks between versions 1 and 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Quality(pub u8);
+
+impl Ord for Quality {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_rank = |&Self(version): &Self| (version != 1, version);
+        get_rank(self).cmp(&get_rank(other))
+    }
+}
+
+impl PartialOrd for Quality {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Quality {
     pub(crate) fn from_code(code: u8) -> Option<Self> {
@@ -62,21 +78,25 @@ pub struct Header<'a> {
 impl Header<'_> {
     /// Returns the times of the first and last sample, with the rate.
     pub fn get_span(&self) -> TimeSpan {
-        let mut end = self.start;
+        let mut interval = self.get_nominal_interval();
+        if self.rules != IndexVersion::V1 {
+            interval.end = interval.end.subtract_leap_seconds_since(self.start);
+        }
+        TimeSpan {
+            interval,
+            sample_rate: self.sample_rate,
+        }
+    }
+
+    /// Returns the times of the first and last sample on a clock that ignores leap seconds, as many
+    /// recorders and readers do. The result contains the interval of [`Self::get_span`].
+    pub fn get_nominal_interval(&self) -> Interval {
+        let (start, mut end) = (self.start, self.start);
         if self.sample_rate > 0.0 {
             let period_count = f64::from(self.sample_count.saturating_sub(1));
             end = end.add_seconds(period_count / self.sample_rate);
         }
-        if self.rules != IndexVersion::V1 {
-            end = end.subtract_leap_seconds_since(self.start);
-        }
-        TimeSpan {
-            interval: Interval {
-                start: self.start,
-                end,
-            },
-            sample_rate: self.sample_rate,
-        }
+        Interval { start, end }
     }
 }
 

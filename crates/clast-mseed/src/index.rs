@@ -61,6 +61,7 @@ impl Block {
             start: Time::from_seconds(self.first_second),
             end: Time::from_seconds(self.last_second).add_nanoseconds(999_999_999),
         }
+        .restore_leap_second()
     }
 }
 
@@ -85,12 +86,27 @@ impl SeriesIndex {
         }
     }
 
+    /// Returns `span` with the second that the index has subtracted, if its last record may contain a
+    /// leap second.
+    pub fn restore_leap_second(&self, mut span: TimeSpan) -> TimeSpan {
+        let has_leap_second_at_end = |block: &Block| {
+            let overlap = block.get_interval().intersect(span.interval);
+            overlap.is_some_and(|overlap| {
+                overlap.end == span.interval.end && overlap.has_leap_second()
+            })
+        };
+        if span.interval.has_leap_second() && self.blocks.iter().any(has_leap_second_at_end) {
+            span.interval = span.interval.restore_leap_second();
+        }
+        span
+    }
+
     /// Returns the blocks that may have samples in `windows`, which are ascending and disjoint.
     pub fn find_blocks(&self, windows: &[Interval]) -> Vec<Block> {
         let Some((first, last)) = windows.first().zip(windows.last()) else {
             return Vec::new();
         };
-        let (start, end) = (first.start.to_seconds(), last.end.to_seconds());
+        let (start, end) = (first.start.to_seconds() - 1, last.end.to_seconds());
         (self.blocks.iter().copied())
             .filter(|block| block.last_second >= start && block.first_second <= end)
             .filter(|block| block.get_interval().intersect_all(windows).next().is_some())
@@ -122,7 +138,7 @@ pub struct Summary {
 
 impl Summary {
     pub(crate) fn add_skipped_range(&mut self, range: Range<u64>, reason: SkipReason) {
-        let has_capacity = self.skipped.len() < MAX_SKIPPED_RANGE_COUNT;
+        let has_capacity = !self.is_skipped_list_full();
         match self.skipped.last_mut() {
             _ if range.is_empty() => {}
             Some(last) if last.range.end == range.start && last.reason == reason => {
@@ -131,6 +147,21 @@ impl Summary {
             _ if has_capacity => self.skipped.push(SkippedRange { range, reason }),
             _ => {}
         }
+    }
+
+    /// Returns whether further skipped ranges may be unlisted.
+    pub(crate) fn is_skipped_list_full(&self) -> bool {
+        self.skipped.len() >= MAX_SKIPPED_RANGE_COUNT
+    }
+
+    /// Returns whether both summaries have as many records, and list the same bytes as skipped.
+    pub fn has_same_layout(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|summary| {
+            let runs =
+                (summary.skipped).chunk_by(|left, right| left.range.end == right.range.start);
+            runs.map(|run| run[0].range.start..run[run.len() - 1].range.end)
+        });
+        self.record_count == other.record_count && left.eq(right)
     }
 
     pub(crate) fn extend_record_range(&mut self, range: Range<u64>) {

@@ -13,7 +13,7 @@ const MIN_TARGET_BYTES: u32 = 16 << 10;
 const MAX_TARGET_BYTES: u32 = 64 << 10;
 /// A block ends before a longer run of other bytes, which a query then does not fetch.
 const MAX_BLOCK_GAP: u64 = 256 << 10;
-const MAX_BLOCK_LENGTH: u64 = 2 << 20;
+pub(crate) const MAX_BLOCK_LENGTH: u64 = 2 << 20;
 
 /// The least input that is copied to complete an item that began in an earlier slice.
 const MIN_COPY_LENGTH: usize = 8 << 10;

@@ -35,7 +35,7 @@ pub use version::IndexVersion;
 
 pub use format::{Directory, DirectoryEntry, Extent, FormatError, PREAMBLE_LENGTH};
 
-pub use assembler::Assembler;
+pub use assembler::{Assembler, BoundaryCheck};
 pub use channel::Channel;
 pub use convert::{ConversionError, convert_record, convert_to_version2};
 pub use indexer::{Indexer, index_bytes};

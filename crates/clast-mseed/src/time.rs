@@ -183,6 +183,37 @@ impl Interval {
         intervals
     }
 
+    /// Returns the interval with `seconds` added on both sides.
+    pub fn add_margin(self, seconds: f64) -> Self {
+        Self {
+            start: self.start.add_seconds(-seconds),
+            end: self.end.add_seconds(seconds),
+        }
+    }
+
+    /// Returns the smallest interval of whole microseconds that contains this one.
+    pub fn round_outward(self) -> Self {
+        let round_down = |time: Time| time.add_nanoseconds(-time.0.rem_euclid(1000));
+        Self {
+            start: round_down(self.start),
+            end: round_down(self.end.add_nanoseconds(999)),
+        }
+    }
+
+    /// Returns whether UTC has a step after `start` and up to `end`.
+    pub fn has_leap_second(self) -> bool {
+        self.end.has_leap_second_since(self.start)
+    }
+
+    /// Adds one second to `end` if the interval contains a leap second. An index subtracts that second
+    /// from the end of a record, although the recorder may have ignored it.
+    pub fn restore_leap_second(self) -> Self {
+        let end = self
+            .end
+            .add_seconds(f64::from(u8::from(self.has_leap_second())));
+        Self { end, ..self }
+    }
+
     /// Returns the seconds from `start` to `end`.
     pub fn get_duration(self) -> f64 {
         self.end.0.saturating_sub(self.start.0) as f64 / 1e9

@@ -1,7 +1,8 @@
 //! Removes the samples of a record that are outside time windows.
 //!
 //! A trimmed record keeps the header, blockettes, encoding and byte order of its source. Samples
-//! stay in it wherever removing them would change the value or the time of another one.
+//! stay in it wherever removing them would change the value or the time of another one, except that
+//! version 2 rounds the start time to its resolution of one microsecond.
 
 use std::ops::Range;
 
@@ -16,11 +17,13 @@ use crate::{Header, Interval, Record, Time, parse_header};
 const EXTENSION_LENGTH: usize = 8;
 /// Parsing a header may examine padding, but none beyond this offset.
 const MAX_PARSED_LENGTH: usize = 128 << 10;
+/// Half the resolution of a version 2 start time.
+const MAX_ROUNDING_NANOSECONDS: u64 = 500;
 
 /// The next results of trimming one record. They can be far longer than it, so they come in steps.
 #[derive(Default)]
 pub struct TrimmedRecords {
-    /// Each record with its start time. Without the last, they are shorter than their source.
+    /// Each record with its unrounded start time. Without the last, they are shorter than their source.
     pub records: Vec<(Time, Vec<u8>)>,
     /// The start time of the following record, if there is one.
     pub next_start: Option<Time>,
@@ -73,7 +76,7 @@ pub fn trim_record(
         };
         output.resize(length.min(MAX_PARSED_LENGTH).max(output.len()), 0);
         // The new start may be in a year that a header cannot have.
-        if parse_header(&output).ok()?.start != start {
+        if parse_header(&output).ok()?.start.0.abs_diff(start.0) > MAX_ROUNDING_NANOSECONDS {
             return None;
         }
         if trimmed.next_start.is_none() {
@@ -111,9 +114,6 @@ fn iter_sample_ranges(
     interval: Interval,
     windows: &[Interval],
 ) -> impl Iterator<Item = Range<usize>> {
-    let has_exact_start = move |range: &Range<usize>| {
-        header.version == 3 || header.get_sample_time(range.start).0 % 1000 == 0
-    };
     let ranges = interval.intersect_all(windows).map(move |window| {
         header.count_samples(|time| time < window.start)
             ..header.count_samples(|time| time <= window.end)
@@ -121,13 +121,7 @@ fn iter_sample_ranges(
     let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
     std::iter::from_fn(move || {
         let mut range = ranges.next()?;
-        // Only the first range can lack one, because a later one is joined to its predecessor.
-        if !has_exact_start(&range) {
-            range.start = 0;
-        }
-        while let Some(next) =
-            ranges.next_if(|next| next.start == range.end || !has_exact_start(next))
-        {
+        while let Some(next) = ranges.next_if(|next| next.start == range.end) {
             range.end = next.end;
         }
         Some(range)

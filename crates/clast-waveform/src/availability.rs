@@ -42,7 +42,7 @@ impl Waveforms {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let channels = self.find_channels(search).await?;
+        let channels = self.find_channels(search, 0.0).await?;
         let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         let mut add_spans = |entry: ChannelSource<'_>, spans: &[TimeSpan]| {
             let ChannelSource {

@@ -88,6 +88,7 @@ impl IndexCheck {
         !self.has_difference
             && self.blocks.is_empty()
             && self.index.has_same_records(latest)
+            && self.index.summary.has_same_layout(&latest.summary)
             && stored_lengths.eq(latest_lengths)
     }
 }

@@ -1,13 +1,14 @@
 //! Builds and stores the time index of an upload.
 //!
 //! Each body, whether a file or a part, is indexed as it arrives. A completion combines the indices
-//! of its parts, and reads back only the records that part boundaries split.
+//! of its parts, and reads back only the records around part boundaries, unless those are so unusual
+//! that the whole file must be indexed.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
-use clast_mseed::{Assembler, FileIndex, IndexLimitError, IndexVersion, Indexer};
+use clast_mseed::{Assembler, BoundaryCheck, FileIndex, IndexLimitError, IndexVersion, Indexer};
 use clast_objects::ObjectError;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
@@ -74,6 +75,15 @@ pub(crate) async fn assemble_index(
             .await
             .map_err(convert_limit_error)?;
     }
+    let is_exact = stream::iter(assembler.list_checks())
+        .map(|check| check_boundary(reader, stripes.clone(), check))
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_all(std::future::ready)
+        .await?;
+    if !is_exact {
+        let range = 0..parts.iter().map(|part| part.size).sum();
+        return index_range(reader, stripes.clone(), range, version, INTERNAL_ACCESS_KEY).await;
+    }
     let seams = stream::iter(assembler.find_seams())
         .map(|range| {
             index_range(
@@ -91,6 +101,17 @@ pub(crate) async fn assemble_index(
     Ok(run_job(move || assembler.finish(seams))
         .await
         .map_err(convert_limit_error)?)
+}
+
+async fn check_boundary(
+    reader: &Reader,
+    stripes: StripeList,
+    check: BoundaryCheck,
+) -> Result<bool, ObjectError> {
+    let bytes = reader
+        .read_bytes(stripes, check.range.clone(), INTERNAL_ACCESS_KEY)
+        .await?;
+    Ok(run_job(move || check.is_assembly_exact(&bytes)).await == Ok(true))
 }
 
 async fn load_part_index(

@@ -14,6 +14,10 @@ use crate::{QueryPermit, Search, WaveformError, Waveforms};
 
 const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
+/// Consecutive samples of a continuous segment are at most this many periods apart.
+const MAX_SAMPLE_DISTANCE: f64 = 1.5;
+/// Bounds the search around a window, whatever rate a record claims.
+const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
 
 /// Which of the records in a window are returned, and in which form.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +30,12 @@ pub struct RecordOptions {
     pub trims_records: bool,
     /// Whether miniSEED 3 records are converted to version 2.
     pub converts_to_version2: bool,
+}
+
+impl RecordOptions {
+    fn omits_segments(self) -> bool {
+        self.minimum_length > 0.0 || self.is_longest_only
+    }
 }
 
 pub(crate) struct PlannedBlock {
@@ -41,7 +51,7 @@ pub(crate) type PlannedFiles = BTreeMap<usize, PlannedFile>;
 /// Decides which records of one channel are returned.
 pub(crate) struct RecordFilter {
     pub channel: Channel,
-    /// The requested times, ascending and disjoint.
+    /// The times to which records are trimmed, ascending and disjoint.
     pub windows: Vec<Interval>,
     /// The selected continuous segments, cut to `windows`.
     segments: Vec<Interval>,
@@ -78,7 +88,7 @@ impl ChannelPlan {
     }
 }
 
-/// The index entries of one channel that overlap its windows.
+/// The blocks of one channel that overlap its windows, and its spans in or near them.
 #[derive(Default)]
 struct Candidates {
     blocks: Vec<PlannedBlock>,
@@ -86,6 +96,36 @@ struct Candidates {
 }
 
 impl Candidates {
+    /// Returns how many seconds around the windows can affect the selection of records, if any.
+    ///
+    /// A segment that continues in another span or file reaches the edge of a window, even though
+    /// its first or last sample in the window does not.
+    fn compute_margin(&self, found: &ChannelMatch, options: RecordOptions) -> Option<f64> {
+        let has_several_qualities = self
+            .spans
+            .array_windows()
+            .any(|[left, right]| left.0 != right.0);
+        let depends_on_segments = has_several_qualities || options.omits_segments();
+        let margins = self.spans.iter().filter_map(|(_, span)| {
+            let margin = (span.sample_rate > 0.0)
+                .then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / span.sample_rate))?;
+            let Interval { start, end } = span.interval;
+            let first_index = found.windows.partition_point(|window| window.end < start);
+            let windows = found.windows[first_index..].iter();
+            let mut windows = windows.take_while(|window| window.start <= end);
+            let is_near_edge =
+                |start, end| start < end && Interval { start, end }.get_duration() <= margin;
+            let needs_margin = |window: &Interval| {
+                // A short window may be between two files of a better quality.
+                window.get_duration() <= margin
+                    || depends_on_segments
+                        && (is_near_edge(window.start, start) || is_near_edge(end, window.end))
+            };
+            windows.any(needs_margin).then_some(margin)
+        });
+        margins.reduce(f64::max)
+    }
+
     /// Returns the continuous segments of the qualities above `min_quality`, cut to the windows.
     fn find_segments(&self, found: &ChannelMatch, min_quality: Option<Quality>) -> Vec<Interval> {
         let spans = self
@@ -117,7 +157,11 @@ impl Candidates {
             .map(|quality| (quality, self.find_segments(found, Some(quality))));
         let filter = RecordFilter {
             channel,
-            windows: found.windows.clone(),
+            // A record can have samples in both a selected and an omitted segment.
+            windows: match options.omits_segments() {
+                true => segments.clone(),
+                false => found.windows.clone(),
+            },
             segments,
             superseded: superseded.collect(),
         };
@@ -143,23 +187,47 @@ impl Waveforms {
         search: &Search,
         options: RecordOptions,
     ) -> Result<(Vec<ChannelPlan>, PlannedFiles), WaveformError> {
-        let mut channels = self.find_channels(search).await?;
-        for found in channels.values_mut() {
-            found
-                .sources
-                .dedup_by(|left, right| left.get_series_key() == right.get_series_key());
+        let mut margins = BTreeMap::new();
+        loop {
+            let max_margin = margins.values().copied().fold(0.0, f64::max);
+            let mut channels = self.find_channels(search, max_margin).await?;
+            let get_margin = |channel: &Channel| margins.get(channel).copied().unwrap_or(0.0);
+            for (channel, found) in &mut channels {
+                let (mut sources, margin) =
+                    (std::mem::take(&mut found.sources), get_margin(channel));
+                sources.retain(|source| found.is_near(source.extent.restore_leap_second(), margin));
+                sources.dedup_by(|left, right| left.get_series_key() == right.get_series_key());
+                found.sources = sources;
+            }
+            let (candidates, files) = self
+                .collect_candidates(&channels, get_margin, &search.permit)
+                .await?;
+            // Only the first search reveals the sample rates, which determine the margins of a second one.
+            if margins.is_empty() {
+                margins.extend(channels.iter().zip(&candidates).filter_map(
+                    |((channel, found), candidates)| {
+                        Some((channel.clone(), candidates.compute_margin(found, options)?))
+                    },
+                ));
+                if !margins.is_empty() {
+                    continue;
+                }
+            }
+            let plans =
+                channels
+                    .into_iter()
+                    .zip(candidates)
+                    .map(|((channel, found), candidates)| {
+                        candidates.into_plan(channel, &found, options)
+                    });
+            return Ok((plans.collect(), files));
         }
-        let (candidates, files) = self.collect_candidates(&channels, &search.permit).await?;
-        let plans = channels
-            .into_iter()
-            .zip(candidates)
-            .map(|((channel, found), candidates)| candidates.into_plan(channel, &found, options));
-        Ok((plans.collect(), files))
     }
 
     async fn collect_candidates(
         &self,
         channels: &BTreeMap<Channel, ChannelMatch>,
+        get_margin: impl Fn(&Channel) -> f64,
         permit: &QueryPermit,
     ) -> Result<(Vec<Candidates>, PlannedFiles), WaveformError> {
         let mut loads = self.load_sections(ChannelSource::list_sources(channels), permit);
@@ -179,8 +247,10 @@ impl Waveforms {
                 let Candidates { blocks, spans } = &mut candidates[entry.channel_index];
                 let (source, windows) = (entry.source, &entry.found.windows);
                 let (first_block_index, first_span_index) = (blocks.len(), spans.len());
+                let margin = get_margin(entry.channel);
                 for &span in &series.spans {
-                    if span.interval.intersect_all(windows).next().is_some() {
+                    let span = series.restore_leap_second(span);
+                    if entry.found.is_near(span.interval, margin) {
                         span_count += 1;
                         spans.push((source.quality, span));
                     }

@@ -208,7 +208,7 @@ impl BlockRead {
         };
         let selected = records.into_iter().filter(|record| {
             self.filter
-                .is_selected(quality, record.header.get_span().interval)
+                .is_selected(quality, record.header.get_nominal_interval())
         });
         let windows = &self.filter.windows;
         Ok(selected

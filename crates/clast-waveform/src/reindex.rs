@@ -1,5 +1,5 @@
-//! Replaces a time index that earlier parsing rules built, with a revision of its manifest, if the latest
-//! rules give other answers.
+//! Replaces a time index that earlier parsing rules built, or that was assembled from parts, with a
+//! revision of its manifest, if a scan by the latest rules gives other answers.
 
 use bytes::Bytes;
 use clast_metadata::{FileName, Manifest};
@@ -17,7 +17,7 @@ use crate::ingest::{convert_limit_error, encode_attachment, load_index};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "outcome")]
 pub enum ReindexOutcome {
-    /// The index already had the latest version, so the file was not read.
+    /// The index already had the latest version, and was kept.
     Current,
     /// The latest rules find the same records and times, so the index was kept.
     Unchanged,
@@ -26,7 +26,7 @@ pub enum ReindexOutcome {
 }
 
 impl Waveforms {
-    /// Indexes the file `name` by the latest rules, unless they built its index.
+    /// Indexes the file `name` by the latest rules, unless they built its index in a single scan.
     pub async fn rebuild_index(
         &self,
         name: &FileName,
@@ -37,10 +37,13 @@ impl Waveforms {
             size,
             ref stripes,
             ref attachments,
+            ref part_sizes,
             ..
         } = state.manifest;
         let old_index = load_index(&self.reader, attachments, size).await?;
-        if !attachments.is_empty() && old_index.version == IndexVersion::LATEST {
+        let is_latest = !attachments.is_empty() && old_index.version == IndexVersion::LATEST;
+        // Earlier releases assembled an index without checking the part boundaries.
+        if is_latest && part_sizes.len() <= 1 {
             return Ok(ReindexOutcome::Current);
         }
         let body = (self.reader).read_range(stripes.clone(), 0..size, access_key);
@@ -60,7 +63,10 @@ impl Waveforms {
             .await
             .map_err(convert_limit_error)?;
         if check.has_same_answers(&index) {
-            return Ok(ReindexOutcome::Unchanged);
+            return Ok(match is_latest {
+                true => ReindexOutcome::Current,
+                false => ReindexOutcome::Unchanged,
+            });
         }
         let encoded = run_job(move || encode_attachment(&index, size)).await;
         self.objects.replace_index(state, encoded).await?;

@@ -1,7 +1,7 @@
 //! Finds the files that a query touches.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use clast_metadata::{ObjectRow, RowSelector};
@@ -22,6 +22,8 @@ const ROW_BYTES: usize = 768;
 pub(crate) const MAX_SPAN_COUNT: u64 = 1_000_000;
 /// A narrow search names at most this many stations, without wildcards.
 const MAX_NARROW_STATION_COUNT: usize = 16;
+/// A record that contains a leap second is assumed to end within this many seconds after it.
+const MAX_LEAP_RECORD_SECONDS: f64 = 180.0 * 86_400.0;
 
 /// Channels and a time window.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +32,22 @@ pub struct Selector {
     pub patterns: [Vec<String>; 4],
     /// The requested times.
     pub window: Interval,
+}
+
+impl Selector {
+    /// Returns the times that the catalog row of a file with samples within `margin` seconds of the
+    /// window must overlap. See [`Interval::restore_leap_second`].
+    fn compute_row_interval(&self, margin: f64) -> RangeInclusive<i64> {
+        let Interval { mut start, end } = self.window.add_margin(margin);
+        let preceding = Interval {
+            start: start.add_seconds(-MAX_LEAP_RECORD_SECONDS),
+            end: start,
+        };
+        if preceding.has_leap_second() {
+            start = start.add_seconds(-1.0);
+        }
+        start.0..=end.0
+    }
 }
 
 /// What a query selects, and on whose behalf.
@@ -164,6 +182,12 @@ pub(crate) struct ChannelMatch {
 }
 
 impl ChannelMatch {
+    /// Returns whether `interval` has a time within `margin` seconds of a window.
+    pub fn is_near(&self, interval: Interval, margin: f64) -> bool {
+        let mut parts = interval.add_margin(margin).intersect_all(&self.windows);
+        parts.next().is_some()
+    }
+
     /// Returns the parts of `span` that are in the windows.
     pub fn clip_span(&self, span: TimeSpan) -> impl Iterator<Item = TimeSpan> {
         span.interval
@@ -173,9 +197,11 @@ impl ChannelMatch {
 }
 
 impl Waveforms {
+    /// Finds the files that may have samples within `margin` seconds of the windows of `search`.
     pub(crate) async fn find_channels(
         &self,
         search: &Search,
+        margin: f64,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
         // The catalog's selectors are a second copy.
         search
@@ -183,7 +209,7 @@ impl Waveforms {
             .reserve_memory(compute_memory_size(&search.selectors))?;
         let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
             patterns: selector.patterns.clone(),
-            interval: selector.window.start.0..=selector.window.end.0,
+            interval: selector.compute_row_interval(margin),
             as_of: search.as_of,
         }));
         if search.as_of.is_some() {
@@ -195,12 +221,15 @@ impl Waveforms {
         // Without type erasure, the `Send` check of a request exceeds the compiler's recursion limit.
         for (selector_index, row) in self.find_rows(search, &selectors).boxed().await? {
             let (channel, source) = Source::from_row(row)?;
+            let window = search.selectors[selector_index].window;
+            let extent = source.extent.restore_leap_second();
             // The shards omit withdrawn files too, unless a recovery has lost the withdrawal.
             if search.quality_codes.contains(source.quality.to_code())
+                && extent.intersect(window.add_margin(margin)).is_some()
                 && !self.objects.is_withdrawn(&source.bucket, &source.key)
             {
                 let found = channels.entry(channel).or_default();
-                found.windows.push(search.selectors[selector_index].window);
+                found.windows.push(window);
                 found.sources.push(source);
             }
         }

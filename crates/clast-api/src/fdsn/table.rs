@@ -107,18 +107,28 @@ impl Layout {
         if self.format == Format::Json && !self.is_extent {
             return columns;
         }
+        if self.format == Format::Request {
+            // The nearest microsecond may exclude the first or last sample.
+            add_column("Earliest", "earliest", "datetime", |row| {
+                row.interval.round_outward().start.to_string().into()
+            });
+            add_column("Latest", "latest", "datetime", |row| {
+                row.interval.round_outward().end.to_string().into()
+            });
+            return columns;
+        }
         add_column("Earliest", "earliest", "datetime", |row| {
             row.interval.start.to_string().into()
         });
         add_column("Latest", "latest", "datetime", |row| {
             row.interval.end.to_string().into()
         });
-        if has_details && self.has_update_time {
+        if self.has_update_time {
             add_column("Updated", "updated", "datetime", |row| {
                 format_timestamp(row.updated_at).into()
             });
         }
-        if has_details && self.is_extent {
+        if self.is_extent {
             add_column("TimeSpans", "timespanCount", "integer", |row| {
                 json!(row.span_count)
             });

@@ -1,8 +1,8 @@
 //! The index finds every valid record, however the file is damaged, sliced or split into parts.
 
 use clast_mseed::{
-    Assembler, Directory, FileIndex, IndexLimitError, IndexVersion, Indexer, Interval, SkipReason,
-    Time, convert_to_version2, index_bytes, parse_header, split_block,
+    Assembler, BoundaryCheck, Directory, FileIndex, IndexLimitError, IndexVersion, Indexer,
+    Interval, SkipReason, Time, convert_to_version2, index_bytes, parse_header, split_block,
 };
 use rand::Rng;
 
@@ -47,12 +47,24 @@ fn index_parts(parts: &[&[u8]]) -> Assembler {
 }
 
 fn assemble_parts(parts: &[&[u8]]) -> FileIndex {
+    try_assemble_parts(parts, false).unwrap()
+}
+
+/// Returns `None` if the whole file must be indexed instead.
+fn try_assemble_parts(parts: &[&[u8]], checks_boundaries: bool) -> Option<FileIndex> {
     let (file, assembler) = (parts.concat(), index_parts(parts));
+    let is_exact = |check: &BoundaryCheck| {
+        let bytes = &file[check.range.start as usize..check.range.end as usize];
+        check.is_assembly_exact(bytes).unwrap()
+    };
+    if checks_boundaries && !assembler.list_checks().iter().all(is_exact) {
+        return None;
+    }
     let seams = assembler.find_seams().into_iter().map(|range| {
         let index = index_bytes(&file[range.start as usize..range.end as usize]);
         (range, index.unwrap())
     });
-    assembler.finish(seams.collect()).unwrap()
+    Some(assembler.finish(seams.collect()).unwrap())
 }
 
 #[test]
@@ -142,6 +154,34 @@ fn records_without_a_length_field_survive_any_part_boundary() {
             query_index(&index, &file, Interval::ALL) == records,
             "boundary {boundary}"
         );
+    }
+}
+
+#[test]
+fn boundary_checks_pass_only_if_the_parts_have_the_records_of_the_whole_file() {
+    let [first, middle, next, last] = [0, 100, 200, 300].map(|second| build_version2("A", second));
+    let mut unsized_record = middle.clone();
+    unsized_record[46..48].fill(0);
+    let cases = [
+        middle.clone(),
+        [&unsized_record[..], &[0; 1536]].concat(),
+        [&unsized_record[..], &[0; 128]].concat(),
+        [&middle[..480], &next].concat(),
+        [&middle[..480], &middle].concat(),
+    ];
+    for (case, bytes) in cases.iter().enumerate() {
+        let file = [&first[..], bytes, &last].concat();
+        let expected = query_index(&index_bytes(&file).unwrap(), &file, Interval::ALL);
+        for boundary in 1..file.len() {
+            let parts = [&file[..boundary], &file[boundary..]];
+            match try_assemble_parts(&parts, true) {
+                Some(index) => assert!(
+                    query_index(&index, &file, Interval::ALL) == expected,
+                    "case {case}, boundary {boundary}"
+                ),
+                None => assert_ne!(case, 0, "ordinary records fail at boundary {boundary}"),
+            }
+        }
     }
 }
 
