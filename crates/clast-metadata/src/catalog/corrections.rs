@@ -104,15 +104,26 @@ impl Exclusion {
         is_excluded || self.is_withdrawn()
     }
 
-    /// Returns whether the object is hidden only by a supersession that a search in progress may
-    /// have overlapped.
+    /// Returns whether the object was served until a supersession that a search in progress may have
+    /// overlapped, and has been hidden since.
+    ///
+    /// A caller serves the object if its first search lacks this mark and its second has it. So only
+    /// a correction of a served object may set the mark, and none may clear it while the object is hidden.
     pub(super) fn is_recently_superseded(&self) -> bool {
-        let is_recent = |correction: &Correction| {
-            Timestamp::now().saturating_duration_since(correction.time) < RECENT_SUPERSESSION_AGE
-        };
-        self.get_successor().is_some()
-            && !self.is_withdrawn()
-            && self.history.last().is_some_and(is_recent)
+        let (mut is_excluded, mut is_withdrawn, mut cause) = (false, false, None);
+        for correction in &self.history {
+            match correction.action.get_exclusion() {
+                Some(value) => is_excluded = value,
+                None => is_withdrawn = correction.action != CorrectionAction::Reinstate,
+            }
+            cause = cause
+                .or(Some(correction))
+                .filter(|_| is_excluded || is_withdrawn);
+        }
+        cause.is_some_and(|cause| {
+            matches!(cause.action, CorrectionAction::Supersede(_))
+                && Timestamp::now().saturating_duration_since(cause.time) < RECENT_SUPERSESSION_AGE
+        })
     }
 
     /// Returns whether the object is closed to all reads.
@@ -208,5 +219,47 @@ impl Query for ListCorrectedKeys {
             |row| !matches!((row, &self.last), (Ok(row), Some(last)) if row.name > *last),
         )
         .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CorrectionAction::{Exclude, Include, Reinstate, Supersede, Withdraw};
+    use super::*;
+
+    #[test]
+    fn only_hiding_or_showing_an_object_changes_the_mark_of_a_recent_supersession() {
+        let actions = [
+            Exclude,
+            Supersede("new".into()),
+            Include,
+            Withdraw("reason".into()),
+            Reinstate,
+        ];
+        for sequence in 0..actions.len().pow(5) {
+            let mut exclusion = Exclusion::default();
+            for step in 0..5 {
+                let action = &actions[sequence / actions.len().pow(step) % actions.len()];
+                let (was_hidden, was_marked) = (
+                    exclusion.is_hidden(None),
+                    exclusion.is_recently_superseded(),
+                );
+                exclusion.add_correction(Correction {
+                    time: Timestamp::now(),
+                    access_key: String::new(),
+                    action: action.clone(),
+                });
+                let expected = match (was_hidden, exclusion.is_hidden(None)) {
+                    (_, false) => false,
+                    (false, true) => matches!(action, Supersede(_)),
+                    (true, true) => was_marked,
+                };
+                assert_eq!(
+                    exclusion.is_recently_superseded(),
+                    expected,
+                    "{exclusion:?}"
+                );
+            }
+        }
     }
 }
