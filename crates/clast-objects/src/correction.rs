@@ -102,6 +102,16 @@ pub(crate) async fn acknowledge_withdrawals(
     }
 }
 
+fn log_correction(name: &FileName, action: &CorrectionAction, access_key: &str) {
+    tracing::info!(
+        name.bucket,
+        name.key,
+        ?action,
+        access_key,
+        "corrected an object"
+    );
+}
+
 impl Objects {
     /// Returns whether the local view closes `key`. Authorization bounds the age of that view.
     pub fn is_withdrawn(&self, bucket: &str, key: &str) -> bool {
@@ -119,40 +129,45 @@ impl Objects {
         let mut state = self.load_state(name).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
-            let expected = state.get_version();
-            let correction = Correction {
-                time: Timestamp::now(),
-                access_key: access_key.to_owned(),
-                action: action.clone(),
-            };
-            let exclusion = self.build_exclusion(&state, correction)?;
-            let insert = ManifestInsert {
-                manifest: state.manifest,
-                owned_chunks: [].into(),
-                secondary_rows: Vec::new(),
-            };
-            let reservation =
-                (self.cluster.metadata).reserve_change(expected, insert, exclusion.clone());
-            state = self.authenticate_state(name, reservation.await.map_err(ObjectError::from)?)?;
+            let exclusion = self.build_exclusion(&state, &action, access_key)?;
+            state = self.reserve_exclusion(state, &exclusion).await?;
             if state.exclusion == exclusion {
-                tracing::info!(
-                    name.bucket,
-                    name.key,
-                    ?action,
-                    access_key,
-                    "corrected an object"
-                );
+                log_correction(name, &action, access_key);
                 return Ok(self.publish_state(state).await?);
             }
         }
         Err(describe_exhausted_attempts().into())
     }
 
+    /// Reserves `exclusion` as the successor of the published `state`. Returns the key's state, which
+    /// has another exclusion if `state` was outdated.
+    async fn reserve_exclusion(
+        &self,
+        state: KeyState,
+        exclusion: &Exclusion,
+    ) -> Result<KeyState, ObjectError> {
+        let (name, expected) = (state.manifest.get_name(), state.get_version());
+        let insert = ManifestInsert {
+            manifest: state.manifest,
+            owned_chunks: [].into(),
+            secondary_rows: Vec::new(),
+        };
+        let reservation =
+            (self.cluster.metadata).reserve_change(expected, insert, exclusion.clone());
+        self.authenticate_state(&name, reservation.await?)
+    }
+
     fn build_exclusion(
         &self,
         state: &KeyState,
-        correction: Correction,
+        action: &CorrectionAction,
+        access_key: &str,
     ) -> Result<Exclusion, CorrectionError> {
+        let correction = Correction {
+            time: Timestamp::now(),
+            access_key: access_key.to_owned(),
+            action: action.clone(),
+        };
         let mut exclusion = state.exclusion.clone();
         exclusion.revision = state.compute_next_revision(exclusion.revision);
         if let Err(error) = self
@@ -184,6 +199,10 @@ impl Objects {
     }
 
     /// Excludes the old file, once it is certain that time queries serve the new one.
+    ///
+    /// The keys may be in different shards. Between reading and changing the old key, the command raises
+    /// the revision of the new one, so that a concurrent supersession of that key must start again.
+    /// Supersessions that form a cycle therefore cannot all succeed.
     pub async fn supersede_object(
         &self,
         command: &SupersessionCommand,
@@ -198,31 +217,63 @@ impl Objects {
             FileName::new(bucket, old_key),
             FileName::new(bucket, new_key),
         );
-        let old = self
-            .publish_state(self.load_state(&old_name).await?)
-            .await?;
-        if old.exclusion.get_successor() == Some(new_key) {
-            return Ok(());
+        let action = CorrectionAction::Supersede(new_key.clone());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let old = self.load_published_state(&old_name).await?;
+            let new = self.load_published_state(&new_name).await?;
+            if let Some(problem) = self.find_successor_problem(&old, &new).await? {
+                return Err(CorrectionError::Invalid(format!(
+                    "{new_key:?} cannot supersede {old_key:?}, because {problem}"
+                )));
+            }
+            if old.exclusion.get_successor() == Some(new_key) {
+                return Ok(());
+            }
+            let exclusion = self.build_exclusion(&old, &action, access_key)?;
+            if self.raise_revision(new).await? {
+                let state = self.reserve_exclusion(old, &exclusion).await?;
+                if state.exclusion == exclusion {
+                    log_correction(&old_name, &action, access_key);
+                    self.publish_state(state).await?;
+                    return Ok(());
+                }
+            }
+            sleep_with_jitter(RETRY_INTERVAL).await;
         }
-        let new = self
-            .publish_state(self.load_state(&new_name).await?)
-            .await?;
-        let problem = if old_key == new_key {
-            "it is the same key"
+        Err(describe_exhausted_attempts().into())
+    }
+
+    /// Returns why `new` cannot supersede `old`, if it cannot.
+    async fn find_successor_problem(
+        &self,
+        old: &KeyState,
+        new: &KeyState,
+    ) -> Result<Option<&'static str>, ObjectError> {
+        Ok(if old.manifest.key == new.manifest.key {
+            Some("it is the same key")
         } else if new.exclusion.is_excluded || new.exclusion.is_withdrawn() {
-            "it is itself excluded, superseded or withdrawn"
-        } else if new.manifest.attachments.is_empty() && !old.manifest.attachments.is_empty() {
-            "it has no miniSEED records"
+            Some("it is itself excluded, superseded or withdrawn")
+        } else if !self.has_rows(&new.manifest).await? && self.has_rows(&old.manifest).await? {
+            Some("it has no miniSEED records with samples")
         } else {
-            let action = CorrectionAction::Supersede(new_key.clone());
-            return self
-                .correct_object(&old_name, action, access_key)
-                .await
-                .map(drop);
-        };
-        Err(CorrectionError::Invalid(format!(
-            "{new_key:?} cannot supersede {old_key:?}, because {problem}"
-        )))
+            None
+        })
+    }
+
+    /// Returns whether the index of `manifest` has anything for a time query to find.
+    async fn has_rows(&self, manifest: &Manifest) -> Result<bool, ObjectError> {
+        let directory = self.indexer.read_directory(manifest).await?;
+        Ok(!self.indexer.derive_rows(directory).await?.is_empty())
+    }
+
+    /// Changes only the revision of the exclusion of `state`. Returns false if `state` was outdated.
+    async fn raise_revision(&self, state: KeyState) -> Result<bool, ObjectError> {
+        let mut exclusion = state.exclusion.clone();
+        exclusion.revision = state.compute_next_revision(exclusion.revision);
+        let state = self.reserve_exclusion(state, &exclusion).await?;
+        let is_raised = state.exclusion == exclusion;
+        self.publish_state(state).await?;
+        Ok(is_raised)
     }
 
     /// Maps each superseded key of `bucket` from `first_key` to `last_key` to its successor. It omits
