@@ -55,6 +55,13 @@ impl Request {
             .with_header("range", format!("bytes={}-{}", range.start, range.end - 1))
     }
 
+    fn with_tags(self, tags: Option<&str>) -> Self {
+        match tags {
+            Some(tags) => self.with_header("x-amz-tagging", tags),
+            None => self,
+        }
+    }
+
     fn for_upload(bucket: &str, key: &str, body: Bytes) -> Self {
         let checksum = crc_fast::checksum(CrcAlgorithm::Crc32IsoHdlc, &body) as u32;
         Self::for_object(Method::PUT, bucket, key)
@@ -99,7 +106,18 @@ impl Client {
         key: &str,
         body: Bytes,
     ) -> Result<(), ClientError> {
-        self.send_request(&Request::for_upload(bucket, key, body))
+        self.put_tagged_object(bucket, key, body, None).await
+    }
+
+    /// Like [`Self::put_object`], with the URL-encoded `tags`.
+    pub async fn put_tagged_object(
+        &self,
+        bucket: &str,
+        key: &str,
+        body: Bytes,
+        tags: Option<&str>,
+    ) -> Result<(), ClientError> {
+        self.send_request(&Request::for_upload(bucket, key, body).with_tags(tags))
             .await
             .map(drop)
     }
@@ -206,6 +224,16 @@ impl Client {
 
     /// Starts a multipart upload and returns its ID.
     pub async fn create_upload(&self, bucket: &str, key: &str) -> Result<String, ClientError> {
+        self.create_tagged_upload(bucket, key, None).await
+    }
+
+    /// Like [`Self::create_upload`], with the URL-encoded `tags`.
+    pub async fn create_tagged_upload(
+        &self,
+        bucket: &str,
+        key: &str,
+        tags: Option<&str>,
+    ) -> Result<String, ClientError> {
         #[derive(Deserialize)]
         #[serde(rename_all = "PascalCase")]
         struct Upload {
@@ -213,6 +241,7 @@ impl Client {
         }
         let request = Request::for_object(Method::POST, bucket, key)
             .with_query("uploads", "")
+            .with_tags(tags)
             .with_body(Bytes::new());
         Ok(self.fetch_xml::<Upload>(&request).await?.upload_id)
     }

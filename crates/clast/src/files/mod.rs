@@ -14,6 +14,7 @@ mod source_file;
 mod stat;
 mod transfer;
 mod verify;
+mod versions;
 
 pub use corrections::{SupersedeArguments, WithdrawArguments};
 pub use get::GetArguments;

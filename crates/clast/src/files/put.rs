@@ -1,5 +1,6 @@
 //! `clast put`.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use super::durability::{BatchInspector, ensure_durability};
 use super::local::SelectionArguments;
 use super::source_file::SourceFile;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
+use super::versions::plan_version;
 use crate::object_url::ObjectUrl;
 use crate::waveform_service::UnservedDetector;
 
@@ -64,9 +66,11 @@ impl PutArguments {
         }
         let detector = UnservedDetector::default();
         let inspector = BatchInspector::new(&self.destination.bucket, entries.iter().flatten());
+        let superseding_files = entries.iter().flatten().filter(|_| self.supersede);
+        let source_keys = HashSet::from_iter(superseding_files.map(|file| file.url.key.clone()));
         let store_file = async |context: &TransferContext, file: &FileTransfer| {
             if self.supersede {
-                let (outcome, url) = store_version(context, file).await?;
+                let (outcome, url) = store_version(context, file, &source_keys).await?;
                 detector.examine_file(&context.client, &url).await;
                 return Ok(outcome);
             }
@@ -89,7 +93,7 @@ impl PutArguments {
             {
                 outcome
             } else {
-                upload_file(context, file).await?
+                upload_file(context, file, None).await?
             };
             detector.examine_file(&context.client, &file.url).await;
             Ok(outcome)
@@ -121,46 +125,40 @@ async fn check_stored_file(
     ensure_durability(client, &transfer.url).await
 }
 
-/// Stores `file` as the next version of its key, unless the latest has the same content. Returns the
-/// URL of the version that has the content.
+/// Stores `file` as the next version of its key, unless it is unchanged. Returns the URL of the
+/// version that has the content. `source_keys` are the keys of all files of the command.
 async fn store_version(
     context: &TransferContext,
     file: &FileTransfer,
+    source_keys: &HashSet<String>,
 ) -> anyhow::Result<(Outcome, ObjectUrl)> {
-    let (client, bucket) = (&context.client, &file.url.bucket);
-    let (mut versions, mut url) = (Vec::new(), file.url.clone());
-    while client.get_object_size(bucket, &url.key).await?.is_some() {
-        versions.push(url.clone());
-        url.key = format!("{}#{}", file.url.key, versions.len() + 1);
-    }
-    // An earlier run may have been interrupted after its upload.
-    if let [.., previous, latest] = &versions[..] {
-        supersede_file(client, previous, latest).await?;
-    }
-    if let Some(latest) = versions.last()
-        && has_same_content(&file.path, &latest.fetch_stat(client).await?).await?
-    {
-        url = latest.clone();
-        if let Some(outcome) = ensure_durability(client, &url).await? {
-            return Ok((outcome, url));
-        }
-        versions.pop();
-    }
-    let version = FileTransfer {
-        url,
-        path: file.path.clone(),
-        range: file.range.clone(),
+    let client = &context.client;
+    let plan = plan_version(client, file, source_keys).await?;
+    let outcome = match plan.is_stored {
+        true => ensure_durability(client, &plan.url).await?,
+        false => None,
     };
-    let outcome = upload_file(context, &version).await?;
-    if let Some(previous) = versions.last() {
-        supersede_file(client, previous, &version.url).await?;
+    let outcome = match outcome {
+        Some(outcome) => outcome,
+        None => {
+            let version = FileTransfer {
+                url: plan.url.clone(),
+                path: file.path.clone(),
+                range: file.range.clone(),
+            };
+            upload_file(context, &version, plan.tags.as_deref()).await?
+        }
+    };
+    for previous in &plan.replaced_urls {
+        supersede_file(client, previous, &plan.url).await?;
     }
-    Ok((outcome, version.url))
+    Ok((outcome, plan.url))
 }
 
 async fn upload_file(
     context: &TransferContext,
     transfer: &FileTransfer,
+    tags: Option<&str>,
 ) -> anyhow::Result<Outcome> {
     let client = &context.client;
     let ObjectUrl { bucket, key } = &transfer.url;
@@ -169,11 +167,11 @@ async fn upload_file(
         let _permit = context.part_permits.acquire().await?;
         let (body, digest) = source.read_part(transfer.range.clone()).await?;
         source.confirm_part(digest).await?;
-        client.put_object(bucket, key, body).await?;
+        client.put_tagged_object(bucket, key, body, tags).await?;
         context.progress.inc(transfer.size());
         return Ok(Outcome::Transferred);
     }
-    let upload_id = client.create_upload(bucket, key).await?;
+    let upload_id = client.create_tagged_upload(bucket, key, tags).await?;
     let result = upload_parts(context, &transfer.url, &upload_id, source).await;
     if result.is_err() {
         // The first error is the one to report, and the cluster expires an upload that is not aborted.

@@ -1,0 +1,270 @@
+//! Decides where `put --supersede` stores a file, and which stored files that replaces.
+//!
+//! The *versions* of a key are the key itself, the keys `KEY#N` that have [`VERSION_TAG`], and every
+//! recorded successor of a version. The name `KEY#N` alone does not make a file a version.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{bail, ensure};
+use clast_client::Client;
+use clast_gateway::status::StatReport;
+use clast_metadata::CorrectionAction;
+use clast_waveform::IndexReport;
+
+use super::content_hash::has_same_content;
+use super::transfer::FileTransfer;
+use crate::object_url::ObjectUrl;
+use crate::waveform_service::fetch_index;
+
+/// Marks a version from its upload on, because its supersession may be refused or interrupted. The
+/// value is the `N` of `KEY#N`.
+const VERSION_TAG: &str = "clast-version";
+
+/// What `put --supersede` does with one file.
+pub(super) struct VersionPlan {
+    /// The version that has, or gets, the content of the file.
+    pub url: ObjectUrl,
+    pub is_stored: bool,
+    /// The URL-encoded tags of an upload.
+    pub tags: Option<String>,
+    /// The versions to supersede, oldest first.
+    pub replaced_urls: Vec<ObjectUrl>,
+}
+
+struct Version {
+    url: ObjectUrl,
+    stat: StatReport,
+    index: IndexReport,
+}
+
+impl Version {
+    /// Yields every key that has ever superseded this one.
+    fn iter_successors(&self) -> impl Iterator<Item = &str> {
+        (self.index.corrections.iter()).filter_map(|correction| match &correction.action {
+            CorrectionAction::Supersede(key) => Some(key.as_str()),
+            _ => None,
+        })
+    }
+
+    fn is_hidden(&self) -> bool {
+        self.index.excluded || self.index.superseded_by.is_some()
+    }
+}
+
+/// The known versions of the key `root`. Each follows the one through which it was found.
+struct Versions<'a> {
+    client: &'a Client,
+    root: &'a ObjectUrl,
+    entries: Vec<Version>,
+}
+
+impl Versions<'_> {
+    fn format_url(&self, number: u64) -> ObjectUrl {
+        let mut url = self.root.clone();
+        url.key += &format!("#{number}");
+        url
+    }
+
+    /// Returns the `N` of the key `KEY#N`, or 1 for `KEY`.
+    fn parse_number(&self, key: &str) -> Option<u64> {
+        match key.strip_prefix(&self.root.key)? {
+            "" => Some(1),
+            suffix => suffix.strip_prefix('#')?.parse().ok(),
+        }
+    }
+
+    fn find_version(&self, key: &str) -> Option<&Version> {
+        self.entries.iter().find(|version| version.url.key == key)
+    }
+
+    /// Returns the version that `put` stored last, with its number.
+    fn get_latest(&self) -> (u64, &Version) {
+        let numbered = (self.entries.iter())
+            .filter_map(|version| Some((self.parse_number(&version.url.key)?, version)));
+        numbered
+            .max_by_key(|&(number, _)| number)
+            .expect("the root is a version")
+    }
+
+    /// Adds `key` and its recorded successors.
+    async fn add_versions(&mut self, key: String) -> anyhow::Result<()> {
+        let mut keys = vec![key];
+        while let Some(key) = keys.pop() {
+            if self.find_version(&key).is_some() {
+                continue;
+            }
+            let url = ObjectUrl {
+                bucket: self.root.bucket.clone(),
+                key,
+            };
+            let stat = url.fetch_stat(self.client).await?;
+            let index = fetch_index(self.client, &url).await?;
+            ensure!(!index.withdrawn, "the version {url} is withdrawn");
+            let version = Version { url, stat, index };
+            keys.extend(version.iter_successors().map(str::to_owned));
+            self.entries.push(version);
+        }
+        Ok(())
+    }
+
+    /// Adds the versions that no supersession names yet, and returns the number of the next version.
+    async fn add_unlinked_versions(
+        &mut self,
+        file: &FileTransfer,
+        source_keys: &HashSet<String>,
+    ) -> anyhow::Result<u64> {
+        let mut number = 1;
+        loop {
+            number += 1;
+            let url = self.format_url(number);
+            if self.find_version(&url.key).is_some() {
+                continue;
+            }
+            let is_next = number > self.get_latest().0 && !source_keys.contains(&url.key);
+            if self
+                .client
+                .get_object_size(&url.bucket, &url.key)
+                .await?
+                .is_none()
+            {
+                if is_next {
+                    return Ok(number);
+                }
+                continue;
+            }
+            let stat = url.fetch_stat(self.client).await?;
+            // An interrupted run of an earlier release left a version without the tag.
+            if has_version_tag(&url, &stat)
+                || is_next
+                    && has_same_content(&file.path, &stat).await?
+                    && !has_same_content(&file.path, &self.get_latest().1.stat).await?
+            {
+                self.add_versions(url.key).await?;
+            }
+        }
+    }
+
+    /// Returns whether recorded supersessions lead from the key `start` to `end`, or they are equal.
+    fn has_path(&self, start: &str, end: &str) -> bool {
+        let (mut keys, mut visited) = (vec![start], HashSet::from([start]));
+        while let Some(key) = keys.pop() {
+            let successors = self
+                .find_version(key)
+                .into_iter()
+                .flat_map(Version::iter_successors);
+            keys.extend(successors.filter(|&key| visited.insert(key)));
+        }
+        visited.contains(end)
+    }
+
+    /// Returns the versions that `key` must supersede. If supersessions already connect a version with
+    /// `key`, its present state is the result of a later correction, which stays.
+    async fn list_replaced_urls(&self, key: &str) -> anyhow::Result<Vec<ObjectUrl>> {
+        if self.find_version(key).is_some_and(Version::is_hidden) {
+            return Ok(Vec::new());
+        }
+        let mut urls = Vec::new();
+        for Version { url, index, .. } in &self.entries {
+            if index.superseded_by.is_none()
+                && !self.has_path(&url.key, key)
+                && !self.has_path(key, &url.key)
+            {
+                if self.parse_number(&url.key).is_none() {
+                    self.check_not_shared(url).await?;
+                }
+                urls.push(url.clone());
+            }
+        }
+        Ok(urls)
+    }
+
+    /// Fails if `successor` also replaces a file that is no version, whose data it would hide.
+    async fn check_not_shared(&self, successor: &ObjectUrl) -> anyhow::Result<()> {
+        let last_key = char::MAX.to_string();
+        let query = [
+            ("bucket", &*successor.bucket),
+            ("first", ""),
+            ("last", &last_key),
+        ];
+        let successors: BTreeMap<String, String> =
+            self.client.get_report("supersession", &query).await?;
+        for (old_key, new_key) in &successors {
+            if self.parse_number(new_key).is_none()
+                && self.find_version(new_key).is_some()
+                && self.find_version(old_key).is_none()
+            {
+                bail!(
+                    "{} is replaced by {successor}, which also replaces {old_key:?}; \
+                     correct that file with `clast waveform supersede`",
+                    self.root
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_version_tag(url: &ObjectUrl, stat: &StatReport) -> bool {
+    let number = stat.tags.get(VERSION_TAG);
+    number.is_some_and(|number| url.key.ends_with(&format!("#{number}")))
+}
+
+/// `source_keys` are the keys of all files of the command, which a new version does not take.
+pub(super) async fn plan_version(
+    client: &Client,
+    file: &FileTransfer,
+    source_keys: &HashSet<String>,
+) -> anyhow::Result<VersionPlan> {
+    let root = &file.url;
+    let mut plan = VersionPlan {
+        url: root.clone(),
+        is_stored: false,
+        tags: None,
+        replaced_urls: Vec::new(),
+    };
+    if client
+        .get_object_size(&root.bucket, &root.key)
+        .await?
+        .is_none()
+    {
+        return Ok(plan);
+    }
+    let mut versions = Versions {
+        client,
+        root,
+        entries: Vec::new(),
+    };
+    versions.add_versions(root.key.clone()).await?;
+    let root_stat = &versions.entries[0].stat;
+    if has_version_tag(root, root_stat) {
+        ensure!(
+            has_same_content(&file.path, root_stat).await?,
+            "{root} holds a version of another file"
+        );
+        plan.is_stored = true;
+        return Ok(plan);
+    }
+    let next_number = versions.add_unlinked_versions(file, source_keys).await?;
+    // The file may also have been updated from a version that a manual correction made the only one.
+    let mut candidates = vec![versions.get_latest().1];
+    let served = Vec::from_iter(
+        versions
+            .entries
+            .iter()
+            .filter(|version| !version.is_hidden()),
+    );
+    if served.len() == 1 && served[0].url.key != candidates[0].url.key {
+        candidates.push(served[0]);
+    }
+    for version in candidates {
+        if !plan.is_stored && has_same_content(&file.path, &version.stat).await? {
+            (plan.url, plan.is_stored) = (version.url.clone(), true);
+        }
+    }
+    if !plan.is_stored {
+        plan.url = versions.format_url(next_number);
+        plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
+    }
+    plan.replaced_urls = versions.list_replaced_urls(&plan.url.key).await?;
+    Ok(plan)
+}

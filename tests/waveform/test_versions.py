@@ -1,0 +1,84 @@
+"""`put --supersede` follows the recorded versions of a key."""
+
+import pytest
+
+from support.waveforms import Archive, generate_samples
+
+
+class LocalDirectory:
+    """Files of one record each, which are uploaded to the bucket of `archive`."""
+
+    def __init__(self, archive: Archive, path):
+        self.archive, self.path, self.url = archive, path, f"s3://{archive.bucket}/"
+
+    def pack_record(self, seed: int, station: str = "STA") -> bytes:
+        return self.archive.pack_records(0, generate_samples(100, seed), f"{station}..HHZ")[0]
+
+    def put_file(self, name: str, content: bytes):
+        (self.path / name).write_bytes(content)
+        return self.archive.run_command("put", "--supersede", self.path, self.url)
+
+    def put_version(self, seed: int, name: str = "day", station: str = "STA") -> bytes:
+        record = self.pack_record(seed, station)
+        result = self.put_file(name, record)
+        assert result.returncode == 0, result.stderr
+        return record
+
+    def correct_keys(self, action: str, *keys: str) -> None:
+        self.archive.get_report("waveform", action, *(self.url + key for key in keys))
+
+
+@pytest.fixture
+def directory(archive, tmp_path):
+    return LocalDirectory(archive, tmp_path)
+
+
+def test_unrelated_file_with_the_name_of_a_version_stays_served(archive, directory):
+    directory.put_version(1)
+    unrelated = directory.put_version(2, "day#2", "ZZZ")
+    for seed in [1, 3, 4]:
+        assert directory.put_version(seed) + unrelated == archive.fetch_records()
+    result = directory.put_file("day#4", directory.pack_record(5, "YYY"))
+    assert "holds a version of another file" in result.stderr
+
+
+def test_unchanged_file_keeps_manual_corrections(archive, directory):
+    first, second = directory.put_version(1), directory.put_version(2)
+    directory.correct_keys("include", "day")
+    directory.put_version(2)
+    assert archive.fetch_records() == first + second
+    directory.correct_keys("supersede", "day#2", "day")
+    directory.put_version(2)
+    assert archive.fetch_records() == first
+    assert directory.put_version(3) == archive.fetch_records()
+
+
+def test_changed_file_replaces_a_manual_successor_unless_that_is_shared(archive, directory):
+    directory.put_version(1)
+    archive.store_file("backfilled", [directory.pack_record(2)])
+    directory.correct_keys("supersede", "day", "backfilled")
+    assert directory.put_version(3) == archive.fetch_records()
+
+    merged = directory.pack_record(4) + directory.pack_record(4, "ZZZ")
+    archive.store_file("other", [directory.pack_record(5, "ZZZ")])
+    archive.store_file("merged", [merged])
+    for key in ["day#2", "other"]:
+        directory.correct_keys("supersede", key, "merged")
+    assert 'also replaces "other"' in directory.put_file("day", directory.pack_record(6)).stderr
+    assert archive.fetch_records() == merged
+
+
+def test_version_without_samples_does_not_block_the_next(archive, directory):
+    first = directory.put_version(1)
+    assert "no miniSEED" in directory.put_file("day", b"").stderr
+    assert archive.fetch_records() == first
+    assert directory.put_version(2) == archive.fetch_records()
+
+
+def test_version_of_an_interrupted_run_is_replaced_by_the_next(archive, directory):
+    directory.put_version(1)
+    body = directory.pack_record(2)
+    archive.s3_client.put_object(
+        Bucket=archive.bucket, Key="day#2", Body=body, Tagging="clast-version=2"
+    )
+    assert directory.put_version(3) == archive.fetch_records()
