@@ -8,6 +8,7 @@
 //! | `admission` | Limits the number and the memory of queries |
 //! | `marks` | Sets and reports where each bucket is served |
 //! | `search` | Finds the files that a query touches |
+//! | `finality` | Refuses a past time at which a change is still pending |
 //! | `sections` | Loads their manifests and the indices of their channels |
 //! | `read_queue` | Limits the disk requests of large queries |
 //! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
@@ -20,6 +21,7 @@ mod admission;
 mod attachment;
 mod availability;
 mod batch;
+mod finality;
 mod index_check;
 mod indexer;
 pub mod ingest;
