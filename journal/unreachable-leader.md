@@ -6,7 +6,7 @@ leader. A leader that no gateway reached kept its group in the same way. Clients
 Moving the leadership cannot help if every site has some gateway that misses it. So a process that gets no answer from a leader now sends its requests
 through one of the followers. The search confirms that route as it confirms a leader: another trusted node must follow the same leader and list the relay
 as a voter, and the relay must fetch the leader's report. The leader believes the relay about the caller only if the relay is a member of the group, which
-could corrupt the group anyway. Every later search tries the direct link first.
+could corrupt the group anyway. Every later search tries the direct link first. Status asks the leader through the relay too; it used to report a lost quorum.
 
 The first requests after the failure wait about 4 s, and later ones take one more hop. The three new methods log nothing new. A follower of the previous
 release rejects the first of them and is not chosen. A leader of that release rejects relayed requests, which then fail as before.

@@ -238,8 +238,8 @@ impl RaftClient {
     /// Waits for a leader, and returns its name and report.
     async fn inspect_leader(&self, group: GroupId) -> (String, ReplicaReport) {
         loop {
-            let leader = self.discovery.find_leader(group, Duration::ZERO).await;
-            if let Some(Ok(report)) = self.inspect_first(group, Vec::from_iter(leader)).await
+            if let Some(route) = self.discovery.find_route(group, Duration::ZERO).await
+                && let Some(report) = route.inspect_leader(&self.discovery.peers, group).await
                 && let Some(replica) = report.replica.filter(ReplicaReport::is_leader)
             {
                 return (report.member.name, replica);

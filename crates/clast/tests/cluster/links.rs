@@ -39,6 +39,16 @@ async fn a_gateway_that_cannot_reach_the_leaders_uses_their_followers() {
     })
     .await;
     assert_eq!(other_client.get_object(BUCKET, "key").await.unwrap(), bytes);
+    wait_until("the gateway reports the leaders", async || {
+        let status = client.get_report::<StatusReport>("status", &[]).await;
+        status.is_ok_and(|status| {
+            status
+                .raft_groups
+                .iter()
+                .all(|group| group.leader.is_some())
+        })
+    })
+    .await;
 }
 
 #[tokio::test]
