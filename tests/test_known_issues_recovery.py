@@ -1,0 +1,93 @@
+"""Open bugs of `clast cluster recover`. Each test states the correct behaviour."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from support.cluster import wait_until
+from support.known_issues import check_behavior, known_issue
+from support.processes import get_pid
+from support.raw_http import SignedRequest
+from support.records import recover_cluster
+
+pytestmark = known_issue
+
+CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
+
+
+def delete_replicas(cluster, nodes: list[str], group_pattern: str) -> None:
+    cluster.run_dev_command("kill", "--all")
+    for node in nodes:
+        for path in cluster.directory.glob(f"data/{node}/raft/replicas/{group_pattern}"):
+            shutil.rmtree(path)
+
+
+def has_exited(cluster, name: str) -> bool:
+    """The command line of a zombie is empty."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return not Path(f"/proc/{get_pid(cluster, name)}/cmdline").read_bytes()
+    return True
+
+
+def send_request(cluster, method: str, path: str):
+    """Return the first response that is not a 503."""
+    responses = []
+
+    def is_answered() -> bool:
+        responses.append(SignedRequest(cluster, method, f"{cluster.endpoint}/{path}").send())
+        return responses[-1].status != 503
+
+    wait_until(is_answered, f"{method} {path} is answered")
+    return responses[-1]
+
+
+def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
+        client.create_bucket(Bucket="archive")
+        for key in ["withdrawn", "later"]:
+            client.put_object(Bucket="archive", Key=key, Body=key.encode())
+        delete_replicas(cluster, nodes, "*")
+        recover_cluster(cluster, nodes[:3], "--accept-data-loss")
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "PUT", "archive").status in (200, 409)
+        assert send_request(cluster, "GET", "archive/withdrawn").status == 404
+        assert cluster.get_report("withdraw", "s3://archive/withdrawn", "--reason=test")[
+            "is_absent"
+        ]
+
+        def is_reconciled() -> bool:
+            return not any(item["is_unreconciled"] for item in cluster.get_report("volume", "list"))
+
+        cluster.run_dev_command("start", *nodes[3:])
+        wait_until(is_reconciled, "the volume is reconciled")
+        assert send_request(cluster, "GET", "archive/later").status == 200
+        assert send_request(cluster, "GET", "archive/withdrawn").status == 403
+
+        delete_replicas(cluster, nodes, "cluster*")
+        recover_cluster(cluster, nodes)
+        cluster.run_dev_command("start", "gateway-0")
+        response = send_request(cluster, "GET", "archive/withdrawn")
+        assert response.status in (200, 403)
+        check_behavior(response.status == 403, response.data)
+
+
+def test_removed_node_stays_removed_after_a_recovery(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=10) as cluster:
+        cluster.run_command("cluster", "remove", "node-0", "--wait").check_returncode()
+        wait_until(lambda: has_exited(cluster, "node-0"), "the removed node exits")
+        members = [f"node-{index}" for index in range(1, 10)]
+
+        def is_member() -> bool:
+            return any(node["name"] == "node-0" for node in cluster.get_report("status")["nodes"])
+
+        assert not is_member()
+        delete_replicas(cluster, members, "*")
+        recover_cluster(cluster, members)
+        cluster.run_dev_command("start", "gateway-0")
+        assert not is_member()
+        with suppress(subprocess.CalledProcessError):
+            cluster.run_dev_command("start", "node-0")
+        wait_until(lambda: has_exited(cluster, "node-0") or is_member(), "node-0 exits or joins")
+        check_behavior(not is_member(), "node-0 is a member again")
