@@ -12,4 +12,4 @@ longer releases such marks.
 
 The cost: if the holders of such a volume return after all, their slots are copied instead of counting at once.
 
-The test is `the_holders_of_a_lost_volume_can_leave_once_its_loss_is_acknowledged`.
+The test is `the_holders_of_a_lost_volume_can_leave_once_its_loss_is_acknowledged`, which failed without the fix.

@@ -20,7 +20,7 @@ use prometheus_client::registry::Registry;
 use crate::access_keys::AccessKeys;
 use crate::activation::FormatCommands;
 use crate::buckets::Buckets;
-use crate::lease::release_lease;
+use crate::lease::{announce_stop, release_lease};
 use crate::security::{CredentialCommands, KeyStore};
 use crate::session_lock::SessionLock;
 use crate::status::{DiskCommands, StatusReporter};
@@ -53,6 +53,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Makes `ok-to-stop` disregard this gateway, which only finishes its requests. Returns at once.
+    pub fn announce_stop(&self) {
+        let cluster = self.cluster.clone();
+        (self.tasks).spawn(async move { announce_stop(&cluster).await });
+    }
+
     /// Stops the background tasks and releases the lease, which seals this gateway's volumes.
     pub async fn shut_down(&self) {
         let queueing = queue_abandoned_chunks(self.cluster.clone(), self.abandoned_chunks.clone());

@@ -14,6 +14,8 @@ use clast_planner::{GatewayId, GatewaySession};
 use clast_runtime::cluster::{ClusterHandle, wait_for_view};
 use clast_runtime::worker::TaskGroup;
 
+use crate::condition::ConditionObserver;
+
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The time in which a running gateway commits its next renewal and an observer learns of it.
 const RENEWAL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(2);
@@ -30,6 +32,14 @@ pub(crate) struct LeaseKeeper {
 impl LeaseKeeper {
     /// Renews this gateway's lease and expires those of unresponsive gateways.
     pub(crate) async fn maintain_leases(self) {
+        let observer = ConditionObserver::default();
+        tokio::select! {
+            () = self.renew_periodically(&observer) => {}
+            () = observer.repeat_failed_queries(&self.cluster) => {}
+        }
+    }
+
+    async fn renew_periodically(&self, observer: &ConditionObserver) {
         let mut tracker = LeaseTracker::default();
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
@@ -42,12 +52,9 @@ impl LeaseKeeper {
             if self.cluster.watcher.has_rolled_back() {
                 return self.request_restart("a rollback of the metadata");
             }
-            match self
-                .cluster
-                .metadata
-                .renew_lease(self.cluster.session)
-                .await
-            {
+            let session = self.cluster.session;
+            let condition = observer.observe_condition(&self.cluster.get_view(), session.gateway);
+            match self.cluster.metadata.renew_lease(session, condition).await {
                 Ok(()) if is_removed(&self.cluster) => {
                     return self.request_restart("`clast cluster remove`");
                 }
@@ -76,6 +83,14 @@ fn is_removed(cluster: &ClusterHandle) -> bool {
     let view = cluster.get_view();
     view.get_gateway(cluster.session.gateway)
         .is_some_and(GatewayRecord::is_removed)
+}
+
+/// Tells the other gateways that this one accepts no more requests. Retries until that is committed.
+pub(crate) async fn announce_stop(cluster: &ClusterHandle) {
+    while let Err(error) = (cluster.metadata.announce_gateway_stop(cluster.session)).await {
+        tracing::debug!(%error, "cannot announce the shutdown");
+        tokio::time::sleep(RENEWAL_INTERVAL).await;
+    }
 }
 
 /// Expires this gateway's own lease, and returns whether it is expired.
@@ -185,6 +200,8 @@ mod tests {
             site: SiteId(0),
             renewal_count,
             is_live: true,
+            is_stopping: false,
+            condition: None,
         }
     }
 

@@ -95,7 +95,10 @@ fn is_candidate(cluster: &ClusterHandle, view: &ClusterView, id: VolumeId) -> bo
 impl Reconciler {
     fn update_view(&mut self) {
         let (cluster, view) = (&self.cluster, self.cluster.get_view());
-        if !view.live_gateways().eq(self.view.live_gateways()) {
+        if !view
+            .iter_working_gateways()
+            .eq(self.view.iter_working_gateways())
+        {
             self.view = Arc::default();
             self.node_revisions.clear();
         }

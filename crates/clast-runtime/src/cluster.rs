@@ -166,7 +166,7 @@ pub fn get_peer(node: &Node) -> Peer {
 
 /// Returns whether rendezvous hashing assigns `key` to this gateway.
 pub fn is_assigned(cluster: &ClusterHandle, view: &ClusterView, key: u64) -> bool {
-    rendezvous::select_gateways(key, view.live_gateways(), 1) == [cluster.session.gateway]
+    rendezvous::select_gateways(key, view.iter_working_gateways(), 1) == [cluster.session.gateway]
 }
 
 /// Completes when `find` returns a value for the current view or a later one.

@@ -78,13 +78,24 @@ pub(super) async fn check_groups(cluster: &ClusterHandle) -> Vec<GroupCheck> {
         );
         GroupCheck {
             survey,
-            query_error: queries.err(),
+            query_error: (queries.err()).or_else(|| find_reported_error(cluster, group)),
         }
     }))
     .await;
     let surveys = checks.iter_mut().map(|check| &mut check.survey).collect();
     raft.probe_voter_disks(surveys).await;
     checks
+}
+
+/// Returns the error of a query of another gateway that `group` keeps refusing.
+fn find_reported_error(cluster: &ClusterHandle, group: GroupId) -> Option<String> {
+    let (view, group_name) = (cluster.get_view(), group.to_string());
+    (view.gateways())
+        .filter(|record| record.is_live && record.session != cluster.session)
+        .find_map(|record| {
+            let error = record.condition.as_ref()?.query_errors.get(&group_name)?;
+            Some(format!("{error} (reported by {})", record.name))
+        })
 }
 
 async fn check_queries(cluster: &ClusterHandle, group: GroupId) -> Result<(), String> {

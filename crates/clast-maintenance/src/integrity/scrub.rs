@@ -60,7 +60,7 @@ impl Scrubber {
             let get_assignment = |view: &ClusterView| {
                 (
                     view.scrub_request().number,
-                    Vec::from_iter(view.live_gateways()),
+                    Vec::from_iter(view.iter_working_gateways()),
                 )
             };
             let assignment = get_assignment(&view);

@@ -71,7 +71,7 @@ fn is_due(view: &ClusterView, node: &Node) -> bool {
     let is_gone = match (node.membership, node.liveness) {
         (Membership::Removing | Membership::Removed, _) => true,
         (_, Liveness::Down { since }) => {
-            let now = Timestamp::now();
+            let now = view.get_earliest_time(Timestamp::now());
             !node.is_in_maintenance(now)
                 && now.saturating_duration_since(since) >= view.settings().retirement_delay
         }

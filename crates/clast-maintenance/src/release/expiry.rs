@@ -74,7 +74,8 @@ async fn abort_if_idle(
     upload_expiry: Duration,
     expired_count: &Counter,
 ) -> Result<(), MetadataError> {
-    let is_recent = |time| Timestamp::now().saturating_duration_since(time) < upload_expiry;
+    let now = cluster.get_view().get_earliest_time(Timestamp::now());
+    let is_recent = |time| now.saturating_duration_since(time) < upload_expiry;
     if is_recent(upload.created_at) {
         return Ok(());
     }

@@ -45,7 +45,11 @@ pub(super) async fn run_collector(cluster: Arc<ClusterHandle>) {
         // A node that returns from retirement still has the files of its former slots.
         let nodes = view.topology().nodes().map(|node| node.id);
         pending_nodes.extend(nodes.filter(|&node| previous.topology().get_node(node).is_none()));
-        if Instant::now() >= full_scan_time || !view.live_gateways().eq(previous.live_gateways()) {
+        if Instant::now() >= full_scan_time
+            || !view
+                .iter_working_gateways()
+                .eq(previous.iter_working_gateways())
+        {
             pending_nodes.extend(view.topology().nodes().map(|node| node.id));
             full_scan_time = Instant::now() + FULL_SCAN_INTERVAL;
         }

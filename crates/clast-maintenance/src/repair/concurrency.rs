@@ -39,16 +39,17 @@ fn get_mean_chain_limit(view: &ClusterView) -> usize {
 pub(super) fn get_chain_limit(view: &ClusterView, gateway: GatewayId) -> usize {
     let coordinators = Vec::from_iter(iter_coordinators(view));
     let own_count = coordinators.iter().filter(|&&id| id == gateway).count();
-    let cluster_limit = get_mean_chain_limit(view) * view.live_gateways().count();
+    let cluster_limit = get_mean_chain_limit(view) * view.iter_working_gateways().count();
     // Counting one more volume for each gateway keeps the first to begin from taking everything.
-    let total_count = coordinators.len() + view.live_gateways().count().max(1);
+    let total_count = coordinators.len() + view.iter_working_gateways().count().max(1);
     (cluster_limit * (own_count + 1) / total_count).clamp(1, MAX_CHAIN_LIMIT)
 }
 
 /// Yields the coordinator of each volume that has transfers.
 pub(super) fn iter_coordinators(view: &ClusterView) -> impl Iterator<Item = GatewayId> {
-    (view.volumes_with_transfers())
-        .flat_map(|volume| rendezvous::select_gateways(volume.id.0, view.live_gateways(), 1))
+    (view.volumes_with_transfers()).flat_map(|volume| {
+        rendezvous::select_gateways(volume.id.0, view.iter_working_gateways(), 1)
+    })
 }
 
 /// The running chains of one I/O class.

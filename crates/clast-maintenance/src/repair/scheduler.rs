@@ -153,7 +153,10 @@ impl Scheduler {
             volumes.extend(self.stuck_reasons.lock().keys());
         }
         changed_nodes.retain(|&node| self.view.count_node_volumes(node) > 0);
-        let is_reassigned = !self.view.live_gateways().eq(previous.live_gateways());
+        let is_reassigned = !self
+            .view
+            .iter_working_gateways()
+            .eq(previous.iter_working_gateways());
         if is_reassigned || !changed_nodes.is_empty() {
             for volume in self.view.volumes() {
                 if is_reassigned

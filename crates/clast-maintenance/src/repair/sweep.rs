@@ -55,7 +55,7 @@ impl Sweep {
                 .is_some_and(|node| repairing_sites.contains(&node.site))
         };
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
-            .take(BATCH_LENGTH * view.live_gateways().count().max(1))
+            .take(BATCH_LENGTH * view.iter_working_gateways().count().max(1))
             .filter(|id| is_assigned(&coordinator.cluster, view, id.0))
             .filter_map(|id| view.get_volume(id))
             .filter(|volume| volume.transfers.is_empty() && volume.has_all_slots(view.topology()))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clast_codec::Hash;
 use clast_planner::{GatewaySession, Membership, NodeId, SlotFileId, Timestamp, VolumeId};
 use clast_raft::GroupId;
+use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::cluster::access::{
@@ -13,7 +14,7 @@ use crate::cluster::access::{
     UpdateAccessKeys,
 };
 use crate::cluster::changes::{ChangePage, ListChanges};
-use crate::cluster::gateways::{ExpireLease, RegisterGateway, RenewLease};
+use crate::cluster::gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
 use crate::cluster::nodes::{GetNode, RegisterNode, UpdateNodes};
 use crate::cluster::recovery::ListUnreconciledChanges;
 use crate::cluster::registration::{DescribeCaller, HasRegistered, RegistrationClaim};
@@ -23,8 +24,8 @@ use crate::cluster::waveform_marks::SetWaveformMark;
 use crate::cluster::{ClusterCommand, ClusterQuery};
 use crate::request::{Command, Query};
 use crate::{
-    AccessKey, Bucket, KeyUpdate, MetadataError, NodeRegistration, NodeSlots, NodeUpdate,
-    Rejection, UniqueId, WaveformMark,
+    AccessKey, Bucket, GatewayCondition, KeyUpdate, MetadataError, NodeRegistration, NodeSlots,
+    NodeUpdate, Rejection, UniqueId, WaveformMark,
 };
 
 const MAX_CONFLICT_RETRY_COUNT: usize = 8;
@@ -180,14 +181,29 @@ impl<T: Transport> MetadataClient<T> {
         .await
     }
 
-    /// Renews the lease of `session`, even if it has expired.
-    pub async fn renew_lease(&self, session: GatewaySession) -> Result<()> {
+    /// Renews the lease of `session`, even if it has expired. An earlier format than 16 drops `condition`.
+    pub async fn renew_lease(
+        &self,
+        session: GatewaySession,
+        condition: GatewayCondition,
+    ) -> Result<()> {
         let renewal_count = self.renewal_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let has_conditions = self.transport.get_active_format() >= FormatVersion::V16;
         self.propose_to_cluster(RenewLease {
             session,
             renewal_count,
+            condition: has_conditions.then_some(condition),
         })
         .await
+    }
+
+    /// Records that `session` accepts no more requests. Does nothing in an earlier format than 16.
+    pub async fn announce_gateway_stop(&self, session: GatewaySession) -> Result<()> {
+        if self.transport.get_active_format() < FormatVersion::V16 {
+            return Ok(());
+        }
+        self.propose_to_cluster(AnnounceGatewayStop { session })
+            .await
     }
 
     /// Expires the lease of `session` and seals its volumes, unless it was renewed after

@@ -120,6 +120,7 @@ impl<T: Transport> MetadataClient<T> {
         self.propose_to_cluster(RenewLease {
             session,
             renewal_count,
+            condition: None,
         })
         .await?;
         self.expire_lease(session, renewal_count).await.map(drop)

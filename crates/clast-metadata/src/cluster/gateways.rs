@@ -7,7 +7,7 @@
 use clast_codec::Profile;
 use clast_planner::{GatewayId, GatewaySession};
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::{Identity, Role};
+use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
@@ -17,7 +17,7 @@ use super::schema::{BUSY_VOLUMES, GATEWAYS, VOLUME_HEADS};
 use super::volume_store::{interrupt_volume, modify_volume};
 use crate::error::Outcome;
 use crate::request::Command;
-use crate::{GatewayRecord, Rejection};
+use crate::{GatewayCondition, GatewayRecord, Rejection};
 
 fn find_session(view: &ReadView, session: GatewaySession) -> Outcome<Option<GatewayRecord>> {
     if session.number < get_min_session_number(view)? {
@@ -87,6 +87,8 @@ impl Command for RegisterGateway {
                     site,
                     renewal_count: 0,
                     is_live: true,
+                    is_stopping: false,
+                    condition: None,
                 },
             )?;
             seal_gateway_volumes(transaction, session.gateway)?;
@@ -99,15 +101,25 @@ impl Command for RegisterGateway {
 pub(crate) struct RenewLease {
     pub session: GatewaySession,
     pub renewal_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub condition: Option<GatewayCondition>,
 }
 
 impl Command for RenewLease {
     type Response = ();
 
+    fn get_required_format(&self) -> FormatVersion {
+        match self.condition {
+            None => FormatVersion::V1,
+            Some(_) => FormatVersion::V16,
+        }
+    }
+
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
         let Self {
             session,
             renewal_count,
+            condition,
         } = self;
         let record = find_session(transaction, session)?.ok_or(Rejection::SessionSuperseded)?;
         if renewal_count > record.renewal_count {
@@ -116,9 +128,32 @@ impl Command for RenewLease {
                 &GatewayRecord {
                     renewal_count,
                     is_live: true,
+                    condition,
                     ..record
                 },
             )?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AnnounceGatewayStop {
+    pub session: GatewaySession,
+}
+
+impl Command for AnnounceGatewayStop {
+    type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::V16
+    }
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let record = find_session(transaction, self.session)?;
+        if let Some(mut record) = record.filter(|record| !record.is_stopping) {
+            record.is_stopping = true;
+            store_gateway(transaction, &record)?;
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ use clast_raft::{Candidate, MachineError, ReadView};
 use conflicts::RecordKeyConflict;
 use disks::{ListOwnDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
-use gateways::{ExpireLease, RegisterGateway, RenewLease};
+use gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
 use losses::ReplaceAcknowledgedLoss;
 use membership::ChangeMembership;
 use nodes::{GetNode, RegisterNode, UpdateNodes};
@@ -87,6 +87,7 @@ crate::request::define_machine! {
         RegisterGateway,
         RenewLease,
         ExpireLease,
+        AnnounceGatewayStop,
         BeginClusterRecovery,
         EndSessions,
         RestoreNodes,

@@ -129,6 +129,23 @@ pub struct GatewayRecord {
     pub renewal_count: u64,
     /// False from the lease's expiry until its next renewal.
     pub is_live: bool,
+    /// Whether the session only finishes its requests, and accepts no others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stopping: bool,
+    /// What the last renewal reported. Absent before the first, and before format 16.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub condition: Option<GatewayCondition>,
+}
+
+/// What only a gateway itself can observe, and the others must know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayCondition {
+    /// The gateway's clock.
+    pub time: Timestamp,
+    /// The nodes that have long failed this gateway's probes, and answer those of others.
+    pub unreachable_node_count: usize,
+    /// The error of a query that a leader keeps refusing, by the name of its group.
+    pub query_errors: BTreeMap<String, String>,
 }
 
 impl GatewayRecord {

@@ -31,7 +31,10 @@ async fn record_workload(fixture: &Fixture) -> Vec<Proposal> {
         .await
         .unwrap();
     client.create_access_key(build_access_key()).await.unwrap();
-    client.renew_lease(fixture.session).await.unwrap();
+    client
+        .renew_lease(fixture.session, GatewayCondition::default())
+        .await
+        .unwrap();
     client.set_node_quarantined(NodeId(12), true).await.unwrap();
     let volume = fixture.create_volume(2048).await;
     let staged = begin_repair(fixture, &volume, &[(0, 4)]).await.unwrap();

@@ -165,7 +165,10 @@ async fn lease_expiry_seals_volumes_and_a_renewal_revives_the_session() {
         client, session, ..
     } = &fixture;
     let volume = fixture.create_volume(512).await;
-    client.renew_lease(*session).await.unwrap();
+    client
+        .renew_lease(*session, GatewayCondition::default())
+        .await
+        .unwrap();
     assert!(!client.expire_lease(*session, 0).await.unwrap());
     assert!(fixture.advance_length(&volume, 1024).await);
 
@@ -178,7 +181,10 @@ async fn lease_expiry_seals_volumes_and_a_renewal_revives_the_session() {
     assert_eq!(fixture.load_view().await.live_gateways().count(), 0);
     fixture.assert_duplicates_change_nothing().await;
 
-    client.renew_lease(*session).await.unwrap();
+    client
+        .renew_lease(*session, GatewayCondition::default())
+        .await
+        .unwrap();
     assert!(!fixture.advance_length(&volume, 2048).await);
     fixture.place_volume(&HOLDERS).await.unwrap();
     fixture.assert_duplicates_change_nothing().await;
@@ -198,7 +204,12 @@ async fn gateway_restart_fences_the_previous_session() {
     );
     assert!(!fixture.advance_length(&volume, 1024).await);
     assert_eq!(
-        expect_rejection(fixture.client.renew_lease(fixture.session).await),
+        expect_rejection(
+            fixture
+                .client
+                .renew_lease(fixture.session, GatewayCondition::default())
+                .await
+        ),
         Rejection::SessionSuperseded
     );
     assert_eq!(
@@ -353,4 +364,24 @@ async fn change_of_membership_needs_the_nodes_that_its_check_counted_on() {
         Membership::Draining
     );
     fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn the_earliest_time_is_that_of_the_slowest_live_gateway() {
+    let (fixture, now) = (Fixture::start().await, Timestamp(9000));
+    let other = connect_client(&fixture.groups, clast_rpc::Role::Gateway, "other", "site-0");
+    let other_session = other.register_gateway().await.unwrap();
+    let get_time = async || fixture.load_view().await.get_earliest_time(now);
+    let build_condition = |time| GatewayCondition {
+        time,
+        ..Default::default()
+    };
+    let renewal = (fixture.client).renew_lease(fixture.session, build_condition(now));
+    renewal.await.unwrap();
+    assert_eq!(get_time().await, Timestamp(0));
+    let renewal = other.renew_lease(other_session, build_condition(Timestamp(1000)));
+    renewal.await.unwrap();
+    assert_eq!(get_time().await, Timestamp(1000));
+    assert!(other.expire_lease(other_session, 1).await.unwrap());
+    assert_eq!(get_time().await, now);
 }

@@ -205,7 +205,14 @@ impl GatewayArguments {
                 else {
                     return Ok(());
                 };
-                let result = endpoints.serve_gateway(gateway.clone()).await;
+                let mut serving = std::pin::pin!(endpoints.serve_gateway(gateway.clone()));
+                let result = match shutdown.run_until_cancelled(&mut serving).await {
+                    Some(result) => result,
+                    None => {
+                        gateway.announce_stop();
+                        serving.await
+                    }
+                };
                 if gateway.needs_restart() {
                     return program_path
                         .and_then(restart_process)

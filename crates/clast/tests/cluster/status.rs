@@ -1,5 +1,7 @@
 //! The status and `cluster ok-to-stop` while nodes are running but cannot do their work.
 
+mod gateway_conditions;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;

@@ -226,7 +226,7 @@ async fn probe_node(cluster: &ClusterHandle, node: &Node) -> ProbeResult {
     }
 }
 
-/// Returns whether a gateway outside `names` is running: this one, or one that renews its lease.
+/// Returns whether a gateway outside `names` accepts requests: this one, or one that renews its lease.
 async fn has_other_gateway(
     cluster: &ClusterHandle,
     view: &ClusterView,
@@ -234,7 +234,7 @@ async fn has_other_gateway(
 ) -> bool {
     let others = Vec::from_iter(
         view.gateways()
-            .filter(|record| !names.contains(&record.name)),
+            .filter(|record| !names.contains(&record.name) && !record.is_stopping),
     );
     if others
         .iter()
@@ -247,6 +247,6 @@ async fn has_other_gateway(
         renewals.push(wait_for_renewal(cluster, record));
     }
     renewals
-        .any(|renewed| async move { renewed.is_some() })
+        .any(|renewed| async move { renewed.is_some_and(|record| !record.is_stopping) })
         .await
 }

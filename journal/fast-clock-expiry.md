@@ -1,0 +1,11 @@
+# One fast clock aborted other gateways' uploads
+
+An independent tester (a model) ran one idle gateway 10 minutes ahead, with an `upload_expiry` of 2 minutes. It aborted uploads that had just received a part. The retirement
+of nodes trusted one clock too.
+
+From format 16 each gateway reports its clock with its lease, and both decisions use the earliest clock of the live gateways. That also protects the parts that a slow
+gateway has dated. Waiting for the whole expiry on a monotonic clock was rejected, because weekly restarts would postpone it forever.
+
+The cost: a slow clock postpones expiry and retirement by its error. A gateway with a fast clock still aborts uploads early while it is the only live one.
+
+`the_earliest_time_is_that_of_the_slowest_live_gateway` tests the shared clock. The suites have no process with a wrong clock, so only the tester's script covers the expiry itself.
