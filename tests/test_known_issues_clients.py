@@ -11,8 +11,9 @@ from urllib.parse import urlsplit
 
 import pytest
 import requests
+from obspy import UTCDateTime
 
-from support.cluster import REPOSITORY_ROOT
+from support.cluster import REPOSITORY_ROOT, wait_until
 from support.known_issues import check_behavior, known_issue
 from support.raw_http import REQUEST_TIMEOUT_SECONDS
 from support.s3 import MIB
@@ -102,6 +103,19 @@ def test_late_conversion_failure_names_its_station(cluster, tmp_path):
     assert "ZZZZZZ" in get_error_text("XB.Z*.*.*")
     error_text = get_error_text("XB.*.*.*")
     check_behavior("ZZZZZZ" in error_text, error_text)
+
+
+def test_answer_for_a_past_time_outlasts_the_mark_of_its_bucket(cluster):
+    archive = Archive(cluster, "10")
+    archive.store_file("day", archive.pack_records(0, generate_samples(100)))
+    wait_until(lambda: archive.query_records().status_code == 200, "the bucket is served")
+    past_time = str(UTCDateTime())
+    wait_until(lambda: archive.query_records(asof=past_time).status_code == 200, "asof is served")
+    cluster.get_report("bucket", "waveforms", archive.bucket, "off")
+    wait_until(lambda: archive.query_records().status_code == 204, "the bucket is not served")
+    status = archive.query_records(asof=past_time).status_code
+    assert status in (200, 204)
+    check_behavior(status == 200, "the answer for the same time is now empty")
 
 
 def test_put_excludes_a_source_file_that_matches(cluster, client, bucket, tmp_path):

@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import wait_until
 from support.known_issues import check_behavior, known_issue
+from support.monitoring import fetch_metrics, sum_series
 from support.processes import get_pid, read_log, stop_process
 from support.raw_http import SignedRequest, get_error, receive_response
 from support.s3 import (
@@ -138,6 +139,27 @@ def test_paused_node_does_not_delay_a_restarted_gateway(cluster, client, bucket,
     finally:
         os.kill(pid, signal.SIGCONT)
     check_behavior(duration < LISTING_TIMEOUT_SECONDS, f"the first read took {duration:.1f} s")
+
+
+def test_metrics_show_a_slot_file_that_was_lost_between_two_scrapes(cluster, client, bucket):
+    """`ClastDiskFailing` needs such a series."""
+    client.put_object(Bucket=bucket, Key="key", Body=b"data")
+    [volume_id] = cluster.get_report("stat", f"s3://{bucket}/key")["volumes"]
+
+    def get_first_slot() -> dict:
+        return cluster.get_report("volume", "show", str(volume_id))["slots"][0]
+
+    slot, scrapes = get_first_slot(), []
+    [path] = cluster.directory.glob(f"data/{slot['node']}/volumes/{volume_id}-0-*.slot")
+    path.unlink()
+    wait_until(lambda: get_first_slot()["generation"] != slot["generation"], "the slot is replaced")
+
+    def is_loss_committed() -> bool:
+        scrapes.append(fetch_metrics(cluster))
+        return sum_series(scrapes[-1], r"clast_node_lost_slots\{") == 0
+
+    wait_until(is_loss_committed, "no node has an uncommitted loss")
+    check_behavior(sum_series(scrapes[-1], r"clast_node_\w*lost") > 0, "no series shows the loss")
 
 
 def test_salvage_lists_no_gap_for_holders_that_only_its_gateway_cannot_reach(
