@@ -9,4 +9,4 @@ lease. Work is divided among the gateways within one node of the lowest count, s
 
 The cost: this needs format 16. If most gateways have bad links, the others do all the work. Lying nodes can cause that too, by failing the probes of chosen gateways.
 
-The test is `a_gateway_that_reaches_only_the_leaders_gives_up_its_repairs`.
+The test is `a_gateway_that_reaches_only_the_leaders_gives_up_its_repairs`, which failed without the fix.

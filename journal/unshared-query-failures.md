@@ -5,4 +5,4 @@ Code review found this. A gateway remembers the queries that a leader has refuse
 Each gateway now repeats such queries every 2 s, and reports the error with its lease while the group answers other queries. Status and `ok-to-stop` on any gateway
 include it. That needs format 16. The cost: after the cause has ended, the other gateways keep the verdict `unknown` for a few more seconds.
 
-The test is `every_gateway_knows_that_a_shard_fails_a_query`. Unchanged: a row that cannot be decoded is [no damage](replica-damage.md), because it may be the same on every replica. If it differs, its replica is replaced only at the next comparison.
+The test is `every_gateway_knows_that_a_shard_fails_a_query`, which failed without the fix. Unchanged: a row that cannot be decoded is [no damage](replica-damage.md), because it may be the same on every replica. If it differs, its replica is replaced only at the next comparison.
