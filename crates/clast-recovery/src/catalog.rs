@@ -23,9 +23,9 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::objects::get_record_range;
 use crate::reconcile::find_known_holes;
 use crate::releases::{ReleaseEvidence, sort_by_hole_bytes};
+use crate::runs::get_record_range;
 use crate::volumes::HoleTable;
 use crate::{RecoveryReport, retry_request};
 

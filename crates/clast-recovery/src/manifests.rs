@@ -19,9 +19,10 @@ use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
 use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild, ScanPurpose};
-use crate::objects::{are_decodable, get_record_range, is_readable};
+use crate::objects::{are_decodable, is_readable};
 use crate::retry_request;
 use crate::rollback::compare_with_shard;
+use crate::runs::get_record_range;
 
 /// A chunk takes one permit for this many bytes, and restores one key at a time with each permit.
 const CHUNK_BYTES_PER_PERMIT: usize = 4096;

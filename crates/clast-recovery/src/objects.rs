@@ -1,20 +1,15 @@
 //! Checks every manifest of every shard against the volume table, to name what is lost.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
 
 use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
 use clast_planner::{ChunkAddress, VolumeId};
-use clast_protocol::record::get_record_length;
 use clast_runtime::cluster::ClusterHandle;
 
+use crate::runs::get_record_range;
 use crate::volumes::HoleTable;
 use crate::{RecoveryReport, retry_request};
-
-pub(crate) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
-    address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
-}
 
 /// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
 /// and creates the buckets that are missing.

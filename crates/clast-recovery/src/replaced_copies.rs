@@ -14,8 +14,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::catalog::Rebuild;
-use crate::objects::get_record_range;
 use crate::report::VolumeRange;
+use crate::runs::get_record_range;
 
 /// The reported ranges of unreadable copies, by chunk hash.
 type UnreadableCopies = HashMap<Hash, Vec<VolumeRange>>;

@@ -3,10 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use clast_planner::{RangeSet, Volume, WriteEpoch};
+use clast_codec::Profile;
+use clast_planner::{ChunkAddress, RangeSet, Volume, WriteEpoch};
+use clast_protocol::record::get_record_length;
 
 /// Consecutive records of one write epoch.
 pub(crate) type Run = (WriteEpoch, Range<u64>);
+
+pub(crate) fn get_record_range(profile: Profile, address: ChunkAddress) -> Range<u64> {
+    address.offset..address.offset + get_record_length(&profile, address.length as usize) as u64
+}
 
 pub(crate) fn list_committed_runs(volume: &Volume) -> Vec<Run> {
     let get_run =

@@ -25,9 +25,8 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::RETRY_DELAY;
-use crate::objects::get_record_range;
 use crate::reconcile::{Evidence, VerifiedFile};
-use crate::runs::{intersect_runs, list_committed_runs};
+use crate::runs::{get_record_range, intersect_runs, list_committed_runs};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the requests that a node can cause by claiming a long file.

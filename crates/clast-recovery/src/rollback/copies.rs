@@ -5,7 +5,7 @@ use clast_objects::ManifestCopy;
 use clast_raft::GroupId;
 use clast_runtime::cluster::ClusterHandle;
 
-use crate::objects::get_record_range;
+use crate::runs::get_record_range;
 
 /// Returns a description of the proof, if the open shard of `copy` lacks its key, revision or correction.
 /// Each is reserved before it is copied (I8), and only a recovery of the shard withdraws a reservation.

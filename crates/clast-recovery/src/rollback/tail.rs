@@ -19,7 +19,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::copies::{compare_with_shard, compare_with_volumes};
-use crate::objects::get_record_range;
+use crate::runs::get_record_range;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
