@@ -5,7 +5,7 @@ The simulation found both before the change was released.
 - **A healthy cluster stopped with `lost_history`.** A gateway listed a tail and took a view. The volume was then reopened, and a new manifest copy was written at the same
   offset. Its chunks were committed after the view, which counted as a proof. A proof now needs a view that is later than the read of the copy.
 - **A writer deallocated a tail that a recovery had just committed** for its manifest copy, which gave a false report, or a key without a copy until the next scrub. A writer now
-  discards its tail only while its session lasts. A request that is delayed across the recovery can still do this; it affects no acknowledged change, because
-  the writer never proposed those records.
+  keeps a tail that has a manifest copy, until the volume is reopened. The first fix, a check of the writer's session before the request, failed in one of 1,000 schedules,
+  where the writer was paused between the two.
 
 Only the simulation tests these.

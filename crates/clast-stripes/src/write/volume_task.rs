@@ -129,6 +129,7 @@ pub(super) struct VolumeTask {
     durable_stripes: VecDeque<(Vec<ChunkRef>, Instant)>,
     /// The offsets that may have reached a holder, but that no proposed length covers.
     unproposed_range: Range<u64>,
+    last_copy_offset: Option<u64>,
 }
 
 impl VolumeTask {
@@ -150,6 +151,7 @@ impl VolumeTask {
             cluster: Arc::clone(cluster),
             abandoned_chunks,
             unproposed_range: handle.next_offset..handle.next_offset,
+            last_copy_offset: None,
             appender: Arc::new(appender),
             queue: receiver,
             stripes: VecDeque::new(),
@@ -208,16 +210,11 @@ impl VolumeTask {
     /// on the holders, which would otherwise be in use until the volume is reopened.
     pub(super) async fn discard_uncommitted_records(self) {
         let (appender, range) = (Arc::clone(&self.appender), self.unproposed_range.clone());
-        let cluster = Arc::clone(&self.cluster);
+        // A recovery may commit a tail for the sake of a manifest copy in it, at any later time.
+        let has_copy = self.last_copy_offset >= Some(range.start);
         drop(self);
-        if range.is_empty() {
-            return;
-        }
-        tokio::time::sleep(DISCARD_DELAY).await;
-        // A recovery ends every session, and may then commit these records for a manifest copy among them.
-        if let Ok(view) = cluster.refresh_view().await
-            && (view.gateways()).any(|record| record.is_live && record.session == cluster.session)
-        {
+        if !range.is_empty() && !has_copy {
+            tokio::time::sleep(DISCARD_DELAY).await;
             appender
                 .deallocate_range(range.start..range.end + DISCARD_PADDING)
                 .await;
@@ -229,6 +226,9 @@ impl VolumeTask {
         stripe: PositionedStripe,
         reply: Reply,
     ) -> impl Future<Output = Batch> + use<> {
+        if stripe.kind == ChunkKind::ManifestCopy {
+            self.last_copy_offset = Some(stripe.offset);
+        }
         self.unproposed_range.end =
             stripe.offset + get_slot_length(self.cluster.profile, &stripe.data);
         self.stripes.push_back(UncommittedStripe {
