@@ -156,7 +156,16 @@ impl Objects {
             let all_chunks = [&chunks[..], &state.copy_chunks].concat();
             let degraded = self.find_degraded_chunks(all_chunks, evidence).await?;
             if degraded.is_empty() {
-                return Ok(state);
+                if chunks.iter().all(|chunk| evidence.covers_chunk(chunk)) {
+                    return Ok(state);
+                }
+                // Another gateway may have reserved a revision while the holders read their records.
+                let latest = self.load_state(&state.manifest.get_name()).await?;
+                if latest.get_version() == state.get_version() {
+                    return Ok(state);
+                }
+                state = latest;
+                continue;
             }
             let check_evidence = replace(&mut evidence, Evidence::ConfirmedSince(check_time));
             evidence_version = state.get_version();
