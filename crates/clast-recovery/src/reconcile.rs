@@ -161,7 +161,10 @@ impl Evidence {
         // for it on account of a marked range that more slots lack than failures can explain.
         let awaited_holes =
             open_holes.difference(&coverage.explained.intersection(&volume.unreferenced));
-        let is_awaited = |&index: &usize| slots[index].may_have_other_file(&awaited_holes);
+        let is_settled = open_holes.is_empty()
+            && self.is_first_tail_refuted(&extents, length..coverage.possible_length);
+        let is_awaited =
+            |&index: &usize| !is_settled && slots[index].may_have_other_file(&awaited_holes);
         let uncommitted = (self.find_uncommitted_tails(&extents)).intersection(&undecodable);
         Some(Reconciled {
             volume,
@@ -214,6 +217,23 @@ impl Evidence {
             (start < extent.end).then_some(start..extent.end)
         };
         extents.iter().filter_map(find_tail).collect()
+    }
+
+    /// Returns whether `tail` is of the first write epoch, and more of that epoch's files than the
+    /// tolerance have no record in it. By I2, it was then never committed, or it was released.
+    fn is_first_tail_refuted(
+        &self,
+        extents: &BTreeMap<WriteEpoch, Range<u64>>,
+        tail: Range<u64>,
+    ) -> bool {
+        let witnesses = self.files.iter().filter(|file| {
+            file.witnessed_length.is_some()
+                && self.is_of_first_generations(file)
+                && file.runs.iter().all(|(_, run)| run.end <= tail.start)
+        });
+        !tail.is_empty()
+            && (extents.get(&WriteEpoch(1))).is_some_and(|extent| tail.end <= extent.end)
+            && witnesses.count() > self.profile.tolerance()
     }
 
     fn is_current_file(&self, file: &VerifiedFile) -> bool {

@@ -468,3 +468,19 @@ fn deleted_retained_file_is_not_awaited_for_a_marked_release() {
         assert_eq!(reconciled.awaited_slots, awaited_slots);
     }
 }
+
+#[test]
+fn wiped_file_is_not_awaited_for_a_first_append_that_most_holders_lack() {
+    for (write_epoch, awaited_slots) in [(1, vec![]), (2, vec![0])] {
+        let mut evidence = create_evidence(&[]);
+        Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
+        for index in [3, 4, 7] {
+            evidence.files[index].runs = vec![(WriteEpoch(write_epoch), 0..100)];
+            evidence.files[index].witnessed_length = Some(100);
+        }
+        evidence.files.remove(0);
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert!(reconciled.is_provisional);
+        assert_eq!(reconciled.awaited_slots, awaited_slots);
+    }
+}
