@@ -8,3 +8,8 @@ so no format changes. Maintenance windows do not count.
 The cost: a node that fails again soon after a long outage is repaired sooner, and is listed as down since up to `repair_delay` before its last failure. The sums are in memory, so a gateway that restarts counts from zero.
 
 `outages_add_up_unless_the_node_is_up_for_as_long_or_in_maintenance` tests the rule, and the tester's script passes.
+
+## Still open
+
+An independent tester (a model) showed that this only starts the repair. Each registration of the node makes the plan obsolete and drops its checkpoints, so a slot whose
+transfer takes longer than one outage is never rebuilt: seven transfers began from zero in 101 s. There is no test of that yet.
