@@ -9,3 +9,6 @@ The simulation found both before the change was released.
   where the writer was paused between the two.
 
 Only the simulation tests these.
+
+`test_changes_without_a_manifest_copy_are_not_seen` had relied on that deallocation: its first failed write could reach eight holders, and a recovery may now restore such a
+write. The test first waits until no volume is open, so that its changes really have no copy. Its assertions are unchanged.

@@ -1,6 +1,5 @@
 """Nodes that start before their data and metadata disks are mounted. Mounting needs root."""
 
-import contextlib
 import subprocess
 from pathlib import Path
 
@@ -106,10 +105,13 @@ def check_late_mounts(machines: Machines) -> None:
 
     # Status lags behind the disks, so it can say "safe" before every directory is open again.
     def is_readable() -> bool:
-        with contextlib.suppress(ClientError):
+        try:
             assert read_object(cluster.create_client(), "archive", "key") == b"content"
-            return True
-        return False
+        except ClientError as error:
+            if error.response["ResponseMetadata"]["HTTPStatusCode"] != 503:
+                raise
+            return False
+        return True
 
     wait_until(is_readable, "the nodes serve their slots")
     assert [get_pid(cluster, name) for name in NODE_NAMES] == pids

@@ -47,6 +47,11 @@ def test_changes_without_a_manifest_copy_are_not_seen(cluster):
     archive.store_file("day", archive.pack_records(0, generate_samples(1000)))
     # The catalog keeps its quorum, but no volume can be written. An empty object needs no chunk.
     cluster.run_dev_command("kill", "node-0")
+    # An append to a volume that is still open would leave a copy on the other holders.
+    wait_until(
+        lambda: all(volume["owner"] is None for volume in cluster.get_report("volume", "list")),
+        "every volume is sealed",
+    )
     wait_until(
         lambda: "writes are unavailable" in try_put(client, archive.bucket, "empty", b""),
         "the write fails at its manifest copy",

@@ -82,3 +82,21 @@ def test_version_of_an_interrupted_run_is_replaced_by_the_next(archive, director
         Bucket=archive.bucket, Key="day#2", Body=body, Tagging="clast-version=2"
     )
     assert directory.put_version(3) == archive.fetch_records()
+
+
+def test_unchanged_file_keeps_a_later_successor_of_an_old_version(archive, directory):
+    directory.put_version(1)
+    directory.put_version(2)
+    archive.store_file("corrected", [directory.pack_record(3)])
+    directory.correct_keys("supersede", "day", "corrected")
+    served = archive.fetch_records()
+    directory.put_version(2)
+    assert archive.fetch_records() == served
+    assert directory.put_version(4) == archive.fetch_records()
+
+
+def test_successor_with_a_large_number_causes_no_search_of_all_lower_ones(archive, directory):
+    directory.put_version(1)
+    archive.store_file("day#20250314", [directory.pack_record(2)])
+    directory.correct_keys("supersede", "day", "day#20250314")
+    assert directory.put_version(3) == archive.fetch_records()

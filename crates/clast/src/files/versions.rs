@@ -130,6 +130,15 @@ impl Versions<'_> {
                 if is_next {
                     return Ok(number);
                 }
+                // `put` leaves no such gap, so a manual correction has named the next version.
+                if !source_keys.contains(&url.key) {
+                    let keys = self.entries.iter().map(|version| &version.url.key);
+                    let numbers = keys.filter_map(|key| self.parse_number(key));
+                    number = numbers
+                        .filter(|&other| other > number)
+                        .min()
+                        .unwrap_or(number);
+                }
                 continue;
             }
             let stat = url.fetch_stat(self.client).await?;
@@ -157,6 +166,16 @@ impl Versions<'_> {
         visited.contains(end)
     }
 
+    /// Returns whether a version was superseded towards `key`, and afterwards towards `other_key`.
+    fn is_later_branch(&self, other_key: &str, key: &str) -> bool {
+        self.entries.iter().any(|version| {
+            (version.iter_successors())
+                .skip_while(|successor| !self.has_path(successor, key))
+                .skip(1)
+                .any(|successor| self.has_path(successor, other_key))
+        })
+    }
+
     /// Returns the versions that `key` must supersede. If supersessions already connect a version with
     /// `key`, its present state is the result of a later correction, which stays.
     async fn list_replaced_urls(&self, key: &str) -> anyhow::Result<Vec<ObjectUrl>> {
@@ -168,6 +187,7 @@ impl Versions<'_> {
             if index.superseded_by.is_none()
                 && !self.has_path(&url.key, key)
                 && !self.has_path(key, &url.key)
+                && !self.is_later_branch(&url.key, key)
             {
                 if self.parse_number(&url.key).is_none() {
                     self.check_not_shared(url).await?;
