@@ -12,7 +12,8 @@ const BUCKET: &str = "links";
 
 #[tokio::test]
 async fn a_gateway_that_cannot_reach_the_leaders_uses_their_followers() {
-    let cluster = TestCluster::start_small(crate::PROGRAM, &["--catalog-shards=1"]);
+    // A site must have three other nodes even if it has both leaders.
+    let cluster = TestCluster::start_small(crate::PROGRAM, &["--catalog-shards=1", "--nodes=15"]);
     let (client, other_client) = (cluster.create_client(0), cluster.create_client(1));
     client.create_bucket(BUCKET).await.unwrap();
     let list_leaders = async || {
