@@ -220,11 +220,11 @@ impl DiskCache {
 
     fn queue_write(self: &Arc<Self>, run: RunRead, symbols: &SymbolMap) {
         let size = Buffer::get_allocation_size(run.get_span_length());
-        let queued_size = self.write_budget.get_used_bytes();
-        let required_size = (queued_size + size) as u64;
+        // The reservation comes first, so that concurrent misses cannot count on the same free space.
         if self.is_prepared.load(Ordering::Relaxed)
-            && (self.index).admit_miss(run.key, run.iter_chunk_indices(), required_size)
             && let Some(permit) = self.write_budget.try_reserve_bytes(size)
+            && let required_size = self.write_budget.get_used_bytes() as u64
+            && (self.index).admit_miss(run.key, run.iter_chunk_indices(), required_size)
         {
             let (cache, symbols) = (Arc::clone(self), run.select_symbols(symbols));
             self.writers.queue_job(move || {
