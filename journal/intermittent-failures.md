@@ -69,3 +69,8 @@ leader now refuses those without a survey. Six concurrent runs per row gave:
 
 The cost still grows with starvation. `cold_start_with_a_damaged_majority_waits_for_a_log_with_every_commit` had timed out at a load of
 about 150, but passed 16 of 16 runs with `nice` up to 15. In the slowest, of 107 s, several cold starts failed to fence every voter in turn.
+
+## A planted bug that a new check caught first
+
+`checker_catches_a_vote_from_an_old_disk` failed once, because the gateways noticed the [old shard](old-shards.md) and answered 503 before any read missed a key.
+The planted bug now also ends that periodic check. The test and the violation that it expects are unchanged.
