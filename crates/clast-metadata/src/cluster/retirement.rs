@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, delete_change, record_change};
 use super::nodes::remove_site_member;
-use super::schema::{NODE_VOLUMES, NODES, RETIRED_NODES, VOLUMES};
-use super::slots::find_node_id;
+use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, NODES, RETIRED_NODES, VOLUMES};
 use crate::error::Outcome;
 use crate::request::{Command, Query};
 
@@ -93,8 +92,8 @@ pub(super) fn take_retired_node(
     Ok(node)
 }
 
-/// Whether the calling node, which listens at `address`, is retired or is listed as down at another
-/// address. The latter is what a second process with its certificate leaves behind.
+/// Whether the calling node, which listens at `address`, is retired, was missed by a recovery, or is
+/// listed as down at another address, which a second process with its certificate leaves behind.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NeedsRegistration {
     pub address: SocketAddr,
@@ -105,7 +104,10 @@ impl Query for NeedsRegistration {
     const CALLERS: &'static [Role] = &[Role::Node];
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<bool> {
-        let id = find_node_id(view, &caller.name)?;
+        let Some(registration) = NODE_REGISTRATIONS.get(view, &caller.name)? else {
+            return Ok(true);
+        };
+        let id = NodeId(registration.id);
         match NODES.get(view, id)? {
             Some(node) => Ok(!node.is_up() && node.address != self.address),
             None => RETIRED_NODES.contains(view, id),

@@ -272,6 +272,15 @@ async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
 }
 
 #[tokio::test]
+async fn node_that_the_table_lacks_needs_a_registration() {
+    let fixture = Fixture::start().await;
+    let (node, address) = (fixture.connect_node(99), build_registration(99).address);
+    assert_eq!(node.needs_registration(address).await, Ok(true));
+    fixture.register_node(99).await;
+    assert_eq!(node.needs_registration(address).await, Ok(false));
+}
+
+#[tokio::test]
 async fn late_duplicates_do_not_revert_settings() {
     let fixture = Fixture::start().await;
     for rebalance in [false, true] {
