@@ -16,7 +16,9 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::is_assigned;
+use super::reinstated::verify_reinstated_file;
 use super::salvage::{CollectError, salvage_file};
+use crate::integrity::FindingCounters;
 
 /// Batches deletions, and lets reads that were planned on the old generation finish.
 const COLLECTION_DELAY: Duration = Duration::from_secs(2);
@@ -28,7 +30,7 @@ const EARLY_SCAN_DELAY: Duration = Duration::from_secs(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_NODE_COUNT: usize = 8;
 
-pub(super) async fn run_collector(cluster: Arc<ClusterHandle>) {
+pub(super) async fn run_collector(cluster: Arc<ClusterHandle>, finding_counters: FindingCounters) {
     let mut views = cluster.watcher.subscribe();
     let mut previous = cluster.get_view();
     let mut pending_nodes = BTreeSet::new();
@@ -73,7 +75,7 @@ pub(super) async fn run_collector(cluster: Arc<ClusterHandle>) {
             continue;
         }
         let mut results = stream::iter(nodes)
-            .map(|node| async { (collect_node(&cluster, &node).await, node) })
+            .map(|node| async { (collect_node(&cluster, &finding_counters, &node).await, node) })
             .buffer_unordered(MAX_CONCURRENT_NODE_COUNT);
         while let Some((result, node)) = results.next().await {
             match result {
@@ -92,7 +94,11 @@ pub(super) async fn run_collector(cluster: Arc<ClusterHandle>) {
 }
 
 /// Returns the volumes of the files that `node` keeps because they are salvaged.
-async fn collect_node(cluster: &ClusterHandle, node: &Node) -> Result<Vec<VolumeId>, CollectError> {
+async fn collect_node(
+    cluster: &ClusterHandle,
+    finding_counters: &FindingCounters,
+    node: &Node,
+) -> Result<Vec<VolumeId>, CollectError> {
     let peer = get_peer(node);
     let (mut summaries, _) = cluster
         .rpc
@@ -117,6 +123,11 @@ async fn collect_node(cluster: &ClusterHandle, node: &Node) -> Result<Vec<Volume
             continue;
         }
         let slot_file = summary.slot_file;
+        let result = verify_reinstated_file(cluster, finding_counters, &view, slot_file).await;
+        if let Err(error) = result {
+            last_error = Some(error);
+            continue;
+        }
         // After a recovery, the table can also lack a staging volume that was never deleted (I10).
         if view.get_volume(slot_file.volume).is_none() {
             let used_ids = (cluster.metadata).find_used_staging_volumes(vec![slot_file.volume]);

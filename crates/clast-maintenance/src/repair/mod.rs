@@ -22,6 +22,7 @@
 //! | `silence`, `stalls` | Avoid helpers that have stopped answering, or that delay a transfer |
 //! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
+//! | `reinstated` | Audit a file that a recovery reinstated, before its replacement is deleted |
 //! | `salvage` | Keep those of them, and their nodes, that have fragments of an undecodable range |
 
 mod collector;
@@ -35,6 +36,7 @@ mod omission;
 mod planning;
 mod queue;
 mod receivers;
+mod reinstated;
 mod reverification;
 mod salvage;
 mod scheduler;
@@ -168,6 +170,10 @@ pub fn create_workers(
             cluster.clone(),
             config.delays.repair_delay,
         )),
-        Worker::new(collector::run_collector(cluster.clone())).require_history_check(),
+        Worker::new(collector::run_collector(
+            cluster.clone(),
+            finding_counters.clone(),
+        ))
+        .require_history_check(),
     ]
 }

@@ -169,6 +169,8 @@ async fn find_row(
 pub(crate) enum CollectError {
     #[error("the undecodable ranges changed during the audit")]
     VolumeChanged,
+    #[error("the current file of the slot is older, and has not passed an audit")]
+    UnverifiedSlot,
     #[error(transparent)]
     Audit(#[from] AuditError),
     #[error(transparent)]
