@@ -1,9 +1,9 @@
-# An open upload keeps the space of another upload's aborted parts
+# An open upload kept the space of another upload's aborted parts
 
 Found by an independent tester (a model). The short parts of an aborted upload still had their space after 120 s, while another upload in the same staging
-volume stayed open. When they were a larger share of the volume, they were released in 28 s.
+volume stayed open.
 
-The cause, as read from the code: `trim_volume` deliberately does nothing below a quarter of the volume, so the space stays until the other upload ends or
-expires.
+`trim_volume` did nothing below a quarter of the volume, and an old volume was examined only every 5 minutes. It now releases any unused range, and examines each volume at least
+once a minute. That costs more hole punching, and up to five times the catalog queries for uploads that stay open for long.
 
-The bug is open. It has no test, because a test could only wait for more than the promised 90 s and see that nothing happens.
+`test_aborted_parts_are_released_beside_an_open_upload` in `tests/test_write_races.py` failed without the fix.

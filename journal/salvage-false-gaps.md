@@ -1,10 +1,12 @@
 # `get --salvage` listed intact ranges as gaps
 
 Found by an independent tester (a model), who cut the gateway off from the nodes during a salvage. Every 503 counted as a gap, so the file was saved with zeros
-in intact ranges.
+in intact ranges. A first fix required a successful listing, which still gave gaps if the gateway reached the quorums but too few holders.
 
-A block is now a gap only if it fails twice, and a listing, which needs a quorum of every catalog shard, succeeds after each failure. Otherwise the file fails and is not saved.
-That costs two listings per gap. A gateway that reaches the quorums but too few holders still yields gaps, like holders that are down, because its 503 does not
-distinguish an unreachable holder from a damaged record.
+A gap now needs evidence. After a failed read, the client asks the admin resource `loss` about the block. It is lost only if the slots that may still have it do not span its symbol.
+A slot is ruled out if the volume table lists it as damaged, lost or down, or if its holder answers that it lacks the record. Silence and a refused connection rule out nothing.
+Without that evidence, the file fails and is not saved.
 
-`test_salvage_lists_no_gap_while_the_gateway_is_cut_off` in `tests/test_local_files.py` imitates such a gateway with a proxy, and failed without the fix.
+For a gap that the volume table does not show, each holder reads one record. A gateway of an earlier release lacks the resource, so a salvage through it fails at the first gap.
+
+`test_salvage_lists_no_gap_for_holders_that_only_its_gateway_cannot_reach` in `tests/test_write_races.py` shows it. It was an expected failure before the fix.

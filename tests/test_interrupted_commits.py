@@ -1,6 +1,5 @@
 """Writes whose commit is overtaken by a duplicate part, a restart, damage or the keep-alive."""
 
-import json
 import signal
 import subprocess
 import time
@@ -11,7 +10,7 @@ from botocore.exceptions import ClientError
 
 from support.clients import run_client
 from support.cluster import wait_until
-from support.processes import stop_process
+from support.processes import count_events, stop_process
 from support.s3 import MIB, NO_RETRIES, Upload, generate_bytes, read_object
 
 KEEP_ALIVE_DELAY_SECONDS = 12
@@ -30,12 +29,6 @@ def cluster(start_small_cluster):
 @pytest.fixture(scope="module")
 def client(cluster):
     return cluster.create_client(0, NO_RETRIES)
-
-
-def count_events(cluster, name: str) -> int:
-    path = cluster.directory / "config/gateway-0.events"
-    lines = path.read_text().splitlines() if path.exists() else []
-    return sum(json.loads(line)[0] == name for line in lines)
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Signals the servers of a development cluster, and runs commands that may fail."""
 
+import json
 import os
 import select
 import signal
@@ -22,6 +23,19 @@ def stop_process(cluster: Cluster, name: str, signal_number: int) -> None:
 
 def read_log(cluster: Cluster, name: str) -> str:
     return (cluster.directory / "logs" / f"{name}.log").read_text()
+
+
+def count_events(cluster: Cluster, name: str) -> int:
+    """Return how often the first gateway has recorded the fault event `name`."""
+    path = cluster.directory / "config/gateway-0.events"
+    lines = path.read_text().splitlines() if path.exists() else []
+    return sum(json.loads(line)[0] == name for line in lines)
+
+
+def list_followers(cluster: Cluster, volume: dict) -> list[str]:
+    """Return the holders of `volume` that lead no Raft group."""
+    leaders = {group["leader"] for group in cluster.get_report("status")["raft_groups"]}
+    return [slot["node"] for slot in volume["slots"] if slot["node"] not in leaders]
 
 
 def run_stop_check(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -9,7 +9,7 @@ use std::time::Instant;
 use clast_codec::{Hash, hash_file};
 use clast_common::task::start_detached_task;
 use clast_metadata::{
-    CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
+    ChunkRef, CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
     ObjectAttributes, Reservation, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
@@ -28,7 +28,7 @@ use crate::{ObjectError, Objects, mac, validate_key};
 pub struct Committed {
     /// The key's manifest. After a repeated write it has the first write's ETag and attributes.
     pub manifest: Arc<Manifest>,
-    /// `false` if an earlier write had stored the same bytes under the key.
+    /// `false` if another upload had stored the same bytes under the key.
     pub created: bool,
 }
 
@@ -158,8 +158,7 @@ impl Objects {
                 Err(_) => false,
             };
             if is_refused {
-                let track_chunk = |&chunk| self.writer.abandoned_chunks.track_chunk(chunk);
-                proposal.owned_chunks = owned_chunks.iter().map(track_chunk).collect();
+                proposal.owned_chunks = self.track_chunks(&owned_chunks);
             }
             let superseded = match result? {
                 Reservation::Decided(state) => return self.authenticate_state(&name, *state),
@@ -218,6 +217,12 @@ impl Objects {
                 .await?;
         }
         Ok(manifest)
+    }
+
+    /// Takes back the `chunks` of an insert that the catalog has refused.
+    pub(crate) fn track_chunks(&self, chunks: &[ChunkRef]) -> Vec<PendingChunk> {
+        let track_chunk = |&chunk| self.writer.abandoned_chunks.track_chunk(chunk);
+        chunks.iter().map(track_chunk).collect()
     }
 
     /// Signs `proposal` and takes its chunks. The catalog then decides which of them are released.

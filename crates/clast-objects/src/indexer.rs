@@ -49,23 +49,20 @@ impl Objects {
         index: Option<EncodedIndex>,
     ) -> Result<(), ObjectError> {
         let index = self.writer.store_index(index).await?;
-        let (name, expected) = (state.manifest.get_name(), state.get_version());
         let revision = state.compute_next_revision(state.manifest.revision);
         let manifest = Manifest {
             revision,
             attachment_revision: revision,
-            attachments: index.attachments.clone(),
-            ..state.manifest
+            attachments: index.attachments,
+            ..state.manifest.clone()
         };
         let mut proposal = Proposal {
             manifest,
             owned_chunks: index.pending_chunks,
             secondary_rows: self.indexer.derive_rows(index.directory).await?,
         };
-        let insert = self.build_insert(&mut proposal);
-        let reservation = (self.cluster.metadata).reserve_change(expected, insert, state.exclusion);
-        let state = self.authenticate_state(&name, reservation.await?)?;
-        if state.manifest.attachments != index.attachments {
+        let state = self.reserve_revision(&state, &mut proposal, None).await?;
+        if state.manifest.attachments != proposal.manifest.attachments {
             let message = "another request changed the key while its index was rebuilt";
             return Err(ObjectError::Unavailable(message.to_owned()));
         }

@@ -18,6 +18,7 @@ pub mod faults;
 mod holders;
 mod indexer;
 mod inspection;
+mod loss;
 mod mac;
 mod maintenance;
 mod manifest_copy;
@@ -28,6 +29,7 @@ mod reachability;
 mod redundancy;
 mod relocation;
 mod restoration;
+mod revision;
 mod shared_copy;
 
 use std::sync::Arc;
@@ -61,6 +63,7 @@ pub use self::indexer::Indexer;
 pub use self::inspection::{
     BatchInspectionReport, BatchInspectionRequest, DurableFile, InspectionReport,
 };
+pub use self::loss::LossReport;
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{Assembly, Completion, validate_part_number};
 pub use self::reachability::HolderMonitor;

@@ -5,8 +5,9 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use clast_codec::hash_file;
 use clast_metadata::{
     Checksum, CompletedParts, FileName, ListRequest, Listing, MAX_CHUNK_COUNT, Manifest,
@@ -14,7 +15,10 @@ use clast_metadata::{
     UploadState,
 };
 use clast_planner::Timestamp;
+use clast_protocol::IoClass;
+use clast_protocol::record::ChunkKind;
 use clast_runtime::compute::run_job;
+use clast_stripes::pending::PendingChunk;
 use clast_stripes::write::Content;
 use crc_fast::{CrcAlgorithm, checksum_combine};
 
@@ -23,6 +27,9 @@ use crate::comparison::Fingerprint;
 use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
 use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
+
+/// Limits how long a failed completion looks for a concurrent request, since its shard may be unavailable.
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
 pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {
@@ -105,21 +112,63 @@ impl Objects {
             created_at: Timestamp::now(),
             mac: [0; 32],
         };
-        mac::sign_part(&self.cluster.keys.manifest_mac, upload, &mut part);
-        // From here on the catalog decides whether they are released.
-        for chunk in content
-            .pending_chunks
-            .into_iter()
-            .chain(content.index.pending_chunks)
-        {
-            chunk.into_retained();
+        let mut chunks = content.pending_chunks;
+        chunks.extend(content.index.pending_chunks);
+        let mut result = self.submit_part(upload, &mut part, chunks).await;
+        if result == Err(MetadataError::Rejected(Rejection::StagingVolumeFenced)) {
+            let chunks = self
+                .rewrite_part(&mut part, content.index.directory)
+                .await?;
+            result = self.submit_part(upload, &mut part, chunks).await;
         }
-        match self.cluster.metadata.put_part(upload, part).await {
+        match result {
             Err(MetadataError::Rejected(Rejection::InvalidArgument(reason))) => {
                 Err(ObjectError::UploadTooLarge(reason))
             }
             result => Ok(result?),
         }
+    }
+
+    /// From here on the catalog decides whether the `chunks` of `part` are released.
+    async fn submit_part(
+        &self,
+        upload: &UploadRef,
+        part: &mut Part,
+        chunks: Vec<PendingChunk>,
+    ) -> Result<(), MetadataError> {
+        mac::sign_part(&self.cluster.keys.manifest_mac, upload, part);
+        for chunk in chunks {
+            chunk.into_retained();
+        }
+        self.cluster.metadata.put_part(upload, part.clone()).await
+    }
+
+    /// Stores a `part` that the catalog has refused, and its encoded `index`, in an archive volume.
+    async fn rewrite_part(
+        &self,
+        part: &mut Part,
+        index: Option<Bytes>,
+    ) -> Result<Vec<PendingChunk>, ObjectError> {
+        let (stripes, kind, mut chunks) = (&part.stripes, ChunkKind::FileData, Vec::new());
+        let addresses = stripes.iter_chunks().map(|chunk| chunk.address).collect();
+        part.stripes = self
+            .relocate_list(stripes, stripes, kind, &addresses, &mut chunks)
+            .await?;
+        part.id = UniqueId::generate();
+        if let (Some(attachment), Some(index)) = (part.attachments.first_mut(), index)
+            && !attachment.chunks.is_empty()
+        {
+            let store = self
+                .writer
+                .store_chunks(ChunkKind::Attachment, &index, IoClass::Append);
+            let index_chunks = store.await?;
+            attachment.chunks = index_chunks
+                .iter()
+                .map(PendingChunk::get_reference)
+                .collect();
+            chunks.extend(index_chunks);
+        }
+        Ok(chunks)
     }
 
     /// Returns up to `limit` authenticated parts with numbers above `after_part_number`.
@@ -184,14 +233,23 @@ impl Objects {
                 attributes,
                 requires_absent_key,
             );
-            match commit.await {
-                // A client's retry can replace a part by an equal one at any time.
-                Err(ObjectError::InvalidPart { .. }) => {}
+            let error = match commit.await {
+                Err(error @ (ObjectError::InvalidPart { .. } | ObjectError::Unavailable(_))) => {
+                    error
+                }
                 result => return result,
-            }
-            parts = match self.reload_parts(upload, &parts).await {
-                Ok(parts) => parts.into(),
-                Err(error) => return self.resolve_failed_completion(upload, &etag, error).await,
+            };
+            // At any time, a client's retry can close the upload, or replace a part by an equal one.
+            // Both release chunks that this attempt may have needed.
+            let reload = tokio::time::timeout(RELOAD_TIMEOUT, self.reload_parts(upload, &parts));
+            parts = match reload.await {
+                Ok(Ok(current_parts)) if current_parts != *parts => current_parts.into(),
+                Ok(Err(ObjectError::NoSuchUpload)) => {
+                    return self.resolve_closed_upload(upload, &etag).await;
+                }
+                Ok(Err(reload_error)) => return Err(reload_error),
+                Ok(Ok(_)) => return Err(error),
+                Err(_) => return Err(ObjectError::Unavailable(error.to_string())),
             };
         }
         Err(describe_exhausted_attempts())
@@ -241,15 +299,8 @@ impl Objects {
         self.check_destination(&upload.bucket, &upload.key, &proposed, requires_absent_key)
             .await?;
         let start_time = Instant::now();
-        let join_parts = async {
-            let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
-            let index = self.indexer.assemble_index(parts, &stripes).await?;
-            Ok((stripes, pending_chunks, index))
-        };
-        let (stripes, pending_chunks, index) = match join_parts.await {
-            Ok(joined) => joined,
-            Err(error) => return self.resolve_failed_completion(upload, &etag, error).await,
-        };
+        let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
+        let index = self.indexer.assemble_index(parts, &stripes).await?;
         let new_object = NewObject {
             bucket: &upload.bucket,
             key: &upload.key,
@@ -274,27 +325,19 @@ impl Objects {
             .await
     }
 
-    /// Returns `error` if `upload` is still open. Otherwise a concurrent request has closed it and
-    /// freed its parts, and a completion with `etag` gets the answer of a repeated one.
-    async fn resolve_failed_completion(
+    /// Gives a completion with `etag` the answer of a repeated one, because `upload` has been closed.
+    async fn resolve_closed_upload(
         &self,
         upload: &UploadRef,
         etag: &str,
-        error: ObjectError,
     ) -> Result<Committed, ObjectError> {
-        if !matches!(
-            self.get_upload(upload).await,
-            Err(ObjectError::NoSuchUpload)
-        ) {
-            return Err(error);
-        }
         match self.repeat_completion(upload).await? {
             Completion::Done {
                 manifest,
                 proposed_etag,
             } if proposed_etag == etag => Ok(Committed {
                 manifest,
-                created: false,
+                created: true,
             }),
             _ => Err(ObjectError::NoSuchUpload),
         }

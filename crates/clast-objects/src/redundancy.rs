@@ -18,8 +18,8 @@ use clast_codec::Profile;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{ChunkAddress, NodeId, Volume};
 use clast_protocol::NodeReport;
-use clast_stripes::read::{get_record_range, is_released};
-use futures::future::{join, join_all, try_join, try_join_all};
+use clast_stripes::read::get_record_range;
+use futures::future::{join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -57,6 +57,11 @@ impl Evidence<'_> {
             Self::Partial(confirmed_chunks, _) => confirmed_chunks.contains(chunk),
         }
     }
+
+    /// Returns whether all holders have confirmed all chunks within [`PROBE_EXEMPTION_PERIOD`].
+    pub(crate) fn is_recent(self) -> bool {
+        matches!(self, Self::ConfirmedSince(time) if time.elapsed() < PROBE_EXEMPTION_PERIOD)
+    }
 }
 
 /// What a check concludes about a holder that is listed as up, but unreachable from this gateway.
@@ -73,7 +78,7 @@ impl Objects {
         &self,
         chunks: Vec<ChunkRef>,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
-        self.verify_records(chunks, UnreachableHolder::Unknown)
+        self.check_chunks(chunks, Evidence::None, UnreachableHolder::Unknown)
             .await
     }
 
@@ -87,22 +92,36 @@ impl Objects {
         evidence: Evidence<'_>,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         match evidence {
-            Evidence::None => {
-                self.verify_records(chunks, UnreachableHolder::Degraded)
+            Evidence::ConfirmedSince(time) | Evidence::Partial(_, time)
+                if chunks.iter().all(|chunk| evidence.covers_chunk(chunk)) =>
+            {
+                self.probe_holders(&chunks, time).await
+            }
+            _ => {
+                self.check_chunks(chunks, evidence, UnreachableHolder::Degraded)
                     .await
             }
-            Evidence::ConfirmedSince(time) => self.probe_holders(&chunks, time).await,
-            Evidence::Partial(confirmed_chunks, time) => {
-                let (confirmed, unknown): (Vec<_>, _) = chunks
-                    .into_iter()
-                    .partition(|chunk| confirmed_chunks.contains(chunk));
-                let checks = try_join(
-                    self.probe_holders(&confirmed, time),
-                    self.verify_records(unknown, UnreachableHolder::Degraded),
-                );
-                checks.await.map(|(left, right)| &left | &right)
-            }
         }
+    }
+
+    /// Has the holders verify those of `chunks` that `evidence` does not cover, and then probes all.
+    ///
+    /// A holder can fail during a long verification, and it also verifies the records of a lost file.
+    async fn check_chunks(
+        &self,
+        mut chunks: Vec<ChunkRef>,
+        evidence: Evidence<'_>,
+        unreachable: UnreachableHolder,
+    ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
+        let unverified = chunks.iter().filter(|chunk| !evidence.covers_chunk(chunk));
+        let mut degraded = self
+            .verify_records(unverified.copied().collect(), unreachable)
+            .await?;
+        chunks.retain(|chunk| !degraded.contains(&chunk.address));
+        if !chunks.is_empty() {
+            degraded.extend(self.probe_slots(&chunks, unreachable).await?);
+        }
+        Ok(degraded)
     }
 
     async fn probe_holders(
@@ -124,6 +143,14 @@ impl Objects {
         &self,
         chunks: &[ChunkRef],
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
+        self.probe_slots(chunks, UnreachableHolder::Degraded).await
+    }
+
+    async fn probe_slots(
+        &self,
+        chunks: &[ChunkRef],
+        unreachable: UnreachableHolder,
+    ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         let (cluster, profile) = (&self.cluster, self.cluster.profile);
         let view = cluster.get_view();
         let collect_holders = |view: &ClusterView| -> BTreeSet<NodeId> {
@@ -134,11 +161,14 @@ impl Objects {
         };
         // The probes share a round trip with the refresh, which rarely shows other holders.
         let known_holders = collect_holders(&view);
-        let probes = self.collect_reports(&view, &known_holders);
+        let probes = self.collect_reports(&view, &known_holders, unreachable);
         let (reports, view) = join(probes, cluster.refresh_view()).await;
         let (mut reports, view) = (reports?, view?);
         let new_holders = &collect_holders(&view) - &known_holders;
-        reports.extend(self.collect_reports(&view, &new_holders).await?);
+        reports.extend(
+            self.collect_reports(&view, &new_holders, unreachable)
+                .await?,
+        );
         let has_all_slots = |volume: &Volume| {
             volume.iter_slots().all(|(index, slot)| {
                 let file = volume.get_slot_file(index);
@@ -158,6 +188,7 @@ impl Objects {
         &self,
         view: &ClusterView,
         holders: &BTreeSet<NodeId>,
+        unreachable: UnreachableHolder,
     ) -> Result<BTreeMap<NodeId, NodeReport>, UnknownRedundancy> {
         let mut probes = Vec::new();
         for node in holders
@@ -166,8 +197,15 @@ impl Objects {
         {
             probes.push(async move {
                 let probe = probe_holder(&self.cluster, node);
-                let report = self.holder_monitor.query_if_reachable(node, probe).await?;
-                Ok(report.flatten().map(|report| (node.id, report)))
+                let report = match unreachable {
+                    UnreachableHolder::Degraded => self
+                        .holder_monitor
+                        .query_if_reachable(node, probe)
+                        .await?
+                        .flatten(),
+                    UnreachableHolder::Unknown => probe.await?,
+                };
+                Ok(report.map(|report| (node.id, report)))
             });
         }
         Ok(try_join_all(probes).await?.into_iter().flatten().collect())
@@ -236,37 +274,6 @@ impl Objects {
         }
         Ok(complete_chunks)
     }
-
-    /// Returns whether so many slots are known to lack `chunk` that the others cannot decode it.
-    pub(crate) async fn is_undecodable(&self, chunk: ChunkRef) -> Result<bool, ObjectError> {
-        let (cluster, profile) = (&*self.cluster, self.cluster.profile);
-        let view = cluster.refresh_view().await?;
-        let volume = (view.get_volume(chunk.address.volume))
-            .filter(|volume| is_committed(volume, &chunk) && !is_released(&view, &chunk));
-        let Some(volume) = volume else {
-            return Ok(true);
-        };
-        let mut checks = Vec::new();
-        for (index, slot) in volume.iter_slots() {
-            if !slot.damaged.overlaps(&get_record_range(profile, &chunk)) {
-                checks.push(async move {
-                    let answer = find_valid_records(
-                        cluster,
-                        &self.damage_reporter,
-                        &self.check_limits,
-                        volume,
-                        index,
-                        &[chunk],
-                    )
-                    .await;
-                    let is_absent = answer.is_ok_and(|chunks| !chunks.contains(&chunk));
-                    (!is_absent).then_some(index.as_usize())
-                });
-            }
-        }
-        let rows = join_all(checks).await.into_iter().flatten();
-        Ok(!volume.matrix.is_decodable_from(rows))
-    }
 }
 
 /// Splits the sorted `chunks` into runs, for each of which a holder reads one range.
@@ -285,7 +292,7 @@ fn split_runs(profile: Profile, chunks: &[ChunkRef]) -> Vec<&[ChunkRef]> {
 }
 
 /// After a recovery, an address beyond its write epoch may not be a record boundary.
-fn is_committed(volume: &Volume, chunk: &ChunkRef) -> bool {
+pub(crate) fn is_committed(volume: &Volume, chunk: &ChunkRef) -> bool {
     let committed = volume.get_committed_range(chunk.address.write_epoch);
     committed.is_some_and(|range| range.contains(&chunk.address.offset))
 }

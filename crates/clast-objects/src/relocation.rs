@@ -65,7 +65,7 @@ impl Objects {
     }
 
     /// Returns `stripes` with the degraded ones replaced, and adds the new chunks to `copies`.
-    async fn relocate_list(
+    pub(crate) async fn relocate_list(
         &self,
         stripes: &StripeList,
         content: &StripeList,

@@ -18,7 +18,7 @@ use crate::convergence::StripeCopies;
 use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
 use crate::relocation::has_same_chunks;
-use crate::{ObjectError, Objects};
+use crate::{ObjectError, Objects, describe_missing_key};
 
 /// Bounds the duration of one request: 4 GiB in the default profile. Each page may cost a revision.
 const PAGE_CHUNK_COUNT: usize = 1024;
@@ -123,7 +123,8 @@ impl Objects {
     /// Returns the key's manifest once it is published, and neither its content, nor an attachment,
     /// nor its copy is degraded.
     ///
-    /// `evidence` is about the chunks of `state`. `source` has the same bytes in other chunks.
+    /// `evidence` is about the chunks of `state`, and is only `ConfirmedSince` if the current request has
+    /// reserved `state` after that time. `source` has the same bytes in other chunks.
     pub(crate) async fn ensure_durability(
         &self,
         state: KeyState,
@@ -143,7 +144,7 @@ impl Objects {
         mut source: Option<RepeatedWrite<'_>>,
     ) -> Result<KeyState, ObjectError> {
         let mut evidence_version = state.get_version();
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
             if state.get_version() != evidence_version {
                 evidence = Evidence::None;
@@ -156,11 +157,17 @@ impl Objects {
             let all_chunks = [&chunks[..], &state.copy_chunks].concat();
             let degraded = self.find_degraded_chunks(all_chunks, evidence).await?;
             if degraded.is_empty() {
-                if chunks.iter().all(|chunk| evidence.covers_chunk(chunk)) {
+                // Any revision of a key that this request has just reserved is checked after that.
+                if attempt == 0 && evidence.is_recent() {
                     return Ok(state);
                 }
-                // Another gateway may have reserved a revision while the holders read their records.
-                let latest = self.load_state(&state.manifest.get_name()).await?;
+                let name = state.manifest.get_name();
+                let confirmation = self
+                    .cluster
+                    .metadata
+                    .confirm_key(name.clone(), state.get_version());
+                let latest = confirmation.await?.ok_or_else(describe_missing_key)?;
+                let latest = self.authenticate_state(&name, latest)?;
                 if latest.get_version() == state.get_version() {
                     return Ok(state);
                 }
@@ -173,7 +180,7 @@ impl Objects {
                 state.copy_chunks = Arc::default();
                 continue;
             }
-            let (name, expected) = (state.manifest.get_name(), state.get_version());
+            let name = state.manifest.get_name();
             let is_copy_degraded =
                 (state.copy_chunks.iter()).any(|chunk| degraded.contains(&chunk.address));
             let revision = self.revise_manifest(
@@ -192,11 +199,10 @@ impl Objects {
                 }
                 continue;
             }
-            let insert = self.build_insert(&mut revision);
-            evidence_version = KeyVersion::new(&insert.manifest, &state.exclusion);
-            let metadata = &self.cluster.metadata;
-            let reservation = metadata.reserve_change(expected, insert, state.exclusion);
-            state = self.authenticate_state(&name, reservation.await?)?;
+            let source = source.as_ref().map(|source| &source.proposal.manifest);
+            let latest = self.reserve_revision(&state, &mut revision, source).await?;
+            evidence_version = KeyVersion::new(&revision.manifest, &state.exclusion);
+            state = latest;
         }
         Err(describe_exhausted_attempts())
     }

@@ -42,6 +42,7 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
         ("GET", ["fragment"]) => fragments::export_fragment(request).await,
         ("GET", ["inspection"]) => objects::inspect_object(request).await,
         ("POST", ["inspection"]) => objects::inspect_batch(request).await,
+        ("GET", ["loss"]) => objects::inspect_block(request).await,
         ("POST", ["restoration"]) => objects::restore_page(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
         ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn, None).await,

@@ -31,6 +31,14 @@ pub(super) async fn inspect_object(request: &AdminRequest<'_>) -> S3Result<HttpR
     encode_report(&report.map_s3_error()?)
 }
 
+/// Tells whether the block that has the byte at the parameter `offset` is lost.
+pub(super) async fn inspect_block(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let offset = parse_index(request, "offset")?;
+    let name = find_cached_manifest(request).await?.get_name();
+    let report = request.gateway.objects().inspect_block(&name, offset).await;
+    encode_report(&report.map_s3_error()?)
+}
+
 /// Has the holders verify several small objects, and describes the durable ones.
 pub(super) async fn inspect_batch(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let mut batch: BatchInspectionRequest = request.parse_command()?;

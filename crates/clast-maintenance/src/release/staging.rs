@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_planner::{RangeSet, SlotState, Volume, VolumeId};
+use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use prometheus_client::metrics::counter::Counter;
 
@@ -17,7 +17,8 @@ use super::drain::{deallocate_ranges, find_record_ranges, has_too_many_released_
 use super::is_responsible;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(5);
+/// Leaves time to free the parts of a closed upload within 90 s.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// Between those bounds, the interval is the time since the seal divided by this.
 const CHECK_INTERVAL_DIVISOR: u32 = 8;
 /// The time after the seal in which the volume's last parts reach the catalog.
@@ -145,23 +146,18 @@ impl StagingCollector {
         Ok(())
     }
 
-    /// Releases what no part uses of the fenced `volume`, if that is at least a quarter of its data
-    /// or if a slot is lost. A recovery can restore an uncommitted tail that too few files have, and
-    /// that range would fail every repair from salvaged files.
+    /// Releases what no part uses of the fenced `volume`. That includes an uncommitted tail which a
+    /// recovery has restored from too few files, and which would fail every repair from salvaged files.
     async fn trim_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let cluster = &self.cluster;
         let addresses = cluster.metadata.list_staged_chunks(volume.id).await?;
         let stored = RangeSet::from_iter(volume.released.find_gaps(0..volume.committed_length));
         let unused = stored.difference(&find_record_ranges(cluster.profile, volume, &addresses));
-        let has_lost_slot = (volume.slots.iter()).any(|slot| slot.state == SlotState::Lost);
-        if unused.is_empty()
-            || (!has_lost_slot && 4 * unused.total_length() < stored.total_length())
-            || has_too_many_released_ranges(volume)
-        {
+        if unused.is_empty() || has_too_many_released_ranges(volume) {
             return Ok(());
         }
         (cluster.metadata.release_ranges(volume, unused.clone())).await?;
-        tracing::debug!(volume = %volume.id, ?unused, has_lost_slot, "trimmed a staging volume");
+        tracing::debug!(volume = %volume.id, ?unused, "trimmed a staging volume");
         deallocate_ranges(cluster, volume.id, &unused).await
     }
 }

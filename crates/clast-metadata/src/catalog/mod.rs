@@ -4,6 +4,7 @@
 
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
+pub(crate) mod confirmations;
 pub(crate) mod copy_index;
 pub(crate) mod corrections;
 pub(crate) mod fenced_ranges;
@@ -27,6 +28,7 @@ pub(crate) mod usage;
 pub(crate) mod volume_files;
 
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
+use confirmations::ConfirmKey;
 use copy_index::ListVolumeCopies;
 use corrections::ListCorrectedKeys;
 use fenced_ranges::FenceRanges;
@@ -82,6 +84,7 @@ crate::request::define_machine! {
         UsageBatch,
         SpaceSample,
         GatewayRates,
+        ConfirmKey,
     },
     CatalogQuery {
         GetRecoveryEpoch,

@@ -16,6 +16,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::chunk_ref::packed;
+use super::confirmations::load_confirmation_count;
 use super::copy_index::index_copy;
 use super::corrections::put_exclusion;
 use super::fenced_ranges::find_fenced;
@@ -69,6 +70,9 @@ pub struct KeyState {
     /// The [`ShardPosition::change_count`] of the key's shard when it returned this state.
     #[serde(default)]
     pub shard_change_count: u64,
+    /// Increases when a write confirms the key, before its acknowledgement.
+    #[serde(default)]
+    pub confirmation_count: u64,
 }
 
 impl KeyState {
@@ -153,6 +157,7 @@ pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<Key
         recovery_epoch,
         change_count: shard_change_count,
     } = load_position(view)?;
+    let load_count = || load_confirmation_count(view, name);
     if let Some(change) = PENDING_CHANGES.get(view, name)? {
         return Ok(Some(KeyState {
             manifest: change.manifest,
@@ -160,6 +165,7 @@ pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<Key
             copy_chunks: Arc::default(),
             recovery_epoch,
             shard_change_count,
+            confirmation_count: load_count()?,
         }));
     }
     let Some(manifest) = MANIFESTS.get(view, name)? else {
@@ -171,11 +177,12 @@ pub(super) fn load_state(view: &ReadView, name: &FileName) -> Outcome<Option<Key
         copy_chunks: MANIFEST_COPIES.get(view, name)?.unwrap_or_default().0,
         recovery_epoch,
         shard_change_count,
+        confirmation_count: load_count()?,
     }))
 }
 
 /// Like [`load_state`], for a key that only a recovery can have removed.
-fn require_state(view: &ReadView, name: &FileName) -> Outcome<KeyState> {
+pub(super) fn require_state(view: &ReadView, name: &FileName) -> Outcome<KeyState> {
     Ok(load_state(view, name)?.ok_or(Rejection::Conflict)?)
 }
 
@@ -299,6 +306,9 @@ pub(crate) struct ReserveChange {
     pub exclusion: Exclusion,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_position: Option<ShardPosition>,
+    /// The command is rejected if it would succeed, but the key has another count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmation_count: Option<u64>,
 }
 
 impl Command for ReserveChange {
@@ -308,6 +318,7 @@ impl Command for ReserveChange {
         get_reservation_format(self.min_position)
             .max(self.insert.get_required_format())
             .max(self.exclusion.get_required_format())
+            .max((self.confirmation_count).map_or(FormatVersion::V2, |_| FormatVersion::V17))
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
@@ -319,6 +330,9 @@ impl Command for ReserveChange {
             .filter(|address| !current_addresses.contains(address));
         let is_fenced = !find_fenced(transaction, added_addresses)?.is_empty();
         if state.get_version() == self.expected && !is_fenced {
+            if (self.confirmation_count).is_some_and(|count| count != state.confirmation_count) {
+                return Err(Rejection::Conflict.into());
+            }
             check_not_pending(transaction, &name)?;
             let change = PendingChange {
                 manifest: self.insert.manifest,

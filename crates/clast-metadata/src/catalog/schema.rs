@@ -62,6 +62,8 @@ pub(super) const SUPERSEDED_QUEUE: Table<SupersededChunk> = Table::new(45);
 pub(super) const REPLACEMENT_CHUNKS: Table<ChunkAddress> = Table::new(46);
 /// One row once the backfill has counted the keys.
 pub(super) const BACKFILL_PROGRESS: Table<BackfillProgress> = Table::new(47);
+/// [`crate::KeyState::confirmation_count`] unless it is 0, by two bytes of the hash of bucket and key.
+pub(super) const CONFIRMATION_COUNTS: Table<u64> = Table::new(48);
 /// The chunks that current parts have in staging volumes, by address.
 pub(super) const STAGED_CHUNKS: Table<ChunkAddress> = Table::new(50);
 /// One row: the IDs of the staging volumes in which no new part may have a chunk.

@@ -1,6 +1,9 @@
 //! Reserves and publishes the changes of keys.
 
+use clast_rpc::FormatVersion;
+
 use super::{MetadataClient, Result, Transport};
+use crate::catalog::confirmations::ConfirmKey;
 use crate::catalog::publication::{
     GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey,
 };
@@ -39,12 +42,63 @@ impl<T: Transport> MetadataClient<T> {
         insert: ManifestInsert,
         exclusion: Exclusion,
     ) -> Result<KeyState> {
+        self.propose_change(expected, insert, exclusion, None).await
+    }
+
+    /// Like [`Self::reserve_change`], for a revision whose new chunks were checked after `state` was read.
+    ///
+    /// It is rejected with a conflict if the key has been confirmed since then. After a rejection,
+    /// `insert.owned_chunks` still belong to the caller.
+    pub async fn reserve_revision(
+        &self,
+        state: KeyState,
+        insert: ManifestInsert,
+    ) -> Result<KeyState> {
+        let count = self.has_confirmations().then_some(state.confirmation_count);
+        self.propose_change(state.get_version(), insert, state.exclusion, count)
+            .await
+    }
+
+    /// Returns the latest state of the key `name`. If that has `version`, no revision that was checked
+    /// earlier can be reserved any more. In an earlier format than 17, it only reads the state.
+    pub async fn confirm_key(
+        &self,
+        name: FileName,
+        version: KeyVersion,
+    ) -> Result<Option<KeyState>> {
+        let state = self.get_key_state(name.clone()).await?;
+        // The count rises after this read, even if the command of a concurrent request raises it.
+        let count = match &state {
+            Some(state) if state.get_version() == version && self.has_confirmations() => {
+                state.confirmation_count + 1
+            }
+            _ => return Ok(state),
+        };
+        let shard = self.compute_shard(&name.bucket, &name.key);
+        let state = self
+            .propose_to_shard(shard, ConfirmKey { name, count })
+            .await?;
+        Ok(Some(self.observe_state(shard, state)))
+    }
+
+    fn has_confirmations(&self) -> bool {
+        self.transport.get_active_format() >= FormatVersion::V17
+    }
+
+    async fn propose_change(
+        &self,
+        expected: KeyVersion,
+        insert: ManifestInsert,
+        exclusion: Exclusion,
+        confirmation_count: Option<u64>,
+    ) -> Result<KeyState> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = ReserveChange {
             expected,
             insert,
             exclusion,
             min_position: self.positions.get_position(shard),
+            confirmation_count,
         };
         Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))
     }

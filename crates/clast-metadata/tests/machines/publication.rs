@@ -1,6 +1,7 @@
 //! Reservation, publication and revision of keys.
 
 mod backfill;
+mod confirmations;
 mod fenced_ranges;
 mod positions;
 mod restored_keys;

@@ -9,6 +9,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use clast_client::{Client, ClientConfig, ClientError};
 use clast_gateway::status::StatReport;
+use clast_objects::LossReport;
 use clast_planner::stripe::StripeLayout;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
@@ -67,41 +68,45 @@ impl<'a> Salvager<'a> {
             .await
     }
 
-    /// A gap needs the gateway's answer that it cannot supply `block`, both before and after it has shown
-    /// that it reaches the cluster.
+    /// A gap needs a failed read, and the gateway's evidence that no other one could supply `block`.
     async fn read_block(&self, block: Range<u64>) -> anyhow::Result<Extent> {
-        let mut bytes = self.request_block(&block).await?;
-        if bytes.is_none() {
-            self.check_connection().await?;
-            bytes = self.request_block(&block).await?;
-        }
-        if bytes.is_none() {
-            self.check_connection().await?;
-        }
-        Ok((block, bytes))
-    }
-
-    /// Fails unless the gateway reaches a quorum of every catalog shard, which a listing needs.
-    async fn check_connection(&self) -> anyhow::Result<()> {
-        let mut pages = Box::pin(self.client.list_pages(&self.url.bucket, &self.url.key));
-        (pages.try_next().await).map(drop).context(
-            "the gateway does not reach the cluster, so it cannot tell which bytes are lost",
-        )
-    }
-
-    /// Returns `None` if the gateway answers that it cannot supply `block`. Overload and connection
-    /// failures get the usual retries, and then fail the file.
-    async fn request_block(&self, block: &Range<u64>) -> Result<Option<Bytes>, ClientError> {
         let ObjectUrl { bucket, key } = self.url;
         let read_with_client =
-            async |client: &Client| match client.get_range(bucket, key, block.clone()).await {
-                Err(ClientError::Status { code, .. }) if code == "ServiceUnavailable" => Ok(None),
-                result => result.map(Some),
+            async |client: &Client| client.get_range(bucket, key, block.clone()).await;
+        let mut result = read_with_client(self.probe_client).await;
+        if result.as_ref().is_err_and(ClientError::is_retryable) {
+            if self.is_lost(block.start).await? {
+                return Ok((block, None));
+            }
+            // Overload and connection failures get the usual retries.
+            result = match result {
+                Err(ClientError::Status { code, .. }) if code == "ServiceUnavailable" => {
+                    read_with_client(self.probe_client).await
+                }
+                _ => read_with_client(self.client).await,
             };
-        match read_with_client(self.probe_client).await {
-            Err(error) if error.is_retryable() => read_with_client(self.client).await,
-            result => result,
         }
+        let bytes = result.with_context(|| {
+            format!(
+                "bytes {}-{} may be intact; use another gateway if this one does not reach the \
+             cluster or their holders",
+                block.start,
+                block.end - 1
+            )
+        })?;
+        Ok((block, Some(bytes)))
+    }
+
+    async fn is_lost(&self, offset: u64) -> anyhow::Result<bool> {
+        let (ObjectUrl { bucket, key }, offset) = (self.url, offset.to_string());
+        let parameters = [("bucket", &**bucket), ("key", key), ("offset", &offset)];
+        let report = self
+            .client
+            .get_report::<LossReport>("loss", &parameters)
+            .await;
+        Ok(report
+            .context("the gateway cannot tell which bytes are lost")?
+            .is_lost)
     }
 }
 
