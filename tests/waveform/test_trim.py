@@ -155,21 +155,30 @@ def test_samples_stay_if_their_removal_would_be_inexact(archive):
     unknown[52] = 19  # Steim-3.
     leap_second = UTCDateTime("2017-01-01")
     leap_record = pack_record("C", leap_second - 50, samprate=1)
-    archive.store_file("key", [damaged, unknown, leap_record])
+    odd_rate = pack_record("D", samprate=3)
+    archive.store_file("key", [damaged, unknown, leap_record, odd_rate])
 
     window = {"start": MIDNIGHT + 0.2, "end": MIDNIGHT + 0.8}
     assert archive.fetch_records(sta="A,B", **window) == damaged + unknown
     assert archive.fetch_records(sta="C", start=leap_second + 10) == leap_record
+    trimmed, source = (
+        list_samples(MS3Record.parse(record, unpack_data=True))
+        for record in [archive.fetch_records(sta="D", **window), odd_rate]
+    )
+    assert trimmed == source[:3]
 
 
-def test_start_of_a_trimmed_record_is_rounded_to_microseconds(archive):
-    samples = generate_samples(100)
-    archive.store_file("key", archive.pack_records(0, samples, samprate=3))
-    for index, microseconds in [(1, 333_333), (2, 666_667)]:
-        time = MIDNIGHT + index / 3
-        answer = archive.fetch_records(start=time - 0.1, end=time + 0.1)
-        expected = [(MIDNIGHT.ns + 1000 * microseconds, samples[index])]
-        assert list_samples(MS3Record.parse(answer, unpack_data=True)) == expected
+def test_trimmed_record_starts_with_the_last_sample_at_a_whole_microsecond(archive):
+    [record] = archive.pack_records(0, generate_samples(100), samprate=3)
+    archive.store_file("key", [record])
+    source = list_samples(MS3Record.parse(record, unpack_data=True))
+    for indices, expected in [([30], [30]), ([32], [30, 31, 32]), ([3, 5, 61], [3, 4, 5, 60, 61])]:
+        times = [MIDNIGHT + index / 3 for index in indices]
+        lines = [f"{archive.network} STA -- HHZ {time - 0.1} {time + 0.1}" for time in times]
+        answer = archive.send_request("dataselect/1/queryauth", data="\n".join(lines)).content
+        records = MS3Record.from_buffer(answer, unpack_data=True)
+        samples = [sample for record in records for sample in list_samples(record)]
+        assert samples == [source[index] for index in expected]
 
 
 def test_rover_retrieves_days_whose_records_cross_midnight(waveform_cluster, tmp_path):

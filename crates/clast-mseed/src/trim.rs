@@ -1,10 +1,9 @@
 //! Removes the samples of a record that are outside time windows.
 //!
 //! A trimmed record keeps the header, blockettes, encoding and byte order of its source. Samples
-//! stay in it wherever removing them would change the value or the time of another one, except that
-//! version 2 rounds the start time to its resolution of one microsecond.
+//! stay in it wherever removing them would change the value or the time of another one.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::blockette::get_blockette_length;
 use crate::encoding::{STEIM1, STEIM2, TEXT, get_sample_width};
@@ -17,13 +16,13 @@ use crate::{Header, Interval, Record, Time, parse_header};
 const EXTENSION_LENGTH: usize = 8;
 /// Parsing a header may examine padding, but none beyond this offset.
 const MAX_PARSED_LENGTH: usize = 128 << 10;
-/// Half the resolution of a version 2 start time.
-const MAX_ROUNDING_NANOSECONDS: u64 = 500;
+/// The resolution of a version 2 start time.
+const NANOSECONDS_PER_MICROSECOND: i64 = 1000;
 
 /// The next results of trimming one record. They can be far longer than it, so they come in steps.
 #[derive(Default)]
 pub struct TrimmedRecords {
-    /// Each record with its unrounded start time. Without the last, they are shorter than their source.
+    /// Each record with its start time. Without the last, they are shorter than their source.
     pub records: Vec<(Time, Vec<u8>)>,
     /// The start time of the following record, if there is one.
     pub next_start: Option<Time>,
@@ -76,7 +75,7 @@ pub fn trim_record(
         };
         output.resize(length.min(MAX_PARSED_LENGTH).max(output.len()), 0);
         // The new start may be in a year that a header cannot have.
-        if parse_header(&output).ok()?.start.0.abs_diff(start.0) > MAX_ROUNDING_NANOSECONDS {
+        if parse_header(&output).ok()?.start != start {
             return None;
         }
         if trimmed.next_start.is_none() {
@@ -94,6 +93,13 @@ impl Header<'_> {
         self.start.add_seconds(index as f64 / self.sample_rate)
     }
 
+    /// Returns the last of `indices` at whose time a record of this version can start.
+    fn find_exact_start(&self, mut indices: RangeInclusive<usize>) -> Option<usize> {
+        indices.rfind(|&index| {
+            self.version == 3 || self.get_sample_time(index).0 % NANOSECONDS_PER_MICROSECOND == 0
+        })
+    }
+
     /// Returns the number of leading samples whose time satisfies `predicate`.
     fn count_samples(&self, predicate: impl Fn(Time) -> bool) -> usize {
         let (mut low, mut high) = (0, self.sample_count as usize);
@@ -108,7 +114,8 @@ impl Header<'_> {
     }
 }
 
-/// Yields the sample indices to keep in `interval`, as nonempty ranges with gaps between them.
+/// Yields the sample indices to keep in `interval`, as nonempty ranges with gaps between them. A range
+/// starts before its window if the record cannot express the time of the window's first sample.
 fn iter_sample_ranges(
     header: Header<'_>,
     interval: Interval,
@@ -121,7 +128,12 @@ fn iter_sample_ranges(
     let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
     std::iter::from_fn(move || {
         let mut range = ranges.next()?;
-        while let Some(next) = ranges.next_if(|next| next.start == range.end) {
+        range.start = header.find_exact_start(0..=range.start).unwrap_or(0);
+        while let Some(next) = ranges.next_if(|next| {
+            header
+                .find_exact_start(range.end + 1..=next.start)
+                .is_none()
+        }) {
             range.end = next.end;
         }
         Some(range)
