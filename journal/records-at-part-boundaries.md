@@ -4,7 +4,7 @@ Found by an independent tester (a model). A record without blockette 1000, or on
 although a single PUT served it. Each part and each seam was indexed as if the file ended with it.
 
 A completion now reads the surroundings of each boundary, and indexes them both whole and in pieces. If the results differ, it indexes the whole file. That costs a read of about
-128 KiB per boundary in miniSEED, and in the rare case one of the file. Other formats cost nothing more.
+128 KiB per boundary in miniSEED, and in the rare case one of the file.
 
 `clast waveform reindex` corrects stored files. It now reads every multipart file, because an index does not record whether its boundaries were checked.
 

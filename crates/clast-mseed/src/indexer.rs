@@ -64,6 +64,30 @@ impl Indexer {
         bytes[consumed_length..].clone_into(&mut self.pending);
     }
 
+    /// Returns the index of the first `length` of `bytes`, or `None` if a record extends beyond
+    /// `length`, or if the result depends on input after `bytes`. `is_end` is true if none follows.
+    pub(crate) fn index_prefix(
+        version: IndexVersion,
+        bytes: &[u8],
+        length: usize,
+        is_end: bool,
+    ) -> Option<FileIndex> {
+        let mut indexer = Self::new(version);
+        let (builder, mut position) = (&mut indexer.builder, 0);
+        while position < length {
+            let mut item = scan_item(&bytes[position..], version, builder.get_boundary(is_end))?;
+            if let Item::Filler {
+                length: filler_length,
+                ..
+            } = &mut item
+            {
+                *filler_length = (length - position).min(*filler_length);
+            }
+            position += builder.add_item(item);
+        }
+        indexer.finish().ok().filter(|_| position == length)
+    }
+
     /// Ends the stream and returns its index.
     pub fn finish(mut self) -> Result<FileIndex, IndexLimitError> {
         self.builder.scan_bytes(&self.pending, true);
@@ -111,36 +135,41 @@ impl Builder {
     fn scan_bytes(&mut self, bytes: &[u8], is_end: bool) -> usize {
         let mut position = 0;
         while check_limits(self.series.len(), self.entry_count).is_ok() {
-            let previous_length = self.previous_length;
-            let boundary = if is_end {
-                Boundary::InputEnd { previous_length }
-            } else {
-                Boundary::Open
-            };
+            let boundary = self.get_boundary(is_end);
             let Some(item) = scan_item(&bytes[position..], self.version, boundary) else {
                 return position;
             };
-            let length = self.add_item(item);
-            position += length;
-            self.offset += length as u64;
+            position += self.add_item(item);
         }
         bytes.len()
     }
 
+    fn get_boundary(&self, is_end: bool) -> Boundary {
+        let previous_length = self.previous_length;
+        match is_end {
+            true => Boundary::InputEnd { previous_length },
+            false => Boundary::Open,
+        }
+    }
+
+    /// Returns the length of `item`.
     fn add_item(&mut self, item: Item<'_>) -> usize {
-        let (length, reason) = match item {
+        let (length, skip_reason) = match item {
             Item::Record(record) => {
                 self.add_record(&record);
-                return record.bytes.len();
+                (record.bytes.len(), None)
             }
-            Item::Rejected { length, reason } => (length, reason),
+            Item::Rejected { length, reason } => (length, Some(reason)),
             Item::Filler { length, reason } => match self.summary.skipped.last() {
-                Some(last) if last.range.end == self.offset => (length, last.reason),
-                _ => (length, reason),
+                Some(last) if last.range.end == self.offset => (length, Some(last.reason)),
+                _ => (length, Some(reason)),
             },
         };
-        self.summary
-            .add_skipped_range(self.offset..self.offset + length as u64, reason);
+        let range = self.offset..self.offset + length as u64;
+        self.offset = range.end;
+        if let Some(reason) = skip_reason {
+            self.summary.add_skipped_range(range, reason);
+        }
         length
     }
 

@@ -75,11 +75,16 @@ pub(crate) async fn assemble_index(
             .await
             .map_err(convert_limit_error)?;
     }
-    let is_exact = stream::iter(assembler.list_checks())
-        .map(|check| check_boundary(reader, stripes.clone(), check))
-        .buffer_unordered(MAX_CONCURRENT_READS)
-        .try_all(std::future::ready)
-        .await?;
+    let is_exact = match assembler.list_checks() {
+        Some(checks) => {
+            stream::iter(checks)
+                .map(|check| check_boundary(reader, stripes.clone(), check))
+                .buffer_unordered(MAX_CONCURRENT_READS)
+                .try_all(std::future::ready)
+                .await?
+        }
+        None => false,
+    };
     if !is_exact {
         let range = 0..parts.iter().map(|part| part.size).sum();
         return index_range(reader, stripes.clone(), range, version, INTERNAL_ACCESS_KEY).await;
@@ -111,7 +116,7 @@ async fn check_boundary(
     let bytes = reader
         .read_bytes(stripes, check.range.clone(), INTERNAL_ACCESS_KEY)
         .await?;
-    Ok(run_job(move || check.is_assembly_exact(&bytes)).await == Ok(true))
+    Ok(run_job(move || check.is_assembly_exact(&bytes)).await)
 }
 
 async fn load_part_index(

@@ -55,9 +55,9 @@ fn try_assemble_parts(parts: &[&[u8]], checks_boundaries: bool) -> Option<FileIn
     let (file, assembler) = (parts.concat(), index_parts(parts));
     let is_exact = |check: &BoundaryCheck| {
         let bytes = &file[check.range.start as usize..check.range.end as usize];
-        check.is_assembly_exact(bytes).unwrap()
+        check.is_assembly_exact(bytes)
     };
-    if checks_boundaries && !assembler.list_checks().iter().all(is_exact) {
+    if checks_boundaries && !assembler.list_checks()?.iter().all(is_exact) {
         return None;
     }
     let seams = assembler.find_seams().into_iter().map(|range| {
@@ -183,6 +183,110 @@ fn boundary_checks_pass_only_if_the_parts_have_the_records_of_the_whole_file() {
             }
         }
     }
+}
+
+/// Asserts that `parts` give the records of a single scan, unless the checks demand that scan.
+/// Returns whether the checks have passed.
+fn check_assembly(parts: &[&[u8]], description: &str) -> bool {
+    let file = parts.concat();
+    let Some(index) = try_assemble_parts(parts, true) else {
+        return false;
+    };
+    let whole = index_bytes(&file).unwrap();
+    let [actual, expected] = [&index, &whole].map(|index| query_index(index, &file, Interval::ALL));
+    assert!(actual == expected, "{description}");
+    assert!(
+        index.summary.has_same_layout(&whole.summary),
+        "{description}"
+    );
+    true
+}
+
+/// Builds a version 3 record whose payload is `prefix` and then `zero_count` zeros.
+fn build_long_record(prefix: &[u8], zero_count: usize) -> Vec<u8> {
+    let payload = [prefix, &vec![0; zero_count]].concat();
+    let words = payload.as_chunks().0.iter().copied();
+    build_version3(
+        "A",
+        1000,
+        1.0,
+        &Vec::from_iter(words.map(i32::from_le_bytes)),
+    )
+}
+
+#[test]
+fn long_records_survive_any_part_boundary() {
+    let [first, middle, last] = [0, 100, 200].map(|second| build_version2("A", second));
+    let mut unsized_record = middle.clone();
+    unsized_record[46..48].fill(0);
+    let plain = build_long_record(&[], 200_000);
+    let cases = [
+        plain.clone(),
+        [&unsized_record[..], &[0; 128], &plain].concat(),
+        build_long_record(&middle.repeat(3), 200_000),
+        // The embedded records fill several blocks.
+        build_long_record(&middle.repeat(400), 100_000),
+    ];
+    for (case, bytes) in cases.iter().enumerate() {
+        let file = [&first[..], bytes, &last, &plain].concat();
+        for offset in [
+            1,
+            13,
+            100,
+            600,
+            1200,
+            2000,
+            100_000,
+            150_000,
+            bytes.len() - 1,
+            bytes.len(),
+        ] {
+            let (left, right) = file.split_at(first.len() + offset);
+            let description = format!("case {case}, offset {offset}");
+            assert!(
+                check_assembly(&[left, right], &description) || case > 0,
+                "{description}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_record_of_a_file_survives_a_part_boundary_in_its_signature() {
+    let (padding, record) = (vec![b'x'; 1 << 20], build_version2("A", 0));
+    for length in [1, 13, 47, 48] {
+        let (left, right) = ([&padding, &record[..length]], [&record[length..], &padding]);
+        check_assembly(
+            &[&left.concat(), &right.concat()],
+            &format!("length {length}"),
+        );
+    }
+    assert!(check_assembly(&[&padding, &padding, b"x"], "no records"));
+}
+
+#[test]
+fn unusual_files_have_the_same_records_in_any_parts() {
+    let mut passed_count = 0;
+    for (seed, mut rng) in iter_generators(300) {
+        let mut records = Vec::from_iter((0..12).map(|index| build_version2("A", 100 * index)));
+        for record in &mut records {
+            match rng.random_range(0..16) {
+                0 => record[46..48].fill(0),
+                1 => record[30..32].fill(0),
+                2 => record.extend(vec![0; 64 * rng.random_range(1..9)]),
+                3 => *record = build_long_record(record, rng.random_range(0..2) * 70_000),
+                4 => {
+                    *record = build_long_record(record, 1000);
+                    record[28] ^= 1;
+                }
+                _ => {}
+            }
+        }
+        let file = concatenate_with_damage(&records, &mut rng);
+        let (left, right) = file.split_at(rng.random_range(1..file.len()));
+        passed_count += usize::from(check_assembly(&[left, right], &format!("seed {seed}")));
+    }
+    assert!(passed_count > 100, "{passed_count}");
 }
 
 #[test]
