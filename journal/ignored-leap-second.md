@@ -7,6 +7,6 @@ A query now adds that second back to catalog rows, spans, blocks and records, so
 the catalog from one second earlier.
 
 The cost falls on recorders that did count the leap second. Their record, which is never trimmed, is also returned for a window that starts up to 1 s after it, and a span that ends in
-the same block counts as 1 s longer for dataselect. Availability still lists libmseed's times.
+the same block counts as 1 s longer for `minimumlength` and `longestonly`. Availability still lists libmseed's times.
 
 `test_windows_around_an_ignored_leap_second_lack_no_sample` in `tests/waveform/test_boundaries.py` failed without the fix.

@@ -1,8 +1,11 @@
-# A conversion failure late in an answer names nothing
+# A conversion failure late in an answer named nothing
 
 Found by an independent tester (a model). One station with a code of six characters made each query of its network above about 2 MiB end as a truncated 200.
 `clast waveform get` reported a broken connection, and no retry succeeded.
 
-The cause, as read from the code: the merger finds `CodeTooLong` only when it reaches the record, although `plan_reads` has the codes before the first byte.
+The merger found the code only when it reached the record. A query now first reads the beginning of each channel whose codes do not fit, so the error precedes the status. The plan alone
+cannot decide that, because a selected block may have no record in the window. Other queries cost nothing more.
 
-The bug is open. `test_late_conversion_failure_names_its_station` in `tests/test_known_issues_clients.py` shows it, and is expected to fail.
+The index does not have a record's encoding or the state of its payload. If one of those fails the conversion after the first MiB, only the gateway's log names the record, as for any late failure.
+
+`test_late_conversion_failure_names_its_station` in `tests/waveform/test_dataselect.py` failed without the fix.

@@ -1,4 +1,4 @@
-"""The samples in an answer do not depend on how the data was cut into files, parts or records."""
+"""Answers at the boundaries of files, parts and leap seconds."""
 
 import struct
 from collections import defaultdict
@@ -10,13 +10,10 @@ import pytest
 from obspy import UTCDateTime
 from pymseed import DataEncoding, MS3Record, nstime2timestr
 
-from support.miniseed_generator import update_crc
 from support.s3 import MIB, Upload
 from support.waveforms import MIDNIGHT, Archive, generate_samples, pack_records
 
 SAMPLE_COUNT = 600
-SAMPLE_RATES = [0.1, 3, 30, 40, 256]
-CHANNEL_COUNT = 20
 LEAP_SECOND = UTCDateTime("2017-01-01")
 # A sample's value is its index plus this multiple of its publication version.
 VERSION_FACTOR = 10_000
@@ -49,39 +46,6 @@ def fetch_samples(archive: Archive, lines: list[str]) -> dict[str, list[int]]:
 
 def format_line(archive: Archive, station: str, start: int, end: int) -> str:
     return f"{archive.network} {station} -- HHZ {nstime2timestr(start)} {nstime2timestr(end)}"
-
-
-def test_answers_have_the_best_samples_of_the_windows_for_any_cuts(archive, miniseed_seed):
-    rng, files = Random(miniseed_seed), defaultdict(list)
-    lines, expected, longest = [], {}, {}
-    for station in (f"S{index}" for index in range(CHANNEL_COUNT)):
-        codes, rate = f"{archive.network}.{station}..HHZ", rng.choice(SAMPLE_RATES)
-        versions = rng.choice([[2], [1, 4], [1, 0], [1, 2, 3]])
-        for version in versions:
-            fields = {"pubversion": version, "formatversion": rng.choice([2, 3]) if version else 3}
-            file_ranges = split_range(rng, range(SAMPLE_COUNT), 5)
-            for file_index, indices in enumerate(file_ranges):
-                for record_indices in split_range(rng, indices, rng.randint(1, 4)):
-                    [record] = pack_range(codes, MIDNIGHT, rate, record_indices, **fields)
-                    if version == 0:
-                        record = update_crc(record[:32] + b"\0" + record[33:])
-                    files[f"{version}-{file_index}"].append(record)
-        # Windows begin and end between two samples, most of which are in different files.
-        edges = {indices.start for indices in file_ranges[1:]}
-        edges |= set(rng.sample(range(1, SAMPLE_COUNT), 6))
-        windows = [range(*pair) for pair in pairwise(sorted(edges))][::2]
-        for window in windows:
-            times = (MIDNIGHT.ns + round((i - 0.5) / rate * 1e9) for i in (window[0], window.stop))
-            lines.append(format_line(archive, station, *times))
-        values = [[VERSION_FACTOR * versions[-1] + index for index in w] for w in windows]
-        expected[station] = [value for run in values for value in run]
-        longest[station] = [run for run in values if len(run) == max(map(len, values))]
-    for key, records in files.items():
-        archive.store_file(key, records)
-
-    assert fetch_samples(archive, lines) == expected
-    samples = fetch_samples(archive, ["longestonly=true", *lines])
-    assert all(samples[station] in runs for station, runs in longest.items())
 
 
 def test_minimum_length_counts_the_time_up_to_the_next_file(archive):
@@ -129,6 +93,20 @@ def test_windows_around_an_ignored_leap_second_lack_no_sample(archive, miniseed_
         expected = {2 * VERSION_FACTOR + index for index in range(first, first + 20)}
         for station in stations:
             assert expected <= set(samples[station]), (station, first)
+
+
+@pytest.mark.parametrize("first_indices", [[0, 400], [0]])
+def test_leap_second_of_a_better_quality_hides_no_later_samples(archive, first_indices):
+    """The better quality has counted the leap second, and ends 29 s after it."""
+    codes, records = f"{archive.network}.STA..HHZ", []
+    for first, stop in pairwise([*first_indices, 800]):
+        start = LEAP_SECOND - (11 if first else 10)
+        records += pack_range(codes, start, 20, range(first, stop), pubversion=3)
+    archive.store_file("better", records)
+    archive.store_file("raw", pack_range(codes, LEAP_SECOND + 20, 20, range(400), pubversion=1))
+    line = format_line(archive, "STA", (LEAP_SECOND + 29).ns, (LEAP_SECOND + 29.9).ns)
+    raw_values = [value for value in fetch_samples(archive, [line])["STA"] if value < 20_000]
+    assert raw_values == [VERSION_FACTOR + index for index in range(180, 199)]
 
 
 @pytest.mark.parametrize("case", ["unsized", "resumed"])

@@ -221,3 +221,18 @@ def test_unreadable_file_fails_the_whole_query(clast_binary, tmp_path):
         assert 'key="lost" channel=00.STA..HHZ' in log_path.read_text()
         with pytest.raises(requests.exceptions.ChunkedEncodingError):
             archive.query_records()
+
+
+def test_late_conversion_failure_names_its_station(archive):
+    """Version 2 has no room for a station code of six characters."""
+    samples = generate_samples(1 << 20)
+    first = archive.pack_records(0, samples, "AAA..HHZ", reclen=4096)
+    archive.store_file("first", first)
+    for offset in [0, 20_000]:
+        records = archive.pack_records(offset, samples[:9], "ZZZZZZ..HHZ", formatversion=3)
+        archive.store_file(str(offset), records)
+    response = archive.query_records()
+    assert not response.ok
+    assert "ZZZZZZ" in response.text
+    # The window overlaps a block of that station, but none of its records.
+    assert len(archive.fetch_records(start=MIDNIGHT + 0.5, end=MIDNIGHT + 19_000)) > 1 << 20

@@ -36,6 +36,12 @@ impl Channel {
         let mut codes = self.0.split([CODE_SEPARATOR]);
         [(); 4].map(|()| codes.next().unwrap_or_default())
     }
+
+    /// Returns whether no code has more bytes than its field in a version 2 header.
+    pub fn fits_version2(&self) -> bool {
+        let mut fields = self.get_codes().into_iter().zip([2, 5, 2, 3]);
+        fields.all(|(code, length)| code.len() <= length)
+    }
 }
 
 impl fmt::Display for Channel {

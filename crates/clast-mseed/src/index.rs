@@ -86,19 +86,16 @@ impl SeriesIndex {
         }
     }
 
-    /// Returns `span` with the second that the index has subtracted, if its last record may contain a
-    /// leap second.
-    pub fn restore_leap_second(&self, mut span: TimeSpan) -> TimeSpan {
+    /// Returns whether the last record of `span` may contain a leap second, which the index has
+    /// subtracted from its end.
+    pub fn may_end_with_leap_second(&self, span: TimeSpan) -> bool {
         let has_leap_second_at_end = |block: &Block| {
             let overlap = block.get_interval().intersect(span.interval);
             overlap.is_some_and(|overlap| {
                 overlap.end == span.interval.end && overlap.has_leap_second()
             })
         };
-        if span.interval.has_leap_second() && self.blocks.iter().any(has_leap_second_at_end) {
-            span.interval = span.interval.restore_leap_second();
-        }
-        span
+        span.interval.has_leap_second() && self.blocks.iter().any(has_leap_second_at_end)
     }
 
     /// Returns the blocks that may have samples in `windows`, which are ascending and disjoint.

@@ -38,6 +38,7 @@ impl RecordOptions {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct PlannedBlock {
     /// A key of [`PlannedFiles`].
     pub file_index: usize,
@@ -48,6 +49,19 @@ pub(crate) struct PlannedBlock {
 
 pub(crate) type PlannedFiles = BTreeMap<usize, PlannedFile>;
 
+/// How a recorder has treated a leap second, which its records do not reveal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LeapSecond {
+    /// The times are those of the index and of libmseed.
+    Counted,
+    /// A record that contains it ends one second later.
+    Ignored,
+}
+
+impl LeapSecond {
+    const ALL: [Self; 2] = [Self::Counted, Self::Ignored];
+}
+
 /// Decides which records of one channel are returned.
 pub(crate) struct RecordFilter {
     pub channel: Channel,
@@ -56,19 +70,28 @@ pub(crate) struct RecordFilter {
     /// The selected continuous segments, cut to `windows`.
     segments: Vec<Interval>,
     /// For each quality, the times that better qualities cover without a gap.
-    superseded: BTreeMap<Quality, Vec<Interval>>,
+    superseded: BTreeMap<(Quality, LeapSecond), Vec<Interval>>,
 }
 
 impl RecordFilter {
-    /// Returns whether `interval` has a requested time for which `quality` is the best.
-    pub fn is_selected(&self, quality: Quality, interval: Interval) -> bool {
-        let superseded = self.superseded.get(&quality).map_or(&[][..], Vec::as_slice);
-        let mut requested = interval.intersect_all(&self.segments);
-        requested.any(|part| part.intersect_all(superseded).next() != Some(part))
+    /// Returns whether a record or block has a requested time for which `quality` is the best, with
+    /// either treatment of a leap second. `get_interval` returns its times.
+    pub fn is_selected(
+        &self,
+        quality: Quality,
+        get_interval: impl Fn(LeapSecond) -> Interval,
+    ) -> bool {
+        LeapSecond::ALL.into_iter().any(|leap_second| {
+            let superseded = self.superseded.get(&(quality, leap_second));
+            let superseded = superseded.map_or(&[][..], Vec::as_slice);
+            let mut requested = get_interval(leap_second).intersect_all(&self.segments);
+            requested.any(|part| part.intersect_all(superseded).next() != Some(part))
+        })
     }
 }
 
 /// The reads for one channel.
+#[derive(Clone)]
 pub(crate) struct ChannelPlan {
     pub filter: Arc<RecordFilter>,
     /// By ascending start time.
@@ -88,11 +111,29 @@ impl ChannelPlan {
     }
 }
 
+struct CandidateSpan {
+    quality: Quality,
+    /// As the index has it.
+    span: TimeSpan,
+    /// Whether its last record may contain a leap second.
+    may_end_later: bool,
+}
+
+impl CandidateSpan {
+    fn get_span(&self, leap_second: LeapSecond) -> TimeSpan {
+        let mut span = self.span;
+        if self.may_end_later && leap_second == LeapSecond::Ignored {
+            span.interval = span.interval.restore_leap_second();
+        }
+        span
+    }
+}
+
 /// The blocks of one channel that overlap its windows, and its spans in or near them.
 #[derive(Default)]
 struct Candidates {
     blocks: Vec<PlannedBlock>,
-    spans: Vec<(Quality, TimeSpan)>,
+    spans: Vec<CandidateSpan>,
 }
 
 impl Candidates {
@@ -104,9 +145,11 @@ impl Candidates {
         let has_several_qualities = self
             .spans
             .array_windows()
-            .any(|[left, right]| left.0 != right.0);
+            .any(|[left, right]| left.quality != right.quality);
         let depends_on_segments = has_several_qualities || options.omits_segments();
-        let margins = self.spans.iter().filter_map(|(_, span)| {
+        let spans = (self.spans.iter())
+            .flat_map(|span| LeapSecond::ALL.map(|leap_second| span.get_span(leap_second)));
+        let margins = spans.filter_map(|span| {
             let margin = (span.sample_rate > 0.0)
                 .then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / span.sample_rate))?;
             let Interval { start, end } = span.interval;
@@ -127,12 +170,18 @@ impl Candidates {
     }
 
     /// Returns the continuous segments of the qualities above `min_quality`, cut to the windows.
-    fn find_segments(&self, found: &ChannelMatch, min_quality: Option<Quality>) -> Vec<Interval> {
+    fn find_segments(
+        &self,
+        found: &ChannelMatch,
+        min_quality: Option<Quality>,
+        leap_second: LeapSecond,
+    ) -> Vec<Interval> {
         let spans = self
             .spans
             .iter()
-            .filter(|(quality, _)| Some(*quality) > min_quality);
-        let merged = merge_spans(spans.map(|&(_, span)| (span, ())).collect(), 0.0);
+            .filter(|span| Some(span.quality) > min_quality)
+            .map(|span| (span.get_span(leap_second), ()));
+        let merged = merge_spans(spans.collect(), 0.0);
         let clipped = merged
             .into_iter()
             .flat_map(|(span, ())| found.clip_span(span));
@@ -145,16 +194,19 @@ impl Candidates {
         found: &ChannelMatch,
         options: RecordOptions,
     ) -> ChannelPlan {
-        let mut segments = self.find_segments(found, None);
+        let mut segments = self.find_segments(found, None, LeapSecond::Ignored);
         segments.retain(|segment| segment.get_duration() >= options.minimum_length);
         if options.is_longest_only {
             segments.sort_by(|left, right| right.get_duration().total_cmp(&left.get_duration()));
             segments.truncate(1);
         }
-        let qualities = BTreeSet::from_iter(self.spans.iter().map(|&(quality, _)| quality));
+        let qualities = BTreeSet::from_iter(self.spans.iter().map(|span| span.quality));
         let superseded = qualities
             .into_iter()
-            .map(|quality| (quality, self.find_segments(found, Some(quality))));
+            .flat_map(|quality| LeapSecond::ALL.map(|leap_second| (quality, leap_second)))
+            .map(|key @ (quality, leap_second)| {
+                (key, self.find_segments(found, Some(quality), leap_second))
+            });
         let filter = RecordFilter {
             channel,
             // A record can have samples in both a selected and an omitted segment.
@@ -165,8 +217,9 @@ impl Candidates {
             segments,
             superseded: superseded.collect(),
         };
-        self.blocks
-            .retain(|planned| filter.is_selected(planned.quality, planned.block.get_interval()));
+        self.blocks.retain(|planned| {
+            filter.is_selected(planned.quality, |_| planned.block.get_interval())
+        });
         self.blocks.sort_by_key(|planned| {
             (
                 planned.block.get_interval().start,
@@ -249,10 +302,15 @@ impl Waveforms {
                 let (first_block_index, first_span_index) = (blocks.len(), spans.len());
                 let margin = get_margin(entry.channel);
                 for &span in &series.spans {
-                    let span = series.restore_leap_second(span);
-                    if entry.found.is_near(span.interval, margin) {
+                    let candidate = CandidateSpan {
+                        quality: source.quality,
+                        span,
+                        may_end_later: series.may_end_with_leap_second(span),
+                    };
+                    let interval = candidate.get_span(LeapSecond::Ignored).interval;
+                    if entry.found.is_near(interval, margin) {
                         span_count += 1;
-                        spans.push((source.quality, span));
+                        spans.push(candidate);
                     }
                 }
                 for block in series.find_blocks(windows) {

@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
 use crate::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
-use crate::plan::{ChannelPlan, PlannedBlock, PlannedFiles};
+use crate::plan::{ChannelPlan, LeapSecond, PlannedBlock, PlannedFiles};
 use crate::planned_file::PlannedFile;
 use crate::read_queue::ReadMode;
 use crate::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
@@ -49,6 +49,25 @@ impl Waveforms {
         let (plans, files) = permit
             .run_with_memory(search.is_narrow(), plan_query)
             .await?;
+        let files = Arc::new(files);
+        let stream_records = |plans| self.stream_records(plans, &files, &permit, options);
+        // Only an error before the first byte of the answer can reach the client. The first selected
+        // record of such a channel shows whether it has one.
+        for plan in &plans {
+            if options.converts_to_version2 && !plan.filter.channel.fits_version2() {
+                stream_records(vec![plan.clone()]).try_next().await?;
+            }
+        }
+        Ok(stream_records(plans))
+    }
+
+    fn stream_records(
+        self: &Arc<Self>,
+        plans: Vec<ChannelPlan>,
+        files: &Arc<PlannedFiles>,
+        permit: &Arc<QueryPermit>,
+        options: RecordOptions,
+    ) -> RecordStream {
         let mut batches = list_batches(plans);
         let first_batches = Vec::from_iter(batches.by_ref().take(2));
         let mode = match &first_batches[..] {
@@ -57,8 +76,8 @@ impl Waveforms {
         };
         let reader = Arc::new(BlockReader {
             waveforms: self.clone(),
-            permit,
-            files,
+            permit: permit.clone(),
+            files: files.clone(),
             options,
             mode,
         });
@@ -81,7 +100,7 @@ impl Waveforms {
                 }
             }
         });
-        Ok(records.boxed())
+        records.boxed()
     }
 }
 
@@ -142,7 +161,7 @@ impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
 struct BlockReader {
     waveforms: Arc<Waveforms>,
     permit: Arc<QueryPermit>,
-    files: PlannedFiles,
+    files: Arc<PlannedFiles>,
     options: RecordOptions,
     mode: ReadMode,
 }
@@ -208,7 +227,10 @@ impl BlockRead {
         };
         let selected = records.into_iter().filter(|record| {
             self.filter
-                .is_selected(quality, record.header.get_nominal_interval())
+                .is_selected(quality, |leap_second| match leap_second {
+                    LeapSecond::Counted => record.header.get_span().interval,
+                    LeapSecond::Ignored => record.header.get_nominal_interval(),
+                })
         });
         let windows = &self.filter.windows;
         Ok(selected
