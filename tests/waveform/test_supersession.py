@@ -1,7 +1,9 @@
 """A supersession never hides the last served version of a file."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
+from support.raw_http import SignedRequest, hash_sha256
 from support.waveforms import Archive, generate_samples
 
 
@@ -30,6 +32,31 @@ def test_repeated_supersession_refuses_a_hidden_successor(archive):
     assert [supersede_key(archive, "old", "new").returncode for _ in range(2)] == [0, 0]
     archive.get_report("waveform", "exclude", f"s3://{archive.bucket}/new")
     assert "itself excluded" in supersede_key(archive, "old", "new").stderr
+
+
+def test_supersession_can_be_repeated_while_its_chain_ends_with_a_served_file(archive):
+    records = [store_record(archive, key, seed) for seed, key in enumerate("abcd")]
+    for keys in 2 * ["ab", "bc", "cd"]:
+        assert (result := supersede_key(archive, *keys)).returncode == 0, result.stderr
+    assert archive.fetch_records() == records[-1]
+    archive.get_report("waveform", "exclude", f"s3://{archive.bucket}/d")
+    assert "itself excluded" in supersede_key(archive, "a", "b").stderr
+
+
+def test_concurrent_supersessions_by_one_file_need_no_retry(archive):
+    def send_supersession(index: int) -> int:
+        endpoint = archive.cluster.description["gateways"][index % 2]["endpoint"]
+        url = f"{endpoint}/clast-admin/v1/supersession"
+        command = {"bucket": archive.bucket, "old_key": str(index), "new_key": "merged"}
+        body = json.dumps(command).encode()
+        headers = {"x-amz-content-sha256": hash_sha256(body)}
+        return SignedRequest(archive.cluster, "POST", url, headers).send(body).status
+
+    merged, indices = store_record(archive, "merged", 1000), range(96)
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda index: store_record(archive, str(index), index), indices))
+        assert set(executor.map(send_supersession, indices)) == {200}
+    assert archive.fetch_records() == merged
 
 
 def test_concurrent_mutual_supersessions_keep_a_file(archive):

@@ -220,13 +220,19 @@ impl Objects {
         let action = CorrectionAction::Supersede(new_key.clone());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let old = self.load_published_state(&old_name).await?;
-            let new = self.load_published_state(&new_name).await?;
+            let new = self.load_state(&new_name).await?;
+            if old.exclusion.get_successor() == Some(new_key)
+                && self.has_served_successor(&new).await?
+            {
+                return Ok(());
+            }
             if let Some(problem) = self.find_successor_problem(&old, &new).await? {
                 return Err(CorrectionError::Invalid(format!(
                     "{new_key:?} cannot supersede {old_key:?}, because {problem}"
                 )));
             }
             if old.exclusion.get_successor() == Some(new_key) {
+                self.publish_state(new).await?;
                 return Ok(());
             }
             let exclusion = self.build_exclusion(&old, &action, access_key)?;
@@ -241,6 +247,21 @@ impl Objects {
             sleep_with_jitter(RETRY_INTERVAL).await;
         }
         Err(describe_exhausted_attempts().into())
+    }
+
+    /// Returns whether one or more supersessions lead from `state` to a file that is served.
+    async fn has_served_successor(&self, state: &KeyState) -> Result<bool, ObjectError> {
+        let (mut exclusion, mut visited_keys) = (state.exclusion.clone(), HashSet::new());
+        while let Some(key) = exclusion.get_successor()
+            && visited_keys.insert(key.to_owned())
+        {
+            let name = FileName::new(&state.manifest.bucket, key);
+            exclusion = self.load_published_state(&name).await?.exclusion;
+            if !exclusion.is_excluded {
+                return Ok(!exclusion.is_withdrawn());
+            }
+        }
+        Ok(false)
     }
 
     /// Returns why `new` cannot supersede `old`, if it cannot.
@@ -266,14 +287,21 @@ impl Objects {
         Ok(!self.indexer.derive_rows(directory).await?.is_empty())
     }
 
-    /// Changes only the revision of the exclusion of `state`. Returns false if `state` was outdated.
+    /// Publishes `state`, and gives its key a later version. Returns false if the key has been
+    /// corrected since `state`.
+    ///
+    /// A version that another request has reserved serves too, so supersessions by one file do not compete.
     async fn raise_revision(&self, state: KeyState) -> Result<bool, ObjectError> {
-        let mut exclusion = state.exclusion.clone();
-        exclusion.revision = state.compute_next_revision(exclusion.revision);
-        let state = self.reserve_exclusion(state, &exclusion).await?;
-        let is_raised = state.exclusion == exclusion;
-        self.publish_state(state).await?;
-        Ok(is_raised)
+        let (version, mut exclusion) = (state.get_version(), state.exclusion.clone());
+        let mut state = self.publish_version(state).await?;
+        if state.get_version() == version && !state.copy_chunks.is_empty() {
+            exclusion.revision = state.compute_next_revision(exclusion.revision);
+            let reserved = self.reserve_exclusion(state, &exclusion).await?;
+            state = self.publish_version(reserved).await?;
+        }
+        Ok(state.get_version() != version
+            && state.exclusion.history == exclusion.history
+            && !state.exclusion.is_excluded)
     }
 
     /// Maps each superseded key of `bucket` from `first_key` to `last_key` to its successor. It omits

@@ -31,29 +31,37 @@ impl Objects {
 
     /// Returns `state` or a later one, once that is visible and has a recorded copy.
     pub(crate) async fn publish_state(&self, mut state: KeyState) -> Result<KeyState, ObjectError> {
-        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !state.copy_chunks.is_empty() {
                 return Ok(state);
             }
-            if state.manifest.revision > 0 {
-                self.add_replacement_chunks(&state.manifest).await?;
-            }
-            // A withdrawal takes effect even if no copy can be stored, but its reversal does not.
-            let mut withdrawal = state.exclusion.to_withdrawal(&name);
-            if let Some(withdrawal) = withdrawal.take_if(|withdrawal| withdrawal.is_withdrawn) {
-                metadata.record_withdrawal(withdrawal).await?;
-            }
-            let copy = self.store_manifest_copy(&state, IoClass::Append).await?;
-            if let Some(reversal) = withdrawal {
-                metadata.record_withdrawal(reversal).await?;
-            }
-            #[cfg(feature = "fault-injection")]
-            crate::faults::check_fault("fail_publication")?;
-            let published = metadata.publish_key(name.clone(), copy).await?;
-            state = self.authenticate_state(&name, published)?;
+            state = self.publish_version(state).await?;
         }
         Err(describe_exhausted_attempts())
+    }
+
+    /// Makes one attempt to publish `state`. Returns the key's latest state, which may be pending.
+    pub(crate) async fn publish_version(&self, state: KeyState) -> Result<KeyState, ObjectError> {
+        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
+        if !state.copy_chunks.is_empty() {
+            return Ok(state);
+        }
+        if state.manifest.revision > 0 {
+            self.add_replacement_chunks(&state.manifest).await?;
+        }
+        // A withdrawal takes effect even if no copy can be stored, but its reversal does not.
+        let mut withdrawal = state.exclusion.to_withdrawal(&name);
+        if let Some(withdrawal) = withdrawal.take_if(|withdrawal| withdrawal.is_withdrawn) {
+            metadata.record_withdrawal(withdrawal).await?;
+        }
+        let copy = self.store_manifest_copy(&state, IoClass::Append).await?;
+        if let Some(reversal) = withdrawal {
+            metadata.record_withdrawal(reversal).await?;
+        }
+        #[cfg(feature = "fault-injection")]
+        crate::faults::check_fault("fail_publication")?;
+        let published = metadata.publish_key(name.clone(), copy).await?;
+        self.authenticate_state(&name, published)
     }
 
     /// Lets reads find the chunks that `revised` stores at other addresses than the published manifest.
