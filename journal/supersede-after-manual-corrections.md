@@ -6,8 +6,3 @@ An independent tester (a model) found both in the change that made the command [
   history now decides. `test_unchanged_file_keeps_a_later_successor_of_an_old_version` was seen to fail without the fix.
 - A successor named `KEY#20250314` made the command probe every lower number. It now skips such a gap.
   `test_successor_with_a_large_number_causes_no_search_of_all_lower_ones` did not end without the fix.
-
-Two more finds are open, and have no test:
-
-- If an earlier release was interrupted after uploading `KEY#2`, and the file has changed since, that version has no tag and stays served. Its name alone must not count.
-- Concurrent supersessions by one successor compete for its revision. 25 of 300 got a 503, which the command line retries.

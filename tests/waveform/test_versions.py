@@ -100,3 +100,32 @@ def test_successor_with_a_large_number_causes_no_search_of_all_lower_ones(archiv
     archive.store_file("day#20250314", [directory.pack_record(2)])
     directory.correct_keys("supersede", "day", "day#20250314")
     assert directory.put_version(3) == archive.fetch_records()
+
+
+def test_untagged_version_of_an_interrupted_release_is_replaced(archive, directory):
+    directory.put_version(1)
+    archive.store_file("day#2", [directory.pack_record(2)])
+    assert directory.put_version(3) == archive.fetch_records()
+
+
+def test_untagged_file_of_another_time_or_with_a_local_source_stays_served(archive, directory):
+    directory.put_version(1)
+    [later] = archive.pack_records(3600, generate_samples(100))
+    archive.store_file("day#2", [later])
+    assert directory.put_version(2) + later == archive.fetch_records()
+
+    directory.put_version(3, "shot", "ZZZ")
+    sibling = directory.put_version(4, "shot#2", "ZZZ")
+    path = directory.path / "shot"
+    path.write_bytes(changed := directory.pack_record(5, "ZZZ"))
+    archive.get_report("put", "--supersede", path, directory.url)
+    assert archive.fetch_records(sta="ZZZ") in (sibling + changed, changed + sibling)
+
+
+@pytest.mark.parametrize("suffix", [str(2**64 - 1), "1"])
+def test_successor_whose_suffix_is_no_version_number_is_replaced(archive, directory, suffix):
+    directory.put_version(1)
+    archive.store_file(f"day#{suffix}", [directory.pack_record(2)])
+    directory.correct_keys("supersede", "day", f"day#{suffix}")
+    assert directory.put_version(3) == archive.fetch_records()
+    assert archive.get_index_report(f"day#{suffix}")["superseded_by"] == "day#2"

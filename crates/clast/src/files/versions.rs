@@ -1,9 +1,11 @@
 //! Decides where `put --supersede` stores a file, and which stored files that replaces.
 //!
 //! The *versions* of a key are the key itself, the keys `KEY#N` that have [`VERSION_TAG`], and every
-//! recorded successor of a version. The name `KEY#N` alone does not make a file a version.
+//! recorded successor of a version. The name `KEY#N` alone does not make a file a version. Releases
+//! before the tag can have left one that is recognized by its content.
 
 use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
 
 use anyhow::{bail, ensure};
 use clast_client::Client;
@@ -19,6 +21,8 @@ use crate::waveform_service::fetch_index;
 /// Marks a version from its upload on, because its supersession may be refused or interrupted. The
 /// value is the `N` of `KEY#N`.
 const VERSION_TAG: &str = "clast-version";
+/// A key with a greater number is an ordinary name, so that counting on from a version cannot overflow.
+const MAX_VERSION_NUMBER: u64 = u64::MAX / 2;
 
 /// What `put --supersede` does with one file.
 pub(super) struct VersionPlan {
@@ -69,7 +73,10 @@ impl Versions<'_> {
     fn parse_number(&self, key: &str) -> Option<u64> {
         match key.strip_prefix(&self.root.key)? {
             "" => Some(1),
-            suffix => suffix.strip_prefix('#')?.parse().ok(),
+            // `KEY#1` or `KEY#02` would share its number with another key.
+            suffix => (suffix.strip_prefix('#')?.parse().ok()).filter(|&number| {
+                (2..=MAX_VERSION_NUMBER).contains(&number) && self.format_url(number).key == key
+            }),
         }
     }
 
@@ -144,6 +151,8 @@ impl Versions<'_> {
             let stat = url.fetch_stat(self.client).await?;
             // An interrupted run of an earlier release left a version without the tag.
             if has_version_tag(&url, &stat)
+                || !source_keys.contains(&url.key)
+                    && self.overlaps_predecessor(file, number).await?
                 || is_next
                     && has_same_content(&file.path, &stat).await?
                     && !has_same_content(&file.path, &self.get_latest().1.stat).await?
@@ -151,6 +160,32 @@ impl Versions<'_> {
                 self.add_versions(url.key).await?;
             }
         }
+    }
+
+    /// Returns whether the key with `number` has a channel and time in common with the version that
+    /// has the previous number, and is not the key of a local file beside `file`.
+    async fn overlaps_predecessor(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
+        let mut versions = self.entries.iter();
+        let Some(predecessor) =
+            versions.find(|version| self.parse_number(&version.url.key) == Some(number - 1))
+        else {
+            return Ok(false);
+        };
+        let mut path = file.path.clone().into_os_string();
+        path.push(format!("#{number}"));
+        if Path::new(&path).exists() {
+            return Ok(false);
+        }
+        let index = fetch_index(self.client, &self.format_url(number)).await?;
+        // The times have a fixed width, so they compare as text.
+        let has_overlap = index.channels.iter().any(|entry| {
+            predecessor.index.channels.iter().any(|other| {
+                entry.channel == other.channel
+                    && entry.start <= other.end
+                    && other.start <= entry.end
+            })
+        });
+        Ok(has_overlap && !index.withdrawn)
     }
 
     /// Returns whether recorded supersessions lead from the key `start` to `end`, or they are equal.
