@@ -18,10 +18,8 @@ use hyper::body::Incoming;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
-use rustls::RootCertStore;
-use rustls::crypto::aws_lc_rs;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use crate::tls::{create_tls_config, load_certificates};
 use crate::{ClientError, Request};
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
@@ -250,22 +248,16 @@ pub type ConnectionPool = legacy::Client<HttpsConnector<HttpConnector>, Full<Byt
 
 /// Creates a pool for `url` that trusts `ca_bundle`, or else the operating system's certificates.
 pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool, ClientError> {
-    let mut roots = RootCertStore::empty();
-    if url.starts_with("https") {
-        roots.add_parsable_certificates(load_certificates(ca_bundle)?);
-    }
+    let certificates = match url.starts_with("https") {
+        true => load_certificates(ca_bundle)?,
+        false => Vec::new(),
+    };
     let mut tcp_connector = HttpConnector::new();
     tcp_connector.enforce_http(false);
     tcp_connector.set_nodelay(true);
     tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     let connector = HttpsConnectorBuilder::new()
-        .with_tls_config(
-            rustls::ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .expect("the default provider supports the default protocol versions")
-                .with_root_certificates(roots)
-                .with_no_client_auth(),
-        )
+        .with_tls_config(create_tls_config(certificates))
         .https_or_http()
         .enable_http1()
         .wrap_connector(tcp_connector);
@@ -283,17 +275,4 @@ fn normalize_endpoint(endpoint: &str) -> Option<String> {
         .filter(|scheme| ["http", "https"].contains(scheme))?;
     let authority = uri.authority()?;
     (uri.path() == "/" && uri.query().is_none()).then(|| format!("{scheme}://{authority}"))
-}
-
-fn load_certificates(
-    ca_bundle: Option<&Path>,
-) -> Result<Vec<CertificateDer<'static>>, ClientError> {
-    let Some(path) = ca_bundle else {
-        return Ok(rustls_native_certs::load_native_certs().certs);
-    };
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| {
-            ClientError::InvalidInput(format!("cannot read CA bundle {}: {error}", path.display()))
-        })
 }

@@ -9,6 +9,7 @@ mod cluster_file;
 mod error;
 mod request;
 mod s3;
+mod tls;
 
 pub use client::{Client, ClientConfig, ConnectionPool, create_pool};
 pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};
