@@ -1,8 +1,8 @@
-# `put FILE --exclude PATTERN` stores a file that matches
+# `put FILE --exclude PATTERN` stored a file that matches
 
 Found by an independent tester (a model). A shell loop or `find -exec` names each file as the source, and a file that matched the pattern was then stored
-permanently.
+permanently, because the source itself was exempt. The patterns now apply to the name of a source that is a file.
 
-The cause, as read from the code: `is_excluded` deliberately exempts the source itself.
+Another tester noted that `put` of a directory took `.clast-config` for the temporary file of a download. A suffix of only lowercase letters now counts as a word, and `get` never generates one.
 
-The bug is open. `test_put_excludes_a_source_file_that_matches` in `tests/test_known_issues_clients.py` shows it, and is expected to fail.
+`test_put_excludes_a_source_file_that_matches` and `test_put_refuses_the_file_of_a_killed_download` in `tests/test_local_files.py` failed without the fixes.

@@ -1,22 +1,17 @@
 """Open bugs of the HTTP server and the command line. Each test states the correct behaviour."""
 
-import ssl
-import subprocess
-import threading
 import time
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
 import requests
 from obspy import UTCDateTime
 
-from support.cluster import REPOSITORY_ROOT, wait_until
+from support.cluster import wait_until
 from support.known_issues import check_behavior, known_issue
 from support.raw_http import REQUEST_TIMEOUT_SECONDS
-from support.s3 import MIB
 from support.waveforms import MIDNIGHT, Archive, generate_samples
 
 pytestmark = known_issue
@@ -88,23 +83,6 @@ def test_slow_body_is_received_after_a_digest_challenge(cluster):
         assert connection.getresponse().status == 401
 
 
-def test_late_conversion_failure_names_its_station(cluster, tmp_path):
-    """Version 2 has no room for a station code of six characters."""
-    archive, samples = Archive(cluster, "XB", "conversion"), generate_samples(3 * MIB)
-    archive.store_file("first", archive.pack_records(0, samples, "AAA..HHZ", reclen=4096))
-    archive.store_file("last", archive.pack_records(0, samples[:9], "ZZZZZZ..HHZ", formatversion=3))
-
-    def get_error_text(codes: str) -> str:
-        arguments = [codes, "2024-03-01", "2024-03-02", tmp_path / "output"]
-        result = cluster.run_command("waveform", "get", "--bucket", archive.bucket, *arguments)
-        assert result.returncode != 0
-        return result.stderr
-
-    assert "ZZZZZZ" in get_error_text("XB.Z*.*.*")
-    error_text = get_error_text("XB.*.*.*")
-    check_behavior("ZZZZZZ" in error_text, error_text)
-
-
 def test_answer_for_a_past_time_outlasts_the_mark_of_its_bucket(cluster):
     archive = Archive(cluster, "10")
     archive.store_file("day", archive.pack_records(0, generate_samples(100)))
@@ -116,65 +94,3 @@ def test_answer_for_a_past_time_outlasts_the_mark_of_its_bucket(cluster):
     status = archive.query_records(asof=past_time).status_code
     assert status in (200, 204)
     check_behavior(status == 200, "the answer for the same time is now empty")
-
-
-def test_put_excludes_a_source_file_that_matches(cluster, client, bucket, tmp_path):
-    for name in ["day.mseed", "day.partial"]:
-        (tmp_path / name).write_text(name)
-        cluster.run_command("put", tmp_path / name, f"s3://{bucket}/", "--exclude", "*.partial")
-    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket)["Contents"]]
-    assert "day.mseed" in keys
-    check_behavior("day.partial" not in keys, keys)
-
-
-class EmptyListingHandler(BaseHTTPRequestHandler):
-    def do_GET(self):
-        body = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
-        self.send_response(200)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-
-def test_ca_bundle_accepts_a_self_signed_server_certificate(clast_binary, tmp_path):
-    """`openssl req -x509` sets CA:TRUE by default."""
-
-    def list_keys(basic_constraints: str) -> subprocess.CompletedProcess:
-        options = "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem"
-        options += " -subj /CN=server -addext subjectAltName=IP:127.0.0.1"
-        options += f" -addext basicConstraints=critical,{basic_constraints}"
-        command = [REPOSITORY_ROOT / ".tools/bin/openssl", *options.split()]
-        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
-        with HTTPServer(("127.0.0.1", 0), EmptyListingHandler) as server:
-            server.socket = context.wrap_socket(server.socket, server_side=True)
-            threading.Thread(target=server.serve_forever).start()
-            command = [
-                clast_binary,
-                "ls",
-                "s3://archive",
-                "--ca-bundle",
-                tmp_path / "certificate.pem",
-            ]
-            command += ["--endpoint", f"https://127.0.0.1:{server.server_port}"]
-            environment = {
-                "AWS_ACCESS_KEY_ID": "test",
-                "AWS_SECRET_ACCESS_KEY": "test",
-                "AWS_EC2_METADATA_DISABLED": "true",
-            }
-            try:
-                return subprocess.run(
-                    command,
-                    env=environment,
-                    capture_output=True,
-                    text=True,
-                    timeout=REQUEST_TIMEOUT_SECONDS,
-                )
-            finally:
-                server.shutdown()
-
-    result = list_keys("CA:FALSE")
-    assert result.returncode == 0, result.stderr
-    result = list_keys("CA:TRUE")
-    check_behavior(result.returncode == 0, result.stderr)

@@ -167,11 +167,18 @@ def test_hangup_leaves_no_partial_download(
 
 
 def test_put_refuses_the_file_of_a_killed_download(cluster, client, bucket, tmp_path):
-    write_files(tmp_path, {".clast-a1B2c3": "partial", ".clast-notes": "notes"})
+    write_files(tmp_path, {".clast-a1B2c3": "partial", ".clast-config": "notes"})
     result = cluster.run_command("put", tmp_path, f"s3://{bucket}/")
     assert result.returncode == 1
     assert "unfinished download" in result.stderr
-    assert list_keys(client, bucket) == [".clast-notes"]
+    assert list_keys(client, bucket) == [".clast-config"]
+
+
+def test_put_excludes_a_source_file_that_matches(cluster, client, bucket, tmp_path):
+    write_files(tmp_path, {"day.mseed": "day", "day.partial": "partial"})
+    for path in tmp_path.iterdir():
+        cluster.get_report("put", path, f"s3://{bucket}/", "--exclude", "*.partial")
+    assert list_keys(client, bucket) == ["day.mseed"]
 
 
 def test_put_detects_a_change_that_keeps_the_modification_time(cluster, client, bucket, tmp_path):

@@ -32,8 +32,13 @@ impl SelectionArguments {
         source: &Path,
         destination: &ObjectUrl,
     ) -> anyhow::Result<Vec<anyhow::Result<FileTransfer>>> {
+        // A file that is the source has its name as its relative path. A directory has an empty one.
+        let base = source
+            .parent()
+            .filter(|_| source.is_file())
+            .unwrap_or(source);
         let is_excluded = |path: &Path| {
-            path.strip_prefix(source)
+            path.strip_prefix(base)
                 .is_ok_and(|path| self.is_excluded(path))
         };
         let walk = WalkDir::new(source).follow_links(true).sort_by_file_name();
@@ -53,7 +58,6 @@ impl SelectionArguments {
         Ok(entries)
     }
 
-    /// The source itself has an empty `relative_path`, and is never excluded.
     fn is_excluded(&self, relative_path: &Path) -> bool {
         relative_path.file_name().is_some_and(|name| {
             let (name, path) = (name.to_string_lossy(), relative_path.to_string_lossy());

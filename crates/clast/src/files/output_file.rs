@@ -12,7 +12,7 @@ use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use tempfile::NamedTempFile;
 
 const TEMPORARY_PREFIX: &str = ".clast-";
-const RANDOM_CHARACTER_COUNT: usize = 6;
+const SUFFIX_LENGTH: usize = 6;
 /// As many as Linux follows.
 const MAX_LINK_COUNT: usize = 40;
 
@@ -50,8 +50,9 @@ impl OutputFile {
         std::fs::create_dir_all(directory)?;
         let initial_mode = if replaced.is_some() { 0o600 } else { 0o666 };
         let file = tempfile::Builder::new()
-            .prefix(TEMPORARY_PREFIX)
-            .rand_bytes(RANDOM_CHARACTER_COUNT)
+            // The digit distinguishes the suffix from a word.
+            .prefix(&format!("{TEMPORARY_PREFIX}0"))
+            .rand_bytes(SUFFIX_LENGTH - 1)
             .permissions(Permissions::from_mode(initial_mode))
             .tempfile_in(directory)?;
         if let Some(replaced) = replaced {
@@ -108,7 +109,9 @@ pub(super) fn is_temporary_name(name: &OsStr) -> bool {
         .as_encoded_bytes()
         .strip_prefix(TEMPORARY_PREFIX.as_bytes());
     suffix.is_some_and(|suffix| {
-        suffix.len() == RANDOM_CHARACTER_COUNT && suffix.iter().all(u8::is_ascii_alphanumeric)
+        suffix.len() == SUFFIX_LENGTH
+            && suffix.iter().all(u8::is_ascii_alphanumeric)
+            && !suffix.iter().all(u8::is_ascii_lowercase)
     })
 }
 
