@@ -1,7 +1,16 @@
-# Gateways that reach one site can declare the others down
+# Gateways that reached one site declared the others down
 
-Open. An independent tester (a model) found it in the relaying of Raft requests. Two of three gateways reached only the nodes of one site, which had no leader. They
-renewed their leases through relays, and as a majority of the probers marked the 8 other nodes down after about 10 s. The third gateway then refused every upload.
+An independent tester (a model) found it in the relaying of Raft requests. Two of three gateways reached only the nodes of one site. They renewed their leases through relays, and as
+a majority of the probers marked the 8 other nodes down. The third gateway then refused every upload. Before the relays, this needed the leader of `cluster` to be in that site.
 
-Before, such gateways lost their leases, unless the leader of `cluster` was in their site. The relay stays, because the bug that it fixed needed only one failed link.
-A fix would keep a gateway that reaches a minority of the nodes from voting. There is no test yet.
+A lease was the only evidence that a prober reaches the cluster. Two rules now use the probes themselves, so no format changes:
+
+- A gateway most of whose probes fail declares a node down only if all its probers suspect it.
+- A gateway is *impaired* if its share of suspected nodes exceeds the lowest by a quarter. Only the other probers decide, and a node that has none gets a fourth prober.
+
+A gateway that dies with its site has no votes, and makes all others look impaired. So a majority of all probers still declares a node down once, and a gateway that reaches
+the node reverts that.
+
+The cost: gateways that miss between a quarter and a half of the nodes can still list them as down for a few seconds. If most nodes die together with a gateway, they are declared down only when its lease has expired.
+
+The tests are in `health/probers.rs`. `test_gateways_that_reach_one_site_do_not_stop_the_writes_of_another` was seen to fail on the unfixed program.

@@ -1,13 +1,16 @@
 //! Decides, without I/O, what a probe changes in the node table.
 //!
 //! Each prober commits its own vote in `Node::suspected_by`, and a node is down when a majority of
-//! its probers suspect it. All probers evaluate that rule on the same committed votes, so gateways
+//! its unimpaired probers suspect it. All probers evaluate that rule on the same committed votes, so gateways
 //! that disagree reach a stable state instead of overwriting each other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_metadata::{NodeUpdate, NodeUsage};
 use clast_planner::{GatewayId, Liveness, Node, Timestamp};
+
+use super::probers::Probers;
 
 /// Consecutive failed probes that make a node suspect. One failure can be a pause of the gateway.
 const FAILURE_THRESHOLD: u32 = 2;
@@ -33,6 +36,15 @@ pub(super) enum Verdict {
     Suspect(Duration),
     /// The node says so itself, which needs no majority.
     Stopping,
+}
+
+/// The gateway that has reached a verdict.
+#[derive(Clone, Copy)]
+pub(super) struct Observer {
+    pub gateway: GatewayId,
+    /// Whether most of its nodes fail its probes although they are listed as up. The fault is then
+    /// probably its own, so it declares a node down only if all probers suspect it.
+    pub is_isolated: bool,
 }
 
 /// The recent probes of one node by this gateway.
@@ -84,19 +96,19 @@ impl ProbeHistory {
 /// declared up whenever a new prober has not voted yet.
 pub(super) fn plan_update(
     node: &Node,
-    probers: &[GatewayId],
-    observer: GatewayId,
+    probers: &Probers,
+    observer: Observer,
     verdict: Verdict,
     now: Timestamp,
 ) -> Option<NodeUpdate> {
     let mut update = NodeUpdate::new(node);
     let mut votes = node.suspected_by.clone();
-    votes.retain(|gateway| probers.contains(gateway));
-    let majority = probers.len() / 2 + 1;
+    votes.retain(|gateway| probers.all.contains(gateway));
     match verdict {
         Verdict::Healthy(usage) => {
-            votes.remove(&observer);
-            update.liveness = (!node.is_up() && votes.len() < majority).then_some(Liveness::Up);
+            votes.remove(&observer.gateway);
+            update.liveness = (!node.is_up() && !has_majority(&votes, &probers.unimpaired))
+                .then_some(Liveness::Up);
             update.usage = has_usage_changed(node, &usage).then_some(usage);
         }
         Verdict::Suspect(_) | Verdict::Stopping => {
@@ -105,8 +117,17 @@ pub(super) fn plan_update(
                 Verdict::Suspect(age) => Timestamp(now.0.saturating_sub(age.as_millis() as u64)),
                 _ => now,
             };
-            votes.insert(observer);
-            let is_confirmed = votes.len() >= majority || matches!(verdict, Verdict::Stopping);
+            let is_new_vote = votes.insert(observer.gateway);
+            let is_confirmed = match verdict {
+                Verdict::Stopping => true,
+                _ if observer.is_isolated => votes.len() == probers.all.len(),
+                // A gateway that died with its site has no votes, so all others look impaired. They
+                // therefore declare the node down once, and a prober that reaches it reverts that.
+                _ => {
+                    has_majority(&votes, &probers.unimpaired)
+                        || (is_new_vote && has_majority(&votes, &probers.all))
+                }
+            };
             let is_postdated = matches!(node.liveness, Liveness::Down { since }
                 if is_postdated(since, now));
             update.liveness = (is_postdated || (node.is_up() && is_confirmed))
@@ -115,6 +136,11 @@ pub(super) fn plan_update(
     }
     update.suspected_by = (votes != node.suspected_by).then_some(votes);
     (update != NodeUpdate::new(node)).then_some(update)
+}
+
+fn has_majority(votes: &BTreeSet<GatewayId>, probers: &[GatewayId]) -> bool {
+    let votes = probers.iter().filter(|prober| votes.contains(prober));
+    votes.count() > probers.len() / 2
 }
 
 /// A failure that a fast clock has dated would postpone repair by that clock's error.
@@ -154,6 +180,25 @@ mod tests {
             free_bytes: CAPACITY_BYTES,
             ..Node::new(NodeId(0), "node-0", SiteId(0))
         }
+    }
+
+    /// Plans an update among `probers` that are neither impaired nor isolated.
+    fn plan_update(
+        node: &Node,
+        probers: &[GatewayId],
+        gateway: GatewayId,
+        verdict: Verdict,
+        now: Timestamp,
+    ) -> Option<NodeUpdate> {
+        let probers = Probers {
+            all: probers.to_vec(),
+            unimpaired: probers.to_vec(),
+        };
+        let observer = Observer {
+            gateway,
+            is_isolated: false,
+        };
+        super::plan_update(node, &probers, observer, verdict, now)
     }
 
     fn create_usage(free_bytes: u64) -> NodeUsage {

@@ -7,6 +7,7 @@ mod damage;
 mod disks;
 mod liveness;
 mod probe;
+mod probers;
 mod timeout;
 
 use std::sync::Arc;

@@ -4,27 +4,27 @@
 //! from before a restart of the node cannot overwrite its new registration. Only the votes of other
 //! probers, whose probes time out at about the same time, advance that revision.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{NodeUpdate, NodeUsage};
-use clast_planner::rendezvous::select_gateways;
 use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
 use clast_protocol::{DiskState, NodeReport, Probe};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::worker::TaskGroup;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::damage::commit_lost_slots;
 use super::disks::commit_disks;
-use super::liveness::{ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
+use super::liveness::{Observer, ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
+use super::probers::{Connectivity, Probers};
 use super::timeout::ProbeTimeout;
 
-const PROBERS_PER_NODE: usize = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval while probes of a node fail and the node table still lists it as up.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(300);
@@ -32,19 +32,54 @@ const MAX_UPDATES_PER_COMMIT: usize = 1024;
 /// The pause between two commits, in which the updates of a mass failure accumulate.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// What the probe tasks of one gateway share.
+struct ProbeState {
+    timeout: ProbeTimeout,
+    connectivity: Mutex<Connectivity>,
+    /// The nodes that are listed as up, and have failed their last probe.
+    failing_nodes: Mutex<BTreeSet<NodeId>>,
+}
+
+impl ProbeState {
+    fn set_failing(&self, node: NodeId, is_failing: bool) {
+        let mut nodes = self.failing_nodes.lock();
+        if is_failing {
+            nodes.insert(node);
+        } else {
+            nodes.remove(&node);
+        }
+    }
+
+    fn build_observer(&self, gateway: GatewayId) -> Observer {
+        let assigned_count = self.connectivity.lock().count_assigned_nodes(gateway);
+        Observer {
+            gateway,
+            is_isolated: self.failing_nodes.lock().len() > assigned_count / 2,
+        }
+    }
+}
+
 /// Runs one probe task for each node in the node table.
 pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
     let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
     tasks.spawn(commit_updates(cluster.clone(), receiver));
-    let timeout = Arc::new(ProbeTimeout::new(Instant::now()));
+    let state = Arc::new(ProbeState {
+        timeout: ProbeTimeout::new(Instant::now()),
+        connectivity: Mutex::default(),
+        failing_nodes: Mutex::default(),
+    });
     let mut monitors = HashMap::new();
     loop {
-        let topology = Arc::clone(cluster.get_view().topology());
+        let view = cluster.get_view();
+        let topology = Arc::clone(view.topology());
+        let connectivity = Connectivity::new(&topology, &Vec::from_iter(view.live_gateways()));
+        drop(view);
+        *state.connectivity.lock() = connectivity;
+        (state.failing_nodes.lock()).retain(|&id| topology.get_node(id).is_some());
         monitors.retain(|&id, _| topology.get_node(id).is_some());
         for node in topology.nodes() {
             monitors.entry(node.id).or_insert_with(|| {
-                let monitor =
-                    monitor_node(cluster.clone(), node.id, timeout.clone(), sender.clone());
+                let monitor = monitor_node(cluster.clone(), node.id, state.clone(), sender.clone());
                 AbortOnDropHandle::new(tokio::spawn(monitor))
             });
         }
@@ -55,7 +90,7 @@ pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
 async fn monitor_node(
     cluster: Arc<ClusterHandle>,
     id: NodeId,
-    timeout: Arc<ProbeTimeout>,
+    state: Arc<ProbeState>,
     updates: mpsc::Sender<NodeUpdate>,
 ) {
     let mut history = ProbeHistory::default();
@@ -64,22 +99,25 @@ async fn monitor_node(
     loop {
         sleep(delay).await;
         delay = PROBE_INTERVAL;
-        let Some((mut node, probers)) = find_assignment(&cluster, id) else {
+        let Some((mut node, probers)) = find_assignment(&cluster, &state, id) else {
+            state.set_failing(id, false);
             history = ProbeHistory::default();
             continue;
         };
         let start_time = Instant::now();
-        let outcome = probe_node(&cluster, &node, &timeout).await;
+        let outcome = probe_node(&cluster, &node, &state.timeout).await;
         let verdict = history.record_outcome(outcome, start_time.elapsed());
         if let Some(current) = cluster.get_view().topology().get_node(id)
             && has_only_gained_votes(&node, current)
         {
             node = current.clone();
         }
-        if history.is_failing() && node.is_up() {
+        let is_failing = history.is_failing() && node.is_up();
+        state.set_failing(id, is_failing);
+        if is_failing {
             delay = CONFIRMATION_INTERVAL;
         }
-        let observer = cluster.session.gateway;
+        let observer = state.build_observer(cluster.session.gateway);
         let update = verdict
             .and_then(|verdict| plan_update(&node, &probers, observer, verdict, Timestamp::now()));
         if let Some(update) = update
@@ -91,12 +129,17 @@ async fn monitor_node(
 }
 
 /// Returns the node `id` and its probers if this gateway is one of them.
-fn find_assignment(cluster: &ClusterHandle, id: NodeId) -> Option<(Node, Vec<GatewayId>)> {
+fn find_assignment(
+    cluster: &ClusterHandle,
+    state: &ProbeState,
+    id: NodeId,
+) -> Option<(Node, Probers)> {
     let view = cluster.get_view();
     let node = view.topology().get_node(id)?;
-    let probers = select_gateways(id.0.into(), view.live_gateways(), PROBERS_PER_NODE);
+    let gateways = Vec::from_iter(view.live_gateways());
+    let probers = state.connectivity.lock().select_probers(node, &gateways);
     let is_assigned =
-        node.membership != Membership::Removed && probers.contains(&cluster.session.gateway);
+        node.membership != Membership::Removed && probers.all.contains(&cluster.session.gateway);
     is_assigned.then(|| (node.clone(), probers))
 }
 
