@@ -119,8 +119,9 @@ impl Coordinator {
         let topology = Arc::clone(view.topology());
         drop(view);
 
-        let detect_obsolescence =
-            |view: &ClusterView| is_plan_obsolete(view, &planned, &topology).then_some(());
+        let detect_obsolescence = |view: &ClusterView| {
+            is_plan_obsolete(&self.planner, view, &planned, &topology).then_some(())
+        };
         let omitted = tokio::select! {
             biased;
             () = wait_for_view(cluster, detect_obsolescence) => return Err(RepairError::PlanObsolete),

@@ -2,19 +2,31 @@
 //!
 //! Every gateway counts the time for which a node is down, and subtracts the time for which it is up.
 //! One of them moves the start of the current outage back by what remains, and the schedule follows.
+//! The node is *unstable* from its second outage until nothing remains, and its return ends no transfer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::NodeUpdate;
 use clast_planner::{Liveness, Node, NodeId, Timestamp};
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A smaller correction is within the error of the samples.
 const MIN_CORRECTION: Duration = SAMPLE_INTERVAL.saturating_mul(2);
+
+/// The nodes that keep restarting. Clones share the set.
+#[derive(Clone, Default)]
+pub(super) struct UnstableNodes(Arc<Mutex<BTreeSet<NodeId>>>);
+
+impl UnstableNodes {
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.lock().contains(&node)
+    }
+}
 
 #[derive(Default)]
 struct Downtime {
@@ -22,6 +34,8 @@ struct Downtime {
     total: Duration,
     /// The start of the first outage that `total` includes.
     first_failure_time: Option<Timestamp>,
+    /// Whether `total` includes a later outage.
+    is_repeated: bool,
 }
 
 impl Downtime {
@@ -37,18 +51,24 @@ impl Downtime {
             Liveness::Down { since } if node.maintenance_end <= Some(now) => since,
             _ => {
                 self.total = self.total.saturating_sub(SAMPLE_INTERVAL);
-                self.first_failure_time.take_if(|_| self.total.is_zero());
+                if self.total.is_zero() {
+                    *self = Self::default();
+                }
                 return None;
             }
         };
         self.total = (self.total + SAMPLE_INTERVAL).min(repair_delay);
-        let is_repeated = *self.first_failure_time.get_or_insert(since) != since;
-        (is_repeated && now.saturating_duration_since(since) + MIN_CORRECTION < self.total)
+        self.is_repeated |= *self.first_failure_time.get_or_insert(since) != since;
+        (self.is_repeated && now.saturating_duration_since(since) + MIN_CORRECTION < self.total)
             .then(|| Timestamp(now.0.saturating_sub(self.total.as_millis() as u64)))
     }
 }
 
-pub(super) async fn accumulate_downtimes(cluster: Arc<ClusterHandle>, repair_delay: Duration) {
+pub(super) async fn accumulate_downtimes(
+    cluster: Arc<ClusterHandle>,
+    repair_delay: Duration,
+    unstable_nodes: UnstableNodes,
+) {
     let mut downtimes = BTreeMap::<NodeId, Downtime>::new();
     loop {
         sleep(SAMPLE_INTERVAL).await;
@@ -65,6 +85,9 @@ pub(super) async fn accumulate_downtimes(cluster: Arc<ClusterHandle>, repair_del
                 });
             }
         }
+        *unstable_nodes.0.lock() = (downtimes.iter())
+            .filter_map(|(&id, downtime)| downtime.is_repeated.then_some(id))
+            .collect();
         if !updates.is_empty()
             && let Err(error) = cluster.metadata.update_nodes(updates).await
         {

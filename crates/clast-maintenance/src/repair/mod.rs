@@ -64,6 +64,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
 use self::concurrency::ChainWindow;
+use self::downtime::UnstableNodes;
 use self::metrics::RepairMetrics;
 use self::planning::TargetPlanner;
 pub(crate) use self::salvage::may_hold_needed_fragments;
@@ -146,6 +147,7 @@ pub fn create_workers(
     registry: &mut Registry,
 ) -> Vec<Worker> {
     let metrics = RepairMetrics::new(registry);
+    let unstable_nodes = UnstableNodes::default();
     let coordinator = Coordinator {
         cluster: cluster.clone(),
         delays: config.delays,
@@ -157,6 +159,7 @@ pub fn create_workers(
             config.mode,
             peer_health.clone(),
             certifier.clone(),
+            unstable_nodes.clone(),
         ),
         chain_windows: Default::default(),
         throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
@@ -169,6 +172,7 @@ pub fn create_workers(
         Worker::new(downtime::accumulate_downtimes(
             cluster.clone(),
             config.delays.repair_delay,
+            unstable_nodes,
         )),
         Worker::new(collector::run_collector(
             cluster.clone(),

@@ -11,13 +11,14 @@ use clast_planner::repair::{
     SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,
     find_ranges_beyond_tolerance, find_unrepairable_ranges, list_draining_slots,
 };
-use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Volume};
+use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Transfer, Volume};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::PeerHealth;
 use parking_lot::Mutex;
 
+use super::downtime::UnstableNodes;
 use super::omission::is_written_off;
 use super::receivers::ReceiverLoads;
 use super::reverification::{ReverifiedRanges, Reverifier};
@@ -28,7 +29,7 @@ use super::{RepairError, may_omit_ranges};
 const MAX_DRAW_COUNT: u64 = 16;
 /// How long a node that failed as a newcomer is not the destination of a move.
 const NEWCOMER_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
-/// Added to the slot count of a silent node, which makes it the last choice of its site.
+/// Added to the slot count of a silent or unstable node, which makes it the last choice of its site.
 const SILENT_NODE_PENALTY: usize = 1 << 24;
 /// After a volume is created, another is expected for this long.
 const GROWTH_DURATION: Duration = Duration::from_secs(15);
@@ -38,6 +39,7 @@ pub(super) struct TargetPlanner {
     mode: RepairMode,
     peer_health: PeerHealth,
     certifier: Arc<Certifier>,
+    unstable_nodes: UnstableNodes,
     /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
     /// so a broken one would otherwise fail them all in turn.
     newcomer_failure_times: FailureTimes,
@@ -52,12 +54,14 @@ impl TargetPlanner {
         mode: RepairMode,
         peer_health: PeerHealth,
         certifier: Arc<Certifier>,
+        unstable_nodes: UnstableNodes,
     ) -> Self {
         Self {
             cluster,
             mode,
             peer_health,
             certifier,
+            unstable_nodes,
             newcomer_failure_times: FailureTimes::default(),
             volume_count_peak: Mutex::new((0, Instant::now())),
             reverifier: Reverifier::default(),
@@ -68,7 +72,16 @@ impl TargetPlanner {
         self.newcomer_failure_times.record_failure(node);
     }
 
-    /// Returns a planner that avoids the nodes that recently failed as newcomers.
+    /// Returns whether `transfer` replaces a holder that keeps restarting, and so outlasts its
+    /// returns. A file that omits a range is no substitute for the holder's.
+    pub fn replaces_unstable_holder(&self, volume: &Volume, transfer: &Transfer) -> bool {
+        let holder = volume.slots[transfer.slot.as_usize()].node;
+        holder != transfer.node
+            && transfer.omitted.is_empty()
+            && self.unstable_nodes.contains(holder)
+    }
+
+    /// Returns a planner that avoids the nodes that recently failed as newcomers, or keep restarting.
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
         (self.newcomer_failure_times).remove_expired_failures(NEWCOMER_AVOIDANCE_DURATION);
         let failed_nodes = self.newcomer_failure_times.list_nodes();
@@ -76,7 +89,7 @@ impl TargetPlanner {
             self.cluster.profile,
             view.topology(),
             view.count_planned_slots(),
-            |node| !failed_nodes.contains(&node.id),
+            |node| !failed_nodes.contains(&node.id) && !self.unstable_nodes.contains(node.id),
             self.select_rebalancing(view),
         )
     }
@@ -108,7 +121,10 @@ impl TargetPlanner {
                     slot: transfer.slot,
                     node: transfer.node,
                 };
-                planner.is_move_useful(volume, newcomer).then_some(newcomer)
+                let is_useful = planner.is_move_useful(volume, newcomer)
+                    || (self.replaces_unstable_holder(volume, transfer)
+                        && planner.is_usable_target(transfer.node));
+                is_useful.then_some(newcomer)
             });
             return Ok(resumed.collect::<Option<_>>().unwrap_or_default());
         }
@@ -190,7 +206,11 @@ impl TargetPlanner {
                 !failed_newcomers.contains(&node.id)
                     && can_store(node, space.get_required_bytes(node.id))
             },
-            |node| usize::from(is_silent(&self.peer_health, node)) * SILENT_NODE_PENALTY,
+            |node| {
+                let is_avoided =
+                    is_silent(&self.peer_health, node) || self.unstable_nodes.contains(node);
+                usize::from(is_avoided) * SILENT_NODE_PENALTY
+            },
         );
         if newcomers.is_empty() {
             return Err(describe_missing_newcomer(topology, volume, slots[0]));
@@ -267,8 +287,9 @@ fn describe_missing_newcomer(topology: &Topology, volume: &Volume, slot: SlotInd
 }
 
 /// Returns whether the transfers of `planned` cannot or should not commit: the volume has a newer
-/// epoch, a newcomer is unusable, or a holder has returned with its data or has stopped draining.
+/// epoch, a newcomer is unusable, or a stable holder has returned with its data or has stopped draining.
 pub(super) fn is_plan_obsolete(
+    planner: &TargetPlanner,
     view: &ClusterView,
     planned: &Volume,
     planned_topology: &Topology,
@@ -287,10 +308,11 @@ pub(super) fn is_plan_obsolete(
         slot.is_intact() && slot.is_available(topology) && is_writable(topology, slot.node)
     };
     current.epoch > planned.epoch
-        || planned.transfers.iter().any(|transfer| {
+        || current.transfers.iter().any(|transfer| {
             !is_writable(topology, transfer.node)
                 || (can_stay(topology, current, transfer.slot)
-                    && !can_stay(planned_topology, planned, transfer.slot))
+                    && !can_stay(planned_topology, planned, transfer.slot)
+                    && !planner.replaces_unstable_holder(current, transfer))
         })
 }
 

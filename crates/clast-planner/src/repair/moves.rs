@@ -117,13 +117,19 @@ impl<'a> MovePlanner<'a> {
         moves
     }
 
+    /// Returns whether the node `id` may receive a slot.
+    pub fn is_usable_target(&self, id: NodeId) -> bool {
+        let mut writable_nodes = self.sites.values().flat_map(|site| &site.writable_nodes);
+        writable_nodes.any(|node| node.id == id)
+    }
+
     /// Returns whether an interrupted transfer to `newcomer` is worth resuming although its slot
     /// needs no repair.
     pub fn is_move_useful(&self, volume: &Volume, newcomer: Newcomer) -> bool {
         let index = newcomer.slot.as_usize();
         let source = self.topology.get_node(volume.slots[index].node);
-        let mut writable_nodes = self.sites.values().flat_map(|site| &site.writable_nodes);
-        let target = writable_nodes.find(|node| node.id == newcomer.node);
+        let target =
+            (self.topology.get_node(newcomer.node)).filter(|node| self.is_usable_target(node.id));
         let (Some(source), Some(target)) = (source, target) else {
             return false;
         };
