@@ -7,4 +7,5 @@ Found by the simulation, in 5 of 9,175 schedules with `LostGroups`.
 - **Archive volume.** A copied part of an open upload shared a chunk that its key had replaced and released. The recovery lost the release, and the part then cleared the
   mark of the hole. Shared chunks no longer count as references of the part, as in the release itself. Only the simulation tests this.
 
-A staging volume that exceeded the site limit, which an earlier build showed once, did not occur in these runs.
+An earlier build once showed a repair of a staging volume that was always rejected for the site limit. That schedule no longer exists, and code review found one way to that state: a transfer
+that began while too few nodes had registered for a limit was resumed after the limit applied. Such transfers are now planned again. Test: `a_transfer_that_began_without_a_site_limit_is_not_resumed_beyond_it`.

@@ -278,6 +278,9 @@ impl ClusterView {
             Change::Site(id, name) => Arc::make_mut(&mut self.topology).insert_site(id, name),
             Change::Node(node) => Arc::make_mut(&mut self.topology).insert_node(node),
             Change::NodeIds(ids) => Arc::make_mut(&mut self.topology).retain_nodes(&ids),
+            Change::ProvisionalSiteLimit(is_provisional) => {
+                Arc::make_mut(&mut self.topology).is_site_limit_provisional = is_provisional;
+            }
             Change::Settings(settings) => self.settings = settings,
             Change::StuckVolumes(id, volumes) => drop(self.stuck_volumes.insert(id, volumes)),
             Change::Gateway(record) => drop(self.gateways.insert(record.session.gateway, record)),

@@ -31,7 +31,7 @@ pub use ids::{
     VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
-pub use site_limit::{get_site_slot_limit, is_site_limit_strict};
+pub use site_limit::{get_site_slot_limit, has_site_limit_slack, preserves_spare_nodes};
 pub use timestamp::Timestamp;
 pub use topology::{Liveness, Membership, Node, Topology};
 pub use volume_class::VolumeClass;

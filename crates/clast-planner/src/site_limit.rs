@@ -5,15 +5,14 @@ use std::collections::BTreeMap;
 use clast_codec::Profile;
 
 use crate::capacity::accepts_data;
-use crate::{Membership, Node, SiteId, Topology};
+use crate::{Membership, Node, SiteId, Topology, Volume};
 
 impl Topology {
-    /// Returns [`get_site_slot_limit`] for these nodes, in linear time. A limit that is not
-    /// [strict](is_site_limit_strict) is raised until the nodes that accept data can hold a volume.
+    /// Returns [`get_site_slot_limit`] for these nodes, in linear time. A provisional limit
+    /// is raised until the nodes that accept data can hold a volume.
     pub fn get_site_slot_limit(&self, profile: Profile) -> usize {
-        let member_counts = self.count_site_members();
-        let limit = get_site_slot_limit(profile, member_counts.iter().copied());
-        if is_site_limit_strict(profile, member_counts) {
+        let limit = get_site_slot_limit(profile, self.count_site_members());
+        if !self.is_site_limit_provisional {
             return limit;
         }
         let node_counts = self.count_site_nodes(accepts_data);
@@ -23,11 +22,30 @@ impl Topology {
     }
 
     /// Returns how many nodes can fail before the site limit prevents a new volume, or minus the number
-    /// of missing nodes. Returns `None` unless the limit is [strict](is_site_limit_strict).
+    /// of missing nodes. Returns `None` if there is no limit, or a provisional one.
     pub fn count_spare_nodes_within_site_limit(&self, profile: Profile) -> Option<i64> {
         let node_counts = self.count_site_nodes(accepts_data);
-        is_site_limit_strict(profile, self.count_site_members())
-            .then(|| count_spare_nodes(profile, profile.tolerance(), &node_counts))
+        let limit = get_site_slot_limit(profile, self.count_site_members());
+        (limit < profile.slot_count() && !self.is_site_limit_provisional)
+            .then(|| count_spare_nodes(profile, limit, &node_counts))
+    }
+
+    /// Returns whether the transfers of `volume` add no slot to a site beyond the limit, which may
+    /// have fallen since they began.
+    pub fn permits_transfers(&self, profile: Profile, volume: &Volume) -> bool {
+        let get_site = |node| self.get_node(node).map(|node| node.site);
+        let previous_sites = Vec::from_iter(volume.slots.iter().map(|slot| get_site(slot.node)));
+        let mut sites = previous_sites.clone();
+        for transfer in &volume.transfers {
+            sites[transfer.slot.as_usize()] = get_site(transfer.node);
+        }
+        let count_slots = |sites: &[_], site| sites.iter().filter(|&&other| other == site).count();
+        volume.transfers.iter().all(|transfer| {
+            let site = get_site(transfer.node);
+            let count = count_slots(&sites, site);
+            count <= count_slots(&previous_sites, site)
+                || count <= self.get_site_slot_limit(profile)
+        })
     }
 
     fn count_site_members(&self) -> Vec<usize> {
@@ -59,12 +77,17 @@ pub fn get_site_slot_limit(
     }
 }
 
-/// Returns whether writes and repairs stop rather than exceed the limit.
-///
-/// That is so once the largest sites can keep the limit through `tolerance` node failures, or through as
-/// many as they would survive without the smallest of them and without a limit. Otherwise adding
-/// that site would have made writes depend on its nodes.
-pub fn is_site_limit_strict(profile: Profile, mut member_counts: Vec<usize>) -> bool {
+/// Returns whether a provisional limit becomes strict: the sites that have a node beyond the limit can
+/// hold a volume, or the limit [preserves the spare nodes](preserves_spare_nodes).
+pub fn has_site_limit_slack(profile: Profile, member_counts: Vec<usize>) -> bool {
+    let large_sites = (member_counts.iter()).filter(|&&count| count > profile.tolerance());
+    large_sites.count() * profile.tolerance() >= profile.slot_count()
+        || preserves_spare_nodes(profile, member_counts)
+}
+
+/// Returns whether the largest sites can keep the limit through `tolerance` node failures, or through as
+/// many as they would survive without the smallest of them and without a limit.
+pub fn preserves_spare_nodes(profile: Profile, mut member_counts: Vec<usize>) -> bool {
     member_counts.sort_unstable_by(|left, right| right.cmp(left));
     (1..=member_counts.len()).any(|site_count| {
         let other_count: usize = member_counts[..site_count - 1].iter().sum();
@@ -137,8 +160,12 @@ mod tests {
             (Profile::DEFAULT, &[16, 16, 16, 10, 10], 2, Some(10)),
             (Profile::DEFAULT, &[16, 16, 16, 10, 10], 10, Some(13)),
             (Profile::DEFAULT, &[20; 5], 13, None),
+            (Profile::DEFAULT, &[14; 5], 14, None),
+            (Profile::DEFAULT, &[17; 5], 17, None),
         ] {
-            let topology = build_topology(site_sizes, down_count);
+            let mut topology = build_topology(site_sizes, down_count);
+            topology.is_site_limit_provisional =
+                !has_site_limit_slack(profile, topology.count_site_members());
             let holders = place_volume(profile, &topology, |_| true, |_| 0, &mut rand::rng());
             let max_count = holders.ok().and_then(|holders| {
                 let count_slots = |site| holders.iter().filter(|node| node.0 / 100 == site).count();
@@ -149,6 +176,12 @@ mod tests {
                 "{site_sizes:?}, {down_count} down"
             );
         }
+    }
+
+    #[test]
+    fn a_limit_that_is_not_provisional_is_never_raised() {
+        let topology = build_topology(&[16, 16, 16, 10, 10], 10);
+        assert_eq!(topology.get_site_slot_limit(Profile::DEFAULT), 10);
     }
 
     #[test]

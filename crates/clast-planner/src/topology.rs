@@ -152,6 +152,9 @@ pub struct Topology {
     readable_nodes: FxHashSet<NodeId>,
     nodes_with_down_slots: FxHashSet<NodeId>,
     site_names: BTreeMap<SiteId, String>,
+    /// Whether the cluster has stored volumes without a site limit, and has not had
+    /// [slack](crate::has_site_limit_slack) for one since.
+    pub is_site_limit_provisional: bool,
 }
 
 impl Topology {

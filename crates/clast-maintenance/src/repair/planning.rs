@@ -115,6 +115,9 @@ impl TargetPlanner {
     ) -> Result<Vec<Newcomer>, RepairError> {
         let (planner, topology) = (self.build_move_planner(view), view.topology());
         if !volume.transfers.is_empty() || !volume.has_all_slots(topology) {
+            if !topology.permits_transfers(self.cluster.profile, volume) {
+                return Ok(Vec::new());
+            }
             // The transfers are known to satisfy I1 and I3 only together.
             let resumed = volume.transfers.iter().map(|transfer| {
                 let newcomer = Newcomer {

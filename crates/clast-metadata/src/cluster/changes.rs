@@ -23,9 +23,9 @@ use super::findings::NodeFindings;
 use super::losses::AcknowledgedLoss;
 use super::schema::{
     ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS,
-    KEY_CONFLICTS, MATRICES, NODES, REPAIR_COUNTERS, SCRUB_PROGRESS, SCRUB_REQUEST, SITES,
-    STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS, WITHDRAWALS,
-    get_next_generation,
+    KEY_CONFLICTS, MATRICES, NODES, PROVISIONAL_SITE_LIMIT, REPAIR_COUNTERS, SCRUB_PROGRESS,
+    SCRUB_REQUEST, SITES, STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS,
+    WITHDRAWALS, get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
@@ -69,6 +69,7 @@ pub(super) enum Entity {
     Withdrawal(FileName),
     /// With the alternate key.
     KeyConflict(FileName),
+    ProvisionalSiteLimit,
 }
 
 /// The current value of an [`Entity`].
@@ -96,6 +97,7 @@ pub(crate) enum Change {
     /// With its sequence number.
     Withdrawal((u64, Withdrawal)),
     KeyConflict(KeyConflict),
+    ProvisionalSiteLimit(bool),
 }
 
 /// Moves `entity` to the end of the log.
@@ -149,6 +151,9 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
         Entity::Withdrawal(name) => Change::Withdrawal(WITHDRAWALS.get_referenced(view, name)?),
         Entity::KeyConflict(name) => Change::KeyConflict(KEY_CONFLICTS.get_referenced(view, name)?),
+        Entity::ProvisionalSiteLimit => {
+            Change::ProvisionalSiteLimit(PROVISIONAL_SITE_LIMIT.get_referenced(view, ())?)
+        }
         Entity::Security => Change::Security(SECURITY_STATE.get_referenced(view, ())?),
         Entity::AccessKey(id) => Change::AccessKey(ACCESS_KEYS.get_referenced(view, id)?),
     })

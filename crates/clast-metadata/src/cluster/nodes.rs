@@ -9,6 +9,7 @@ use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
+use super::placement::{count_site_members, update_site_limit};
 use super::registration::RegistrationClaim;
 use super::retirement::take_retired_node;
 use super::schema::{BUSY_VOLUMES, NODE_VOLUMES, NODES, SITES};
@@ -69,16 +70,20 @@ impl Command for RegisterNode {
         self.claim.matches_identity(caller, Role::Node)
     }
 
-    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
         let (latest, is_new) = self.claim.register_name(transaction, Role::Node)?;
         if !is_new {
             return Ok(());
         }
         let id = NodeId(latest.id);
         let existing = NODES.get(transaction, id)?;
+        let member_counts = count_site_members(transaction)?;
         let site = self
             .claim
             .register_site(transaction, existing.is_none().into())?;
+        if existing.is_none() {
+            update_site_limit(transaction, profile, member_counts)?;
+        }
         let existing = existing.or(take_retired_node(transaction, id)?);
         let node = existing.unwrap_or_else(|| Node::new(id, &self.claim.caller.name, site));
         if node.membership == Membership::Removed {

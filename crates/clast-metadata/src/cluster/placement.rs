@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Profile;
-use clast_planner::{Node, NodeId, SiteId, get_site_slot_limit, is_site_limit_strict};
-use clast_raft::ReadView;
+use clast_planner::{
+    Node, NodeId, SiteId, get_site_slot_limit, has_site_limit_slack, preserves_spare_nodes,
+};
+use clast_raft::{ReadView, Transaction};
 use clast_rpc::FormatVersion;
 
+use super::changes::{Entity, record_change};
 use super::nodes::load_node;
-use super::schema::{RETIRED_NODES, SITES};
+use super::schema::{PROVISIONAL_SITE_LIMIT, RETIRED_NODES, SITES, VOLUME_HEADS};
 use crate::Rejection;
 use crate::error::Outcome;
+use crate::recovery::RECOVERY_EPOCH;
 
 fn reject_placement(reason: String) -> Outcome<()> {
     Err(Rejection::InvalidPlacement(reason).into())
@@ -30,12 +34,13 @@ pub(super) fn check_placement(
     if let Some(node) = holders.iter().find(|&node| !distinct_holders.insert(node)) {
         return reject_placement(format!("node {node} would hold two slots"));
     }
-    let sites = SITES.scan_all(view, ())?;
-    let member_counts = Vec::from_iter(sites.iter().map(|site| site.member_count));
+    let member_counts = count_site_members(view)?;
     let limit = get_site_slot_limit(profile, member_counts.iter().copied());
-    if view.get_format_version() >= FormatVersion::V16
-        && !is_site_limit_strict(profile, member_counts)
-    {
+    let may_exceed_limit = match view.get_format_version() {
+        FormatVersion::V16 => !preserves_spare_nodes(profile, member_counts),
+        _ => is_site_limit_provisional(view)?,
+    };
+    if may_exceed_limit {
         return Ok(());
     }
     let previous_counts = count_slots_by_site(view, previous_holders)?;
@@ -45,6 +50,40 @@ pub(super) fn check_placement(
                 "site {site} would hold {count} slots; the limit is {limit}"
             ));
         }
+    }
+    Ok(())
+}
+
+pub(super) fn count_site_members(view: &ReadView) -> Outcome<Vec<usize>> {
+    let sites = SITES.scan_all(view, ())?;
+    Ok(sites.iter().map(|site| site.member_count).collect())
+}
+
+fn is_site_limit_provisional(view: &ReadView) -> Outcome<bool> {
+    Ok(PROVISIONAL_SITE_LIMIT.get(view, ())?.unwrap_or(false))
+}
+
+/// Accounts for a node that has joined sites of `previous_counts`.
+///
+/// A pilot that stores volumes without a limit must not stop writing because it has grown, so its limit
+/// is provisional until it has slack. A cluster that already keeps the limit never relaxes it.
+pub(super) fn update_site_limit(
+    transaction: &mut Transaction,
+    profile: Profile,
+    previous_counts: Vec<usize>,
+) -> Outcome<()> {
+    if transaction.get_format_version() < FormatVersion::V17 {
+        return Ok(());
+    }
+    let is_pilot = get_site_slot_limit(profile, previous_counts) == profile.slot_count()
+        && !VOLUME_HEADS.scan_page(transaction, (), (), 1)?.is_empty()
+        && !RECOVERY_EPOCH.contains(transaction, ())?;
+    let was_provisional = is_site_limit_provisional(transaction)?;
+    let is_provisional = (was_provisional || is_pilot)
+        && !has_site_limit_slack(profile, count_site_members(transaction)?);
+    if is_provisional != was_provisional {
+        PROVISIONAL_SITE_LIMIT.put(transaction, (), &is_provisional)?;
+        record_change(transaction, Entity::ProvisionalSiteLimit)?;
     }
     Ok(())
 }

@@ -51,20 +51,24 @@ pub fn build_registration(port: u16) -> NodeRegistration {
 
 impl Fixture {
     pub async fn start() -> Self {
-        let groups = Arc::new(LocalGroups::open(PROFILE));
-        let client = connect_client(&groups, Role::Gateway, "gateway-1", "site-0");
-        let session = client.register_gateway().await.unwrap();
-        let matrix = Arc::new(draw_matrix(PROFILE, &mut rand::rng()));
-        let fixture = Self {
-            groups,
-            client,
-            session,
-            matrix,
-        };
+        let fixture = Self::start_without_nodes().await;
         for id in 1..=12 {
             assert_eq!(fixture.register_node(id).await.node, NodeId(id));
         }
         fixture
+    }
+
+    pub async fn start_without_nodes() -> Self {
+        let groups = Arc::new(LocalGroups::open(PROFILE));
+        let client = connect_client(&groups, Role::Gateway, "gateway-1", "site-0");
+        let session = client.register_gateway().await.unwrap();
+        let matrix = Arc::new(draw_matrix(PROFILE, &mut rand::rng()));
+        Self {
+            groups,
+            client,
+            session,
+            matrix,
+        }
     }
 
     pub fn connect_node(&self, id: u32) -> Client {

@@ -253,8 +253,9 @@ async fn volume_placed_before_the_site_limit_applied_stays_repairable() {
 }
 
 #[tokio::test]
-async fn a_growing_cluster_may_exceed_the_site_limit() {
+async fn an_established_cluster_never_exceeds_the_site_limit() {
     let fixture = Fixture::start().await;
+    fixture.create_volume(0).await;
     let holders = [1, 2, 3, 4, 5, 6, 7, 9, 10];
     let rejection = expect_rejection(fixture.place_volume(&holders).await);
     assert!(matches!(rejection, Rejection::InvalidPlacement(_)));
@@ -266,5 +267,28 @@ async fn a_growing_cluster_may_exceed_the_site_limit() {
             .await
             .unwrap();
     }
+    let rejection = expect_rejection(fixture.place_volume(&holders).await);
+    assert!(matches!(rejection, Rejection::InvalidPlacement(_)));
+}
+
+#[tokio::test]
+async fn a_growing_pilot_may_exceed_the_site_limit_until_it_has_slack() {
+    let fixture = Fixture::start_without_nodes().await;
+    let add_nodes = async |site: u32, indices: std::ops::Range<u16>| {
+        for index in indices {
+            let (name, site) = (format!("node-{site}-{index}"), format!("site-{site}"));
+            let node = connect_client(&fixture.groups, clast_rpc::Role::Node, &name, &site);
+            node.register_node(build_registration(index)).await.unwrap();
+        }
+        let view = fixture.load_view().await;
+        view.topology().is_site_limit_provisional
+    };
+    let holders = [1, 2, 3, 4, 5, 7, 8, 9, 10];
+    assert!(!add_nodes(0, 0..6).await && !add_nodes(1, 0..6).await);
     fixture.place_volume(&holders).await.unwrap();
+    assert!(add_nodes(2, 0..3).await);
+    fixture.place_volume(&holders).await.unwrap();
+    assert!(!add_nodes(2, 3..4).await);
+    let rejection = expect_rejection(fixture.place_volume(&holders).await);
+    assert!(matches!(rejection, Rejection::InvalidPlacement(_)));
 }

@@ -95,7 +95,7 @@ pub fn choose_newcomers(
     let mut slots = slots.to_vec();
     slots.sort_unstable();
     loop {
-        let mut holders = list_preferred_holders(topology, volume, &slots, is_eligible);
+        let mut holders = list_preferred_holders(profile, topology, volume, &slots, is_eligible);
         // Groups take the spare nodes of their own sites before any group borrows one.
         for may_borrow in [false, true] {
             for &slot in &slots {
@@ -135,6 +135,7 @@ pub fn choose_newcomers(
 
 /// Returns each slot's next holder, or `None` for those of `slots` that need a spare node.
 fn list_preferred_holders(
+    profile: Profile,
     topology: &Topology,
     volume: &Volume,
     slots: &[SlotIndex],
@@ -144,7 +145,8 @@ fn list_preferred_holders(
     let can_resume = volume
         .transfers
         .iter()
-        .all(|transfer| slots.contains(&transfer.slot));
+        .all(|transfer| slots.contains(&transfer.slot))
+        && topology.permits_transfers(profile, volume);
     let holders = volume.iter_slots().map(|(index, slot)| {
         if !slots.contains(&index) {
             return Some(slot.node);

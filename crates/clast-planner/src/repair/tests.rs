@@ -2,6 +2,7 @@
 
 mod delays;
 mod partial;
+mod resumption;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
