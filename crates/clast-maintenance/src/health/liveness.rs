@@ -14,8 +14,9 @@ use super::probers::Probers;
 
 /// Consecutive failed probes that make a node suspect. One failure can be a pause of the gateway.
 const FAILURE_THRESHOLD: u32 = 2;
-/// Consecutive answers from a node that is still starting that make it suspect.
-const NOT_READY_THRESHOLD: u32 = 15;
+/// Consecutive answers from a node that is still starting that make it suspect. Its disk may be old, so
+/// this must not take longer than the detection of a hung node.
+const NOT_READY_THRESHOLD: u32 = 4;
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 /// Free space is committed when it has changed by this fraction of the committed value.
 const USAGE_CHANGE_DIVISOR: u64 = 20;
@@ -54,9 +55,22 @@ pub(super) struct ProbeHistory {
     not_ready_count: u32,
     /// How long the previous probe took, if it failed.
     failure_duration: Duration,
+    /// The node's entry before the previous probe.
+    entry: Option<Node>,
 }
 
 impl ProbeHistory {
+    /// Records the entry of the node before a probe. A registration starts its restart check, for
+    /// which it gets the full number of probes again.
+    pub(super) fn record_entry(&mut self, node: &Node) {
+        if let Some(previous) = self.entry.replace(node.clone())
+            && previous.revision != node.revision
+            && !has_only_gained_votes(&previous, node)
+        {
+            self.not_ready_count = 0;
+        }
+    }
+
     /// Records the `outcome` of a probe that took `duration`, and returns the verdict, or `None` while
     /// the evidence is insufficient.
     pub(super) fn record_outcome(
@@ -319,6 +333,19 @@ mod tests {
             history.record_outcome(ProbeOutcome::NotReady, Duration::ZERO),
             Some(Verdict::Suspect(_))
         ));
+    }
+
+    #[test]
+    fn a_node_that_has_not_checked_its_slots_for_four_probes_is_suspect() {
+        let mut history = ProbeHistory::default();
+        let verdicts = [1, 1, 1, 1, 2, 2, 2, 2].map(|revision| {
+            history.record_entry(&Node {
+                revision,
+                ..create_node()
+            });
+            (history.record_outcome(ProbeOutcome::NotReady, Duration::ZERO)).is_some()
+        });
+        assert_eq!(verdicts[..], [false, false, false, true].repeat(2));
     }
 
     #[test]

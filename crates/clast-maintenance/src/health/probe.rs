@@ -104,6 +104,7 @@ async fn monitor_node(
             history = ProbeHistory::default();
             continue;
         };
+        history.record_entry(&node);
         let start_time = Instant::now();
         let outcome = probe_node(&cluster, &node, &state.timeout).await;
         let verdict = history.record_outcome(outcome, start_time.elapsed());
