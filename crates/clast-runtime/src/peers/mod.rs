@@ -240,8 +240,13 @@ impl PeerHealth {
     }
 
     /// Makes `node` suspect because its reads hang, are very slow or are all refused, until it
-    /// serves `trial`.
-    pub fn record_stuck_read(&self, node: &Node, trial: Read) {
+    /// answers `trial`. Then runs `follow_up`, unless the node was already stuck.
+    pub fn record_stuck_read(
+        &self,
+        node: &Node,
+        trial: Read,
+        follow_up: impl Future<Output = ()> + Send + 'static,
+    ) {
         let (record, id) = (self.get_record(node.id), node.id);
         let limit = (self.count_nodes() / NODES_PER_STUCK_NODE).max(MIN_STUCK_LIMIT);
         let mut was_stuck = true;
@@ -271,6 +276,7 @@ impl PeerHealth {
                 }
             }
             record.state.lock().is_stuck = false;
+            follow_up.await;
         });
     }
 

@@ -7,7 +7,7 @@ use clast_codec::Matrix;
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_protocol::record::Record;
 use clast_protocol::{IoClass, Read, SlotError};
-use clast_rpc::{CallError, ConnectionMonitor, Method, Payload, Peer, TransportError};
+use clast_rpc::{CallError, Client, ConnectionMonitor, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
 use clast_runtime::failure_times::FailureTimes;
@@ -24,6 +24,8 @@ use crate::progress::MAX_TRANSFER_DURATION;
 /// A request is overdue when it is this much older than twice its holder's queue delay plus twice
 /// the congestion delay.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
+/// A disk takes seconds to give up on a bad sector, and the node then tries each block again.
+const BAD_SECTOR_TIMEOUT: Duration = Duration::from_mins(1);
 /// A shorter silence may come from an overloaded processor.
 const OUTAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
@@ -263,8 +265,42 @@ impl Holders for RecordSource<'_> {
 
     fn report_stuck_slot(&self, slot: usize) {
         if let Some(holder) = self.get_holder(slot) {
-            self.peer_health
-                .record_stuck_read(holder, self.build_request(slot, 0..1));
+            let chunks = 0..self.window.reads.len();
+            let requests = chunks.map(|chunk| Read {
+                slot_file: self.locate_record(slot, chunk).0,
+                class: IoClass::Background,
+                ..self.build_request(slot, chunk..chunk + 1)
+            });
+            let check = report_unreadable_records(
+                self.cluster.rpc.clone(),
+                get_peer(holder),
+                requests.collect(),
+                self.damage_reporter.clone(),
+            );
+            (self.peer_health).record_stuck_read(holder, self.build_request(slot, 0..1), check);
+        }
+    }
+}
+
+/// Repeats the `requests` of a read that was completed from other slots, and so could not see
+/// whether the disk of `peer` finally gave up on a bad sector.
+async fn report_unreadable_records(
+    rpc: Client,
+    peer: Peer,
+    requests: Vec<Read>,
+    damage_reporter: DamageReporter,
+) {
+    for request in requests {
+        match (rpc.call(&peer, &request, Payload::empty(), BAD_SECTOR_TIMEOUT)).await {
+            Ok(_) => {}
+            Err(CallError::Remote(SlotError::Unreadable)) => {
+                damage_reporter.report_damage(DamageReport {
+                    file: request.slot_file,
+                    range: request.offset..request.offset + request.length,
+                    is_read_error: true,
+                });
+            }
+            Err(_) => return,
         }
     }
 }
