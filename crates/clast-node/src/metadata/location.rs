@@ -29,6 +29,8 @@ pub enum LocationError {
     Locked(PathBuf),
     #[error("cannot use metadata directory {}: {}", .0.display(), .1)]
     Unusable(PathBuf, io::Error),
+    #[error("cannot read {}, which locates the metadata store: {}", .0.display(), .1)]
+    UnreadableRecord(PathBuf, io::Error),
     #[error("the metadata disk did not answer within {0:?}")]
     Timeout(Duration),
     #[error(
@@ -78,7 +80,10 @@ impl LocationError {
                 error.kind(),
                 AlreadyExists | InvalidInput | NotADirectory | PermissionDenied
             ),
-            Self::Timeout(_) | Self::Unmounted(_) | Self::AbsentDirectory => true,
+            Self::UnreadableRecord(..)
+            | Self::Timeout(_)
+            | Self::Unmounted(_)
+            | Self::AbsentDirectory => true,
         }
     }
 }
@@ -122,9 +127,20 @@ impl Location {
         let data_directories =
             Vec::from_iter(data_directories.iter().map(|path| resolve_path(path)));
         let configured = configured.map(resolve_path);
-        let records = (data_directories.iter())
-            .filter_map(|path| read_record(&path.join(RECORD_FILE_NAME)).transpose())
-            .collect::<Result<Vec<_>, _>>()?;
+        let (mut records, mut read_error) = (Vec::new(), None);
+        for path in &data_directories {
+            match read_record(&path.join(RECORD_FILE_NAME)) {
+                Ok(record) => records.extend(record),
+                Err(error) => read_error = Some(error),
+            }
+        }
+        // Only that record may name the store, and a new store would then be a second one.
+        if let Some(error) = read_error
+            && records.is_empty()
+            && !configured.as_deref().is_some_and(has_store)
+        {
+            return Err(error);
+        }
         // An unreadable mount point hides no store while its disk is not mounted.
         let is_unmounted = |record: &Record| {
             !find_mount_point(&record.directory).starts_with(&record.mount_point)
@@ -340,7 +356,7 @@ fn read_record(path: &Path) -> Result<Option<Record>, LocationError> {
     let text = match fs::read_to_string(path) {
         Ok(text) => text,
         Err(error) if disk::classify_error(&error) == disk::FaultKind::Failure => return Ok(None),
-        Err(error) => return Err(LocationError::Unusable(path.to_owned(), error)),
+        Err(error) => return Err(LocationError::UnreadableRecord(path.to_owned(), error)),
     };
     let record = toml::from_str(&text).inspect_err(
         |error| tracing::error!(path = %path.display(), %error, "ignoring a damaged file"),

@@ -1,0 +1,66 @@
+"""Faults of one node that its first symptom does not reveal."""
+
+from support.cluster import Cluster, start_cluster, wait_until
+from support.disk_faults import inject_fault, install_shim
+from support.s3 import generate_bytes, read_object
+
+SERVER_NAMES = [*(f"node-{index}" for index in range(9)), "gateway-0"]
+OPTIONS = ["--gateways=1", "--catalog-shards=1", "--cache-size=0", "--repair-delay=1h"]
+# Root then needs permissions like any other user.
+WITHOUT_FILE_CAPABILITIES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+
+
+def test_read_that_ends_before_a_bad_sector_fails_starts_its_repair(clast_binary, tmp_path):
+    shim, data = str(install_shim(tmp_path, SERVER_NAMES)), generate_bytes(300_000)
+    options = ["--profile=small", "--nodes=9", "--sites=3", "--scrub-interval=300d", *OPTIONS]
+    with start_cluster(clast_binary, tmp_path, *options, LD_PRELOAD=shim) as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=data)
+        [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
+        slots = cluster.get_report("volume", "show", str(volume_id))["slots"]
+        slot = next(slot for slot in slots if sum(bytes.fromhex(slot["coefficients"])) == 1)
+        [path] = (tmp_path / "data" / slot["node"]).rglob(f"*-{slot['generation']}.slot")
+        content = path.read_bytes()
+        offset = max(content.find(data[start:][:64]) for start in range(0, len(data), 9000))
+        controls = {"bad_inode": path.stat().st_ino, "bad_offset": offset // 4096 * 4096}
+        controls |= {"bad_sector_mask": 1, "bad_sector_delay_ms": 2500}
+        with inject_fault(tmp_path, slot["node"], **controls):
+            assert read_object(client, "archive", "key") == data
+            wait_until(
+                lambda: cluster.get_report("status")["repair"]["restored_bytes"] > 0,
+                "the record is repaired",
+            )
+
+
+def test_node_starts_although_it_cannot_read_the_record_of_its_metadata_directory(
+    start_small_cluster, tmp_path
+):
+    with start_small_cluster(*OPTIONS, node_count=9) as cluster:
+        environment = {"CLAST_METADATA_DIRECTORY": str(tmp_path / "metadata")}
+        configured_cluster = Cluster(cluster.binary, cluster.directory, environment)
+        record = cluster.directory / "data/node-0/metadata-directory.toml"
+
+        def wait_for_node(is_up: bool, is_voter: bool) -> None:
+            def has_expected_state() -> bool:
+                status = cluster.get_report("status")
+                states = [status["nodes_down"] == 0, status["raft_groups"][0]["quorum_margin"] == 4]
+                return states == [is_up, is_voter]
+
+            wait_until(has_expected_state, f"node-0 has {is_up=} and {is_voter=}")
+
+        def restart_node(starter: Cluster) -> None:
+            cluster.run_dev_command("kill", "node-0")
+            wait_for_node(is_up=False, is_voter=False)
+            starter.run_dev_command("start", "node-0", prefix=WITHOUT_FILE_CAPABILITIES)
+
+        restart_node(configured_cluster)
+        wait_until(record.exists, "the store has moved")
+        wait_for_node(is_up=True, is_voter=True)
+        record.chmod(0)
+        # Without the option, only the record locates the store.
+        restart_node(cluster)
+        wait_for_node(is_up=True, is_voter=False)
+        assert not (cluster.directory / "data/node-0/raft").exists()
+        restart_node(configured_cluster)
+        wait_for_node(is_up=True, is_voter=True)
