@@ -135,26 +135,47 @@ def test_a_voter_of_an_idle_shard_does_not_count_while_its_disk_hangs(cluster):
     wait_until_safe(cluster)
 
 
-def test_health_checks_fail_while_full_metadata_disks_refuse_uploads(cluster):
-    def get_health_error() -> str | None:
-        try:
-            urllib.request.urlopen(f"{cluster.admin_endpoint}/health").close()
-        except urllib.error.HTTPError as error:
-            return error.read().decode()
-        return None
+def get_health_error(cluster) -> str:
+    try:
+        urllib.request.urlopen(f"{cluster.admin_endpoint}/health").close()
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+    return ""
 
+
+def test_health_check_fails_while_most_disks_of_an_idle_shard_hang(cluster):
+    def get_groups() -> list[dict]:
+        return cluster.get_report("status")["raft_groups"]
+
+    wait_until(lambda: all(group["quorum_margin"] == 4 for group in get_groups()), "all vote")
+    cluster_group, shard = get_groups()
+    names = sorted(set(shard["voters"]) - {cluster_group["leader"], shard["leader"]})
+    names.sort(key=lambda name: name in cluster_group["voters"])
+    with inject_faults(cluster, names[:5], disk_delay_ms=3_600_000):
+        wait_until(lambda: "cannot write" in get_health_error(cluster), "/health names the cause")
+    wait_until(lambda: not get_health_error(cluster), "/health succeeds")
+    wait_until_safe(cluster)
+
+
+def test_health_checks_fail_while_full_metadata_disks_refuse_uploads(cluster):
     for name in NODE_NAMES:
         cluster.set_faults(name, {"metadata_free_size": 0})
     try:
-        wait_until(lambda: "are full" in (get_health_error() or ""), "/health names the cause")
+        wait_until(lambda: "are full" in get_health_error(cluster), "/health names the cause")
         result = run_stop_check(cluster, "--require-writes", "node-0")
         assert result.returncode != 0
         assert "metadata disk is full" in result.stdout + result.stderr
         assert "are full" in cluster.get_report("status")["write_error"]
+
+        leader = cluster.get_report("status")["raft_groups"][1]["leader"]
+        rules = [{"senders": ["gateway-0"], "is_blocked": True}]
+        cluster.set_faults(leader, {"metadata_free_size": 0, "network": rules})
+        wait_until(lambda: cluster.get_report("status")["nodes_down"] == 1, "the link has failed")
+        wait_until(lambda: "are full" in get_health_error(cluster), "a relay names the cause")
     finally:
         for name in NODE_NAMES:
             cluster.set_faults(name, {})
-    wait_until(lambda: get_health_error() is None, "/health succeeds")
+    wait_until(lambda: not get_health_error(cluster), "/health succeeds")
     wait_until_safe(cluster)
 
 

@@ -10,6 +10,8 @@ use crate::protocol::Refusal;
 
 /// A voter whose test write takes longer does not count.
 pub(crate) const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Keeps a leader that does not answer from delaying a health check.
+pub(crate) const WRITE_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fails with [`Refusal::Storage`] unless the node can sync a write to its metadata disk, or only
 /// lacks the space.
@@ -20,6 +22,9 @@ pub(crate) struct ProbeMetadataDisk {}
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckWriteSpace {
     pub group: GroupId,
+    /// Whether the node is a follower that should ask its leader.
+    #[serde(default)]
+    pub is_relayed: bool,
 }
 
 impl Method for ProbeMetadataDisk {
@@ -33,7 +38,7 @@ impl Method for ProbeMetadataDisk {
 impl Method for CheckWriteSpace {
     const ID: u16 = 146;
     const LANE: Lane = Lane::Control;
-    const CALLERS: &'static [Role] = &[Role::Gateway];
+    const CALLERS: &'static [Role] = &[Role::Node, Role::Gateway];
     type Response = ();
     type Error = Refusal;
 }

@@ -99,6 +99,8 @@ pub(crate) struct Discovery {
     origin: Mutex<Option<u64>>,
     foreign_leader_warning: Once,
     pub(super) is_pinned: AtomicBool,
+    /// The start of the last check that found a quorum of working metadata disks in every group.
+    pub(super) disk_check_time: Mutex<Option<Instant>>,
     routes: Mutex<HashMap<GroupId, Route>>,
 }
 
@@ -112,6 +114,7 @@ impl Discovery {
             origin: Mutex::default(),
             foreign_leader_warning: Once::new(),
             is_pinned: AtomicBool::new(false),
+            disk_check_time: Mutex::default(),
             routes: Mutex::default(),
         };
         match cache_path

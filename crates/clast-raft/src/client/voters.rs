@@ -2,26 +2,24 @@
 //!
 //! A node that is up is not enough: after a restart it is a member, but has no vote until it has rejoined.
 
+mod write_check;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use clast_rpc::{CallError, Payload, Peer};
+use clast_rpc::{CallError, Peer};
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use tokio::time::{sleep, timeout};
 
-use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient, RaftError};
+use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient};
 use crate::GroupId;
-use crate::disk_protocol::{CheckWriteSpace, DISK_PROBE_TIMEOUT, ProbeMetadataDisk};
+use crate::disk_protocol::{DISK_PROBE_TIMEOUT, ProbeMetadataDisk};
 use crate::plan::space::SpaceLevel;
 use crate::protocol::{NodeReport, Refusal, ReplicaReport};
 use crate::types::{Member, ReplicaId};
 
 const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Keeps a leader that does not answer from delaying a health check.
-const WRITE_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A failed request ends a route earlier.
-const MAX_ROUTE_AGE: Duration = Duration::from_secs(60);
 /// A voter that lacks more entries than this may need a snapshot before it can acknowledge one.
 const MAX_VOTER_LAG: u64 = 5000;
 
@@ -180,32 +178,6 @@ impl RaftClient {
                 survey.damaged_replicas.insert(name.clone(), cause.clone());
             }
         }
-    }
-
-    /// Fails if the leader of a catalog shard says that full metadata disks make it refuse commands.
-    pub async fn check_write_space(&self) -> Result<(), RaftError> {
-        let check_group = |group| async move {
-            let call = async {
-                let leader = self.discovery.find_leader(group, MAX_ROUTE_AGE).await?;
-                let (rpc, request) = (&self.discovery.peers.rpc, CheckWriteSpace { group });
-                (rpc.call(&leader, &request, Payload::empty(), WRITE_SPACE_TIMEOUT)
-                    .await)
-                    .err()
-            };
-            match timeout(WRITE_SPACE_TIMEOUT, call).await {
-                Ok(Some(CallError::Remote(Refusal::Storage(reason)))) => {
-                    Err(RaftError::Unavailable { group, reason })
-                }
-                _ => Ok(()),
-            }
-        };
-        let shards = self
-            .list_groups()
-            .filter(|&group| group != GroupId::Cluster);
-        join_all(Vec::from_iter(shards.map(check_group)))
-            .await
-            .into_iter()
-            .collect()
     }
 
     /// Returns whether most of the last known voters of `group` answer, with or without a leader.

@@ -1,6 +1,6 @@
 //! Routes the Raft layer's RPC methods to replicas.
 
-mod relay;
+pub(super) mod relay;
 
 use std::sync::Arc;
 use std::time::Duration;

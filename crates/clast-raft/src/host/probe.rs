@@ -7,14 +7,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use clast_common::io_error::{FaultKind, classify_error};
-use clast_rpc::{Payload, Router};
+use clast_rpc::{CallError, Payload, Router};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::Host;
-use crate::disk_protocol::{CheckWriteSpace, DISK_PROBE_TIMEOUT, ProbeMetadataDisk};
+use super::handlers::relay::get_leader;
+use crate::disk_protocol::{
+    CheckWriteSpace, DISK_PROBE_TIMEOUT, ProbeMetadataDisk, WRITE_SPACE_TIMEOUT,
+};
 use crate::protocol::Refusal;
 
 const PROBE_FILE: &str = "probe";
@@ -35,15 +38,36 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
         }
     });
     let host = host.clone();
-    router.register(move |_, CheckWriteSpace { group }, _| {
-        let instance = (host.get_replica(group).ok()).and_then(|replica| replica.get_instance());
-        let result = (instance.filter(|instance| instance.raft.is_leader()))
-            .map_or(Ok(()), |instance| host.check_write_space(group, &instance));
-        std::future::ready(result.map(|()| ((), Payload::empty())))
+    router.register(move |_, request: CheckWriteSpace, _| {
+        let host = host.clone();
+        async move {
+            host.check_leader_space(request).await?;
+            Ok(((), Payload::empty()))
+        }
     });
 }
 
 impl Host {
+    async fn check_leader_space(&self, request: CheckWriteSpace) -> Result<(), Refusal> {
+        let group = request.group;
+        if request.is_relayed {
+            let request = CheckWriteSpace {
+                group,
+                is_relayed: false,
+            };
+            let (leader, rpc) = (get_leader(self, group)?, &self.peers.rpc);
+            return match (rpc.call(&leader, &request, Payload::empty(), WRITE_SPACE_TIMEOUT)).await
+            {
+                Ok(_) => Ok(()),
+                Err(CallError::Remote(refusal)) => Err(refusal),
+                Err(error) => Err(Refusal::from_transient(error)),
+            };
+        }
+        let instance = (self.get_replica(group).ok()).and_then(|replica| replica.get_instance());
+        (instance.filter(|instance| instance.raft.is_leader()))
+            .map_or(Ok(()), |instance| self.check_write_space(group, &instance))
+    }
+
     /// Succeeds if a test write ends after this call has begun, and within its timeout.
     async fn probe_metadata_disk(self: &Arc<Self>) -> Result<(), String> {
         // Such a node reports its own cause, and must not write below an empty mount point.

@@ -14,7 +14,7 @@ use crate::host::execute::execute_operation;
 use crate::protocol::{Execute, NodeReport, Refusal};
 
 /// Returns the leader that this node's replica of `group` follows.
-fn get_leader(host: &Host, group: GroupId) -> Result<Peer, Refusal> {
+pub(in crate::host) fn get_leader(host: &Host, group: GroupId) -> Result<Peer, Refusal> {
     let instance = host.get_replica(group)?.get_instance();
     let leader = instance.and_then(|instance| instance.get_report().leader);
     let peer = host.peers.resolve_members(&leader).into_iter().next();
