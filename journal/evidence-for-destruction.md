@@ -21,5 +21,4 @@ Marks of damage and loss destroy nothing. A repair audits them again wherever th
 Three calls rested on too little, and were fixed: both audits counted a failed call as damage, and a removal ignored retained files. The collector also judged all
 files of a node by one view, although an audit can take hours. It now takes a view for each file, and repeats an audit during which the undecodable ranges changed.
 
-One limit remains. A node reports an unreadable sector as damage, so a superseded file whose only needed records are unreadable during its audit is deleted, although
-the sector might be readable later.
+A node also reported an [unreadable sector](unreadable-superseded-file.md) as damage, on which both audits gave up records.

@@ -27,6 +27,7 @@ pub async fn build_proof(
         end: scanner.position(),
         records: Vec::new(),
         damaged: Vec::new(),
+        has_read_errors: false,
     };
     while report.end == scanner.position() && report.end < stop_offset {
         let records = extend_report(&mut report, scanner.read_entries(stop_offset).await?);
@@ -43,6 +44,7 @@ pub async fn build_proof(
             break;
         }
     }
+    report.has_read_errors = (report.damaged.iter()).any(|range| scanner.has_read_errors(range));
     let proof = run_blocking(move || prover.map(AuditProver::finish)).await;
     Ok((report, proof.unwrap_or_default()))
 }

@@ -64,8 +64,11 @@ impl StorageNode {
             && !entries.is_empty()
         {
             for entry in entries {
-                if let ScanEntry::Record(record) = entry {
-                    add_record(&mut survey, &record);
+                match entry {
+                    ScanEntry::Record(record) => add_record(&mut survey, &record),
+                    ScanEntry::Damaged(range) => {
+                        survey.has_read_errors |= scanner.has_read_errors(&range)
+                    }
                 }
             }
         }

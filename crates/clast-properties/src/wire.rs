@@ -43,6 +43,7 @@ pub const MESSAGES: Target = Target {
             end: 1024,
             records: Vec::new(),
             damaged: volume.released.iter().collect(),
+            has_read_errors: true,
         };
         vec![
             encode(&Profile::DEFAULT),

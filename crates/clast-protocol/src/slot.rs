@@ -243,4 +243,7 @@ pub struct AuditReport {
     /// Ranges in which no valid record starts. One that reaches [`MAX_DAMAGE_SEARCH_LENGTH`], or
     /// takes long to read, may end inside a damaged record. The next audit continues from there.
     pub damaged: Vec<Range<u64>>,
+    /// Whether the disk failed to read a part of `damaged`, which may therefore hold valid records.
+    #[serde(default)]
+    pub has_read_errors: bool,
 }

@@ -67,6 +67,9 @@ pub struct SlotSurvey {
     pub row: Vec<u8>,
     /// The runs of consecutive valid records of one write epoch, ascending.
     pub runs: Vec<(WriteEpoch, Range<u64>)>,
+    /// Whether the disk failed to read a range that may hold further records.
+    #[serde(default)]
+    pub has_read_errors: bool,
 }
 
 /// Counts the bytes of a slot file that the file system reports as holes. Reads no record.

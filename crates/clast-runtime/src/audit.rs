@@ -239,6 +239,7 @@ mod tests {
             end: volume.committed_length,
             records: records.into(),
             damaged: vec![damaged],
+            has_read_errors: false,
         };
         modify(&mut report);
         check_layout(profile, &volume, &(0..volume.committed_length), &report).is_ok()

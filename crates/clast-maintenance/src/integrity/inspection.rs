@@ -35,6 +35,8 @@ pub(crate) struct Inspection {
     pub end: u64,
     /// The parts of the prefix without a valid proof.
     pub damaged: RangeSet,
+    /// Whether the node's disk failed to read a part of `damaged`.
+    has_read_errors: bool,
     /// The number of answers in which the node vouched for invalid records.
     invalid_proof_count: usize,
     /// Why the inspection ended early. Nothing is known about the bytes from `end` on.
@@ -50,6 +52,7 @@ impl Inspection {
         match result {
             Ok(report) => {
                 self.damaged.extend(report.damaged);
+                self.has_read_errors |= report.has_read_errors;
                 self.end = report.end;
                 u64::MAX
             }
@@ -154,6 +157,7 @@ async fn visit_valid_records<F: Future<Output = Result<AuditReport, AuditError>>
     audit: impl Fn(Range<u64>, u64, Duration) -> F,
     mut visit: impl FnMut(Range<u64>) -> ControlFlow<()>,
 ) -> Result<(), AuditError> {
+    let mut result = Ok(());
     for mut range in ranges.iter() {
         while !range.is_empty() {
             let inspection =
@@ -168,10 +172,14 @@ async fn visit_valid_records<F: Future<Output = Result<AuditReport, AuditError>>
                 Some(error) => return Err(error),
                 None => {}
             }
+            // The sectors may be readable later, and valid records may follow them.
+            if inspection.has_read_errors {
+                result = Err(CallError::Remote(SlotError::Unreadable).into());
+            }
             range.start = inspection.end;
         }
     }
-    Ok(())
+    result
 }
 
 async fn request_report(

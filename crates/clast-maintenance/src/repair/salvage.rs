@@ -41,7 +41,15 @@ pub(super) async fn salvage_file(
     {
         return Ok(true);
     }
-    let Some(row) = find_needed_row(cluster, &view, node, summary).await? else {
+    let result = find_needed_row(cluster, &view, node, summary).await;
+    // The node does not read such sectors again for minutes, so an immediate retry would be futile.
+    if let Err(CollectError::Node(error) | CollectError::Audit(AuditError::Call(error))) = &result
+        && *error == CallError::Remote(SlotError::Unreadable)
+    {
+        tracing::warn!(node = node.name, slot_file = ?id, "keeping a superseded slot file whose unreadable sectors may have fragments of an undecodable range");
+        return Ok(true);
+    }
+    let Some(row) = result? else {
         // An audit can take hours, and says nothing about the ranges that were lost meanwhile.
         let view = cluster.get_view();
         return match find_candidate_ranges(cluster, &view, summary) {
@@ -104,7 +112,7 @@ fn find_candidate_ranges<'a>(
 }
 
 /// Returns the row of the file of `summary` if it has a valid record that adds to the rank of the usable
-/// slots. `None` is the evidence on which a file is given up, and no failed call leads to it.
+/// slots. `None` is the evidence on which a file is given up, and no failed call or read leads to it.
 async fn find_needed_row(
     cluster: &ClusterHandle,
     view: &ClusterView,
@@ -142,7 +150,7 @@ async fn find_row(
     slot_file: SlotFileId,
     ranges: &RangeSet,
 ) -> Result<Option<Vec<u8>>, CollectError> {
-    let mut surveyed_end = 0;
+    let (mut surveyed_end, mut result) = (0, Ok(None));
     for range in ranges.iter() {
         for window in split_range(
             range.start.max(surveyed_end)..range.end,
@@ -159,10 +167,13 @@ async fn find_row(
             if survey.row.len() == cluster.profile.symbol_count() {
                 return Ok(Some(survey.row));
             }
+            if survey.has_read_errors {
+                result = Err(CallError::Remote(SlotError::Unreadable).into());
+            }
             surveyed_end = window.start + SURVEY_WINDOW_LENGTH;
         }
     }
-    Ok(None)
+    result
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use clast_common::task::run_blocking;
+use clast_planner::RangeSet;
 use clast_protocol::record::{RECORD_ALIGNMENT, Record, RecordError};
 use clast_protocol::{IoClass, MAX_DAMAGE_SEARCH_LENGTH, SlotError};
 
@@ -31,6 +32,8 @@ pub struct RecordScanner {
     slot: Arc<SlotFile>,
     class: IoClass,
     parser: Parser,
+    /// The ranges that the disk failed to read. The parser has got zeros for them.
+    unreadable: RangeSet,
 }
 
 impl RecordScanner {
@@ -53,7 +56,13 @@ impl RecordScanner {
             slot,
             class,
             parser,
+            unreadable: RangeSet::default(),
         }
+    }
+
+    /// Returns whether the disk failed to read a part of the scanned `range`.
+    pub fn has_read_errors(&self, range: &Range<u64>) -> bool {
+        self.unreadable.overlaps(range)
     }
 
     /// The end of the last entry.
@@ -92,7 +101,7 @@ impl RecordScanner {
     }
 
     async fn fill_buffer(
-        &self,
+        &mut self,
         parser: &mut Parser,
         required_length: u64,
         stop_offset: u64,
@@ -110,7 +119,10 @@ impl RecordScanner {
         if !range.is_empty() {
             let queue = self.slot.queue();
             let reading = queue.read_extent(self.class, self.slot.clone(), range.clone());
-            parser.buffered = reading.await?.0.slice_range(&range);
+            let (mut extent, _) = reading.await?;
+            parser.buffered = extent.slice_range(&range);
+            extent.missing.remove(self.slot.length()..u64::MAX);
+            self.unreadable.extend(extent.missing.iter());
         }
         Ok(())
     }

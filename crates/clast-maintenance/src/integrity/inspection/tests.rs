@@ -26,6 +26,7 @@ fn audit_forged_slot(
         end: range.end,
         records: Vec::new(),
         damaged: Vec::new(),
+        has_read_errors: false,
     })
 }
 
@@ -34,6 +35,7 @@ fn report_damage(range: Range<u64>) -> Result<AuditReport, AuditError> {
         end: range.end,
         records: Vec::new(),
         damaged: vec![range],
+        has_read_errors: false,
     })
 }
 
