@@ -9,7 +9,9 @@ each volume that the table lacks for the key of their first record. It stops, wh
 cannot be verified, so it counts only if more nodes make it than the profile tolerates. The cost is one more listing, and one survey and one
 record for each of those files.
 
-If all but that many holders of every newer volume are down during the recovery, it cannot tell, and a gateway with the old bundle does not
-adopt their files when they return.
+If all but that many holders of every newer volume are down during the recovery, it cannot tell. A gateway with the old bundle then
+ignored their files when they returned, without a message. It now makes the same comparison for a volume of which more files than the tolerance fail their
+audit, and commits the lost rotation. That stops every gateway that lacks the secret, with the message that names it, so the cost is an outage until the
+bundles are issued again. A notice alone was rejected, because the absent keys would keep accepting other bytes.
 
-`test_recovery_with_an_outdated_bundle_stops` failed without the fix.
+`test_recovery_with_an_outdated_bundle_stops` and `test_gateway_with_an_outdated_bundle_stops_when_newer_volumes_return` failed without their fixes.

@@ -25,6 +25,7 @@ use crate::runs::list_committed_runs;
 use crate::slot_files::{
     Listing, audit_matching_files, collect_evidence, iter_live_nodes, list_slot_files,
 };
+use crate::tag_secrets::check_returned_files;
 use crate::volumes::{HoleTable, derive_entry, fence_holders};
 use crate::wait_reasons::{WaitReason, find_absent_nodes, find_awaited_files};
 use crate::{Losses, RecoveryReport};
@@ -88,6 +89,10 @@ pub(crate) async fn commit_and_scan(
     listing: &Listing<'_>,
     evidence: &mut Evidence,
 ) -> Result<Option<(Reconciled, Scan)>, MetadataError> {
+    let headers = listing.get_headers(evidence.id);
+    if headers.len() > evidence.files.len() + cluster.profile.tolerance() {
+        check_returned_files(cluster, headers).await?;
+    }
     let mut is_audited = false;
     while let Some(reconciled) = commit_entry(cluster, certifier, evidence).await? {
         let scan = scan_entry(cluster, reader, &reconciled).await?;

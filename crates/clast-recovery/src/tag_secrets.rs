@@ -1,9 +1,10 @@
-//! Stops a recovery whose bundle lacks the secret of a tag key that is in use. Every audit of that
-//! key's volumes would fail, and they would be reported as lost.
+//! Stops a recovery or a gateway whose bundle lacks the secret of a tag key that is in use. Every audit
+//! of that key's volumes would fail, and they would be reported as lost.
 
 use std::collections::BTreeSet;
 
 use clast_codec::AuditSeed;
+use clast_metadata::{MetadataError, UpdateSecurity};
 use clast_planner::Node;
 use clast_protocol::{Audit, IoClass, RecordSpan, SURVEY_WINDOW_LENGTH, SlotHeader, SurveySlot};
 use clast_rpc::{Payload, get_secret_generation};
@@ -30,22 +31,43 @@ pub(crate) async fn check_unlisted_volumes(cluster: &ClusterHandle) -> Result<()
     let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
     let listing = list_slot_files(cluster, nodes, &|id| view.get_volume(id).is_none()).await;
     for files in listing.headers.values() {
-        let requests = Vec::from_iter(files.iter().map(|(node, header)| async move {
-            Some((fetch_key_id(cluster, node, header).await?, node.id))
-        }));
-        let mut claims = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-        claims.sort_unstable();
-        // No claim can be verified without its key, so it counts only if an honest node supports it.
-        let mut claimants = BTreeSet::new();
-        for (key_id, node) in claims.into_iter().rev() {
-            claimants.insert(node);
-            if claimants.len() > cluster.profile.tolerance() {
-                check_key(cluster, key_id)?;
-                break;
-            }
+        if let Some(key_id) = find_claimed_key(cluster, files).await {
+            check_key(cluster, key_id)?;
         }
     }
     Ok(())
+}
+
+/// Fails if the returned `files` of a volume have a key whose secret this gateway lacks. It first
+/// restores the lost rotation, which stops every such gateway with a message that names the secret.
+pub(crate) async fn check_returned_files(
+    cluster: &ClusterHandle,
+    files: &[(&Node, SlotHeader)],
+) -> Result<(), MetadataError> {
+    if let Some(key_id) = find_claimed_key(cluster, files).await
+        && let Err(error) = check_key(cluster, key_id)
+    {
+        let rotation = UpdateSecurity::RotateTagKey(key_id);
+        cluster.metadata.update_security(rotation).await?;
+        return Err(MetadataError::Unavailable(error.to_string()));
+    }
+    Ok(())
+}
+
+/// Returns the newest tag key that the holders of `files` report. No claim can be verified without its
+/// key, so it counts only if an honest node supports it.
+async fn find_claimed_key(cluster: &ClusterHandle, files: &[(&Node, SlotHeader)]) -> Option<u32> {
+    let mut requests = Vec::new();
+    for (node, header) in files {
+        requests.push(async move { Some((fetch_key_id(cluster, node, header).await?, node.id)) });
+    }
+    let mut claims = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+    claims.sort_unstable();
+    let mut claimants = BTreeSet::new();
+    claims.into_iter().rev().find_map(|(key_id, node)| {
+        claimants.insert(node);
+        (claimants.len() > cluster.profile.tolerance()).then_some(key_id)
+    })
 }
 
 fn check_key(cluster: &ClusterHandle, key_id: u32) -> Result<(), RecoveryError> {
