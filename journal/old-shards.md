@@ -8,7 +8,7 @@ before they serve a request, every 2 s, and before an expiry or a release of unr
 is behind refuses it. The log index was rejected as the counter, because the elections and rejoins after a restore advance it beyond a few lost entries.
 
 This needs format 16. It costs one more row in each reservation and in each commit of lengths, and one read of each group per gateway every 2 s. A gateway that starts while a
-shard has no quorum delays requests for about 10 s. One that keeps running through the restore can still answer 404 until its next comparison.
+shard has no quorum delays requests for about 10 s. See also [restored-shard-under-running-gateway.md](restored-shard-under-running-gateway.md).
 
 Tests: `old_shards_refuse_requests_until_a_recovery` and `shard_that_lacks_a_copied_reservation_refuses_changes_until_its_recovery`.
 The first fails with the unfixed program.

@@ -19,8 +19,8 @@ use crate::fences::FenceTicket;
 use crate::plan::space::SpaceLevel;
 use crate::storage::RangeDigest;
 use crate::types::{
-    BootstrapId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
-    Vote,
+    BootstrapId, LeadershipId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership,
+    TypeConfig, Vote,
 };
 
 /// Why a node did not carry out a request.
@@ -38,6 +38,9 @@ pub(crate) enum Refusal {
     /// The node's metadata disk is stalled, full or has failed. Requires format 2.
     #[error("{0}")]
     Storage(String),
+    /// The request names another [`Execute::leadership`]. Has the current one.
+    #[error("the leadership has changed")]
+    OtherLeadership(LeadershipId),
 }
 
 impl Refusal {
@@ -340,6 +343,9 @@ pub(crate) struct Execute {
     /// A command is refused if the group has been restored since this recovery epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_epoch: Option<u32>,
+    /// The request is refused under any other leadership. Earlier programs ignore this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leadership: Option<LeadershipId>,
 }
 
 #[derive(Serialize, Deserialize)]

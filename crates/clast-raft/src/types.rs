@@ -120,3 +120,11 @@ pub(crate) fn collect_voters(membership: &StoredMembership) -> Members {
         .filter_map(|id| Some((id, membership.get_node(&id)?.clone())))
         .collect()
 }
+
+/// One term of one running replica. A restore from a backup can repeat a term and a replica ID, but
+/// not this value. The default value matches no leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeadershipId {
+    pub(crate) instance_nonce: u64,
+    pub(crate) term: u64,
+}

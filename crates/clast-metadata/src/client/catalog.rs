@@ -1,7 +1,7 @@
 //! Calls to the catalog shards.
 
 use clast_planner::ChunkAddress;
-use clast_raft::GroupId;
+use clast_raft::{GroupId, RequestKind};
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
@@ -50,7 +50,7 @@ impl<T: Transport> MetadataClient<T> {
         query: Q,
     ) -> Result<Q::Response> {
         let query = encode_request::<CatalogQuery>(query);
-        decode_response(&self.transport.query(GroupId::Catalog(shard), query).await?)
+        decode_response(&self.call_shard(shard, RequestKind::Query, query).await?)
     }
 
     /// Concatenates the rows of all shards. Fails if any shard does, so no result is partial.
@@ -71,14 +71,15 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Returns a published manifest of a key, which may not be its latest revision.
     pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
-        let group = GroupId::Catalog(self.compute_shard(bucket, key));
+        let shard = self.compute_shard(bucket, key);
+        let group = GroupId::Catalog(shard);
         let query = encode_request::<CatalogQuery>(GetManifest {
             bucket: bucket.to_owned(),
             key: key.to_owned(),
         });
         // Content is immutable, so only "not found" needs the confirmation of a quorum.
         match decode_response(&self.transport.query_committed(group, query.clone()).await?)? {
-            None => decode_response(&self.transport.query(group, query).await?),
+            None => decode_response(&self.call_shard(shard, RequestKind::Query, query).await?),
             manifest => Ok(manifest),
         }
     }

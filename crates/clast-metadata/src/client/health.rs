@@ -53,7 +53,7 @@ impl<T: Transport> MetadataClient<T> {
             GroupId::Cluster => self.query_cluster(GetSettings {}).await.map(drop),
             GroupId::Catalog(shard) => {
                 let (bucket, key) = Default::default();
-                self.query_shard(shard, GetManifest { bucket, key })
+                self.query_unverified_shard(shard, GetManifest { bucket, key })
                     .await
                     .map(drop)
             }

@@ -22,7 +22,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_raft::{GroupId, RaftClient, RaftError, Reply};
+use clast_raft::{GroupId, LeadershipId, RaftClient, RaftError, Reply, RequestKind};
 use clast_rpc::{FormatVersion, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,6 +57,17 @@ pub trait Transport: Send + Sync + 'static {
         query: Bytes,
     ) -> impl Future<Output = Result<Reply, RaftError>> + Send;
 
+    /// See [`RaftClient::call_under_leadership`]. By default, a transport has no leaders.
+    fn call_under_leadership(
+        &self,
+        group: GroupId,
+        kind: RequestKind,
+        body: Bytes,
+        _leadership: LeadershipId,
+    ) -> impl Future<Output = Result<Result<Reply, LeadershipId>, RaftError>> + Send {
+        async move { call_group(self, group, kind, body).await.map(Ok) }
+    }
+
     /// Executes `query` on committed state that may be stale.
     fn query_committed(
         &self,
@@ -89,6 +100,17 @@ impl Transport for RaftClient {
 
     async fn query(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
         self.query(group, query).await
+    }
+
+    async fn call_under_leadership(
+        &self,
+        group: GroupId,
+        kind: RequestKind,
+        body: Bytes,
+        leadership: LeadershipId,
+    ) -> Result<Result<Reply, LeadershipId>, RaftError> {
+        self.call_under_leadership(group, kind, body, leadership)
+            .await
     }
 
     async fn query_committed(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
@@ -148,7 +170,25 @@ impl<T: Transport> MetadataClient<T> {
     ) -> Result<C::Response> {
         self.require_format(command.get_required_format())?;
         let command = encode_request::<Envelope>(command);
-        decode_response(&self.transport.propose(group, command).await?)
+        decode_response(&match group {
+            GroupId::Cluster => self.transport.propose(group, command).await?,
+            GroupId::Catalog(shard) => {
+                self.call_shard(shard, RequestKind::Command, command)
+                    .await?
+            }
+        })
+    }
+}
+
+async fn call_group(
+    transport: &(impl Transport + ?Sized),
+    group: GroupId,
+    kind: RequestKind,
+    body: Bytes,
+) -> Result<Reply, RaftError> {
+    match kind {
+        RequestKind::Command => transport.propose(group, body).await,
+        RequestKind::Query => transport.query(group, body).await,
     }
 }
 

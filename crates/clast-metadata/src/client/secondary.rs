@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use clast_raft::{GroupId, RaftError, Reply};
+use clast_raft::{Reply, RequestKind};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 
@@ -24,7 +24,7 @@ const MAX_REQUESTS_PER_SHARD: usize = 2;
 /// nearly the same times are equal. In nanoseconds, that adds up to 275 s at each end.
 const INTERVAL_MASK: i64 = (1 << 38) - 1;
 
-type SharedReply = OnceCell<Result<Reply, RaftError>>;
+type SharedReply = OnceCell<Result<Reply>>;
 
 /// Limits the page requests of large searches, and merges equal ones while they wait.
 pub(super) struct PageQueue {
@@ -43,7 +43,7 @@ impl PageQueue {
 
     async fn request_page(
         &self,
-        transport: &impl Transport,
+        client: &MetadataClient<impl Transport>,
         shard: u32,
         query: Bytes,
     ) -> Result<RowPage> {
@@ -63,7 +63,7 @@ impl PageQueue {
             let _permit = self.permits.acquire().await;
             // The reply could lack a write that precedes a later search.
             self.waiting.lock().await.remove(&key);
-            transport.query(GroupId::Catalog(shard), query).await
+            client.call_shard(shard, RequestKind::Query, query).await
         };
         decode_response(&reply.get_or_init(send_request).await.clone()?)
     }
@@ -115,10 +115,7 @@ impl<T: Transport> MetadataClient<T> {
         let search_shard = |(shard, offset, query): (u32, usize, Bytes)| async move {
             let (mut rows, mut next_query) = (Vec::new(), Some(query));
             while let Some(query) = next_query {
-                let mut page = self
-                    .page_queue
-                    .request_page(&self.transport, shard, query)
-                    .await?;
+                let mut page = self.page_queue.request_page(self, shard, query).await?;
                 page.rows.retain(|(index, row)| {
                     selectors[offset..]
                         .get(*index)
@@ -157,7 +154,7 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Sends an encoded [`FindSecondaryRows`], which all shards share.
     pub(super) async fn find_page(&self, shard: u32, query: Bytes) -> Result<RowPage> {
-        decode_response(&self.transport.query(GroupId::Catalog(shard), query).await?)
+        decode_response(&self.call_shard(shard, RequestKind::Query, query).await?)
     }
 
     /// Returns whether the secondary rows of an object are hidden.

@@ -67,6 +67,7 @@ impl RaftClient {
         let leader = leader.ok_or("no leader with a quorum was found")?;
         let request = Execute {
             recovery_epoch: None,
+            leadership: None,
             group,
             operation: Operation::Query,
         };

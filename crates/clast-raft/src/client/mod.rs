@@ -23,10 +23,10 @@ use clast_rpc::{Bundle, CallError, FormatVersion};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::GroupId;
 use crate::fences::Fences;
 use crate::peers::Peers;
 use crate::protocol::{Execute, Operation, Refusal};
+use crate::{GroupId, LeadershipId};
 use discovery::Discovery;
 use failed_queries::FailedQueries;
 use relay::LeaderRoute;
@@ -52,6 +52,15 @@ pub struct Reply {
     pub applied_index: u64,
     /// The bytes that the state machine returned.
     pub body: Bytes,
+}
+
+/// What [`RaftClient::call_under_leadership`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// See [`RaftClient::propose`].
+    Command,
+    /// See [`RaftClient::query`].
+    Query,
 }
 
 /// The leader and voters of a group, by node name.
@@ -140,6 +149,26 @@ impl RaftClient {
         self.execute_operation(group, Operation::Query, query).await
     }
 
+    /// Executes `body` only under `leadership`, and otherwise returns the current leadership. An earlier
+    /// attempt may then have applied a command.
+    pub async fn call_under_leadership(
+        &self,
+        group: GroupId,
+        kind: RequestKind,
+        body: Bytes,
+        leadership: LeadershipId,
+    ) -> Result<Result<Reply, LeadershipId>, RaftError> {
+        let operation = match kind {
+            RequestKind::Command => {
+                check_command_length(&body).map_err(RaftError::Rejected)?;
+                Operation::Propose
+            }
+            RequestKind::Query => Operation::Query,
+        };
+        self.retry_operation(group, operation, body, Some(leadership))
+            .await
+    }
+
     /// Answers `query` from committed but possibly stale state, without a quorum round.
     pub async fn query_committed(&self, group: GroupId, query: Bytes) -> Result<Reply, RaftError> {
         self.watch(group, 0, Duration::ZERO, query).await
@@ -192,6 +221,20 @@ impl RaftClient {
         operation: Operation,
         body: Bytes,
     ) -> Result<Reply, RaftError> {
+        let result = self.retry_operation(group, operation, body, None).await?;
+        result.map_err(|leadership| RaftError::Unavailable {
+            group,
+            reason: Refusal::OtherLeadership(leadership).to_string(),
+        })
+    }
+
+    async fn retry_operation(
+        &self,
+        group: GroupId,
+        operation: Operation,
+        body: Bytes,
+        leadership: Option<LeadershipId>,
+    ) -> Result<Result<Reply, LeadershipId>, RaftError> {
         let wait = match operation {
             Operation::Watch { wait, .. } => wait,
             _ => Duration::ZERO,
@@ -200,6 +243,7 @@ impl RaftClient {
             group,
             operation,
             recovery_epoch: None,
+            leadership,
         };
         let start = Instant::now();
         let deadline = start + REQUEST_TIMEOUT;
@@ -214,7 +258,8 @@ impl RaftClient {
                     .call_leader(&leader, &request, body.clone(), deadline + wait)
                     .await
                 {
-                    Ok(reply) => return Ok(reply),
+                    Ok(reply) => return Ok(Ok(reply)),
+                    Err(Refusal::OtherLeadership(current)) => return Ok(Err(current)),
                     Err(Refusal::Rejected(reason)) => return Err(RaftError::Rejected(reason)),
                     Err(Refusal::Storage(reason)) => {
                         return Err(RaftError::Unavailable { group, reason });

@@ -57,6 +57,10 @@ pub(super) async fn execute_operation(
         .filter(|instance| instance.raft.is_leader());
     let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
     instance.check_state()?;
+    let leadership = instance.get_leadership();
+    if (request.leadership).is_some_and(|expected| expected != leadership) {
+        return Err(Refusal::OtherLeadership(leadership));
+    }
     if !matches!(operation, Operation::Watch { .. }) {
         activate_format(&host, &instance).await?;
     }

@@ -36,6 +36,8 @@ pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
 
 pub(crate) struct Instance {
     pub id: ReplicaId,
+    /// Random, because a cold start resumes `id`.
+    nonce: u64,
     pub raft: Raft,
     pub failures: Arc<Failures>,
     pub read_barrier: ReadBarrier,
@@ -91,6 +93,7 @@ impl Instance {
             .map_err(Refusal::from_transient)?;
         let instance = Self {
             id,
+            nonce: rand::random(),
             read_barrier: ReadBarrier::start(raft.clone()),
             needs_full_voter: AtomicBool::new(false),
             raft,
@@ -112,6 +115,13 @@ impl Instance {
 
     pub(crate) fn get_metrics(&self) -> RaftMetrics<TypeConfig> {
         self.raft.metrics().borrow_watched().clone()
+    }
+
+    pub(crate) fn get_leadership(&self) -> crate::LeadershipId {
+        crate::LeadershipId {
+            instance_nonce: self.nonce,
+            term: self.raft.metrics().borrow_watched().current_term,
+        }
     }
 
     /// Returns the format version of the applied state.

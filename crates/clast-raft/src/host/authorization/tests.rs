@@ -163,6 +163,7 @@ async fn assert_requests_refused(peers: &Peers, node: &Member, group: GroupId) {
     let execute = Execute {
         group,
         operation: Operation::Query,
+        leadership: None,
         recovery_epoch: None,
     };
     let cluster_id = ClusterId([0; 16]);
