@@ -217,12 +217,13 @@ pub(crate) fn start_gateway(
         releaser: RangeReleaser {
             cluster: cluster.clone(),
             objects: objects.clone(),
-            history,
+            history: history.clone(),
         },
         finalizer: VolumeFinalizer {
             cluster: cluster.clone(),
             certifier,
             reader: reader.clone(),
+            history,
         },
         status: Arc::new(status),
         abandoned_chunks: writer.abandoned_chunks.clone(),

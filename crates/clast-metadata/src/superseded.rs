@@ -25,7 +25,7 @@ pub(crate) fn derive_generation_base(template: &Matrix) -> Generation {
 
 impl ClusterView {
     /// Returns whether this history issued `generation`, or took it over in a recovery.
-    fn has_issued(&self, generation: Generation) -> bool {
+    pub fn has_issued(&self, generation: Generation) -> bool {
         let next = self.next_generation();
         let base = self
             .template_matrix()

@@ -9,6 +9,7 @@ use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::history::{HistoryGuard, HistoryState};
 use clast_stripes::read::Reader;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,7 @@ pub struct VolumeFinalizer {
     pub cluster: Arc<ClusterHandle>,
     pub certifier: Arc<Certifier>,
     pub reader: Reader,
+    pub history: HistoryGuard,
 }
 
 impl VolumeFinalizer {
@@ -82,6 +84,8 @@ impl VolumeFinalizer {
             }
             finish_reconciliation(cluster, &reconciled.volume).await?;
             tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
+            // The operator has confirmed that the absent nodes cannot return with a proof.
+            self.history.record_result(HistoryState::Consistent);
             cluster.refresh_view().await?;
         }
         Ok(())

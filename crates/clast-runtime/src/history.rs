@@ -1,7 +1,13 @@
 //! Stops changes to slot files while the metadata is known to be older than they are.
 
+use std::time::Duration;
+
 use clast_metadata::{MetadataClient, MetadataError};
 use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// Covers the check that follows the return of a node.
+const CONCLUSION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// What this process has found out about the history of the metadata.
 #[derive(Clone, Default, PartialEq)]
@@ -9,8 +15,9 @@ pub enum HistoryState {
     #[default]
     Unchecked,
     /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
-    Inconclusive,
-    /// At most the tolerated number of holders was missing in a check that found no contradiction.
+    /// Has a description of what is unchecked.
+    Inconclusive(String),
+    /// The checked slot files rule out a lost history, or an operator has given up the others.
     Consistent,
     /// Has a description of the proof. Final, because a recovery restarts the process.
     Lost(String),
@@ -24,8 +31,10 @@ impl HistoryGuard {
     /// Records the `result` of a check. Only a proof of a lost history replaces a conclusive result.
     pub fn record_result(&self, result: HistoryState) {
         self.0.send_modify(|state| {
-            if matches!(state, HistoryState::Unchecked | HistoryState::Inconclusive)
-                || matches!(result, HistoryState::Lost(_))
+            if matches!(
+                state,
+                HistoryState::Unchecked | HistoryState::Inconclusive(_)
+            ) || matches!(result, HistoryState::Lost(_))
             {
                 *state = result;
             }
@@ -62,6 +71,19 @@ impl HistoryGuard {
     /// Returns whether enough slot files have been checked to destroy data on the metadata's word (I10).
     pub fn is_history_consistent(&self) -> bool {
         *self.0.borrow() == HistoryState::Consistent
+    }
+
+    /// Waits briefly for a conclusive result. Without one, it returns what is unchecked.
+    pub async fn describe_unchecked_files(&self) -> Option<String> {
+        let conclusion = self.wait_for_history(|state| {
+            matches!(state, HistoryState::Consistent | HistoryState::Lost(_))
+        });
+        timeout(CONCLUSION_TIMEOUT, conclusion).await.err()?;
+        match &*self.0.borrow() {
+            HistoryState::Unchecked => Some("the first check has not ended".to_owned()),
+            HistoryState::Inconclusive(reason) => Some(reason.clone()),
+            HistoryState::Consistent | HistoryState::Lost(_) => None,
+        }
     }
 
     /// Waits for the first check, and then calls [`Self::check_history`].

@@ -160,7 +160,7 @@ impl Schedule {
                 if !volume.unreferenced.is_empty() {
                     gateway
                         .releaser()
-                        .release_unreferenced_ranges(VolumeId(volume.id))
+                        .release_unreferenced_ranges(VolumeId(volume.id), Default::default())
                         .await?;
                 }
             }

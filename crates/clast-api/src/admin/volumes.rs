@@ -1,7 +1,7 @@
 //! Volume reports, the finalization of an unreconciled volume, and the release of marked ranges.
 
 use clast_gateway::status::VolumeReport;
-use clast_maintenance::release::ReleaseError;
+use clast_maintenance::release::{ReleaseError, ReleaseRequest};
 use clast_planner::VolumeId;
 use clast_recovery::FinalizationError;
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
@@ -22,7 +22,7 @@ impl ToErrorCode for FinalizationError {
 impl ToErrorCode for ReleaseError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
-            Self::UnreconciledVolumes(_) => S3ErrorCode::InvalidRequest,
+            Self::UnreconciledVolumes(_) | Self::UncheckedHistory(_) => S3ErrorCode::InvalidRequest,
             Self::VolumeChanged(_) => S3ErrorCode::ServiceUnavailable,
             Self::Object(error) => error.to_error_code(),
             Self::Metadata(error) => error.to_error_code(),
@@ -65,10 +65,14 @@ pub(super) async fn release_unreferenced_ranges(
     id: &str,
 ) -> S3Result<HttpResponse> {
     let volume = VolumeId(require_volume(request, id).await?.id);
+    let options: Option<ReleaseRequest> = match request.has_body() {
+        true => request.parse_command()?,
+        false => None,
+    };
     let result = request
         .gateway
         .releaser()
-        .release_unreferenced_ranges(volume);
+        .release_unreferenced_ranges(volume, options.unwrap_or_default());
     result.await.map_s3_error()?;
     describe_volume(request, id).await
 }

@@ -14,6 +14,7 @@ use clast_protocol::record::get_record_length;
 use clast_protocol::{Deallocate, SlotError};
 use clast_rpc::{CallError, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::history::HistoryGuard;
 use futures::future::{join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;
 
@@ -25,8 +26,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn drain_queues(
     cluster: Arc<ClusterHandle>,
+    history: HistoryGuard,
     released_bytes: Counter,
 ) -> Result<(), MetadataError> {
+    // With metadata from a backup, a client can abort an upload that has been completed since.
+    if !history.is_history_consistent() {
+        return Ok(());
+    }
     let shards = 0..cluster.metadata.raft().get_catalog_shard_count();
     let results = join_all(shards.map(|shard| drain_queue(&cluster, shard, &released_bytes))).await;
     results.into_iter().collect()

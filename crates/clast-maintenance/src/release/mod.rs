@@ -31,7 +31,7 @@ use prometheus_client::registry::Registry;
 pub use self::marks::{describe_marked_volumes, mark_ranges};
 pub(crate) use self::references::ReferenceSearch;
 pub use self::references::{find_unreferenced_ranges, replace_manifest_copies};
-pub use self::unreferenced::{RangeReleaser, ReleaseError};
+pub use self::unreferenced::{RangeReleaser, ReleaseError, ReleaseRequest};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EXPIRY_SCAN_INTERVAL: Duration = Duration::from_hours(1);
@@ -59,8 +59,8 @@ pub fn create_workers(
         move || queue_abandoned_chunks(cluster.clone(), abandoned_chunks.clone())
     });
     let draining = Worker::from_pass("drain release queues", POLL_INTERVAL, {
-        let cluster = cluster.clone();
-        move || drain::drain_queues(cluster.clone(), released_bytes.clone())
+        let (cluster, history) = (cluster.clone(), history.clone());
+        move || drain::drain_queues(cluster.clone(), history.clone(), released_bytes.clone())
     });
     let scan_interval = (upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
     let expiry = Worker::from_pass("expire uploads", scan_interval, {

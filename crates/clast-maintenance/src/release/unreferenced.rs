@@ -8,10 +8,20 @@ use clast_planner::VolumeId;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::names::format_names;
+use serde::{Deserialize, Serialize};
 
 use super::drain::deallocate_ranges;
 use super::marks::verify_marks;
 use super::references::replace_manifest_copies;
+
+/// The options of a release.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseRequest {
+    /// Confirms that the metadata is not from a backup, although the reachable slot files cannot show that.
+    #[serde(default)]
+    pub ignore_absent_nodes: bool,
+}
 
 /// Why the marked ranges of a volume were not released.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +31,11 @@ pub enum ReleaseError {
         "refused, because keys that refer to the ranges may still return with these unreconciled volumes: {0}; start their holders, or run `clast volume finalize ID`"
     )]
     UnreconciledVolumes(String),
+    /// The metadata may be older than the slot files.
+    #[error(
+        "refused, because metadata from a backup would lack keys that refer to the ranges, and {0}; start or remove the absent nodes, or add --ignore-absent-nodes if no backup was restored"
+    )]
+    UncheckedHistory(String),
     /// The search does not apply to the current entry.
     #[error("volume {0} changed during the search for references; try again")]
     VolumeChanged(VolumeId),
@@ -42,9 +57,20 @@ pub struct RangeReleaser {
 impl RangeReleaser {
     /// Releases the marked ranges of volume `id` in which a new search finds no reference, and clears
     /// the mark of the others.
-    pub async fn release_unreferenced_ranges(&self, id: VolumeId) -> Result<(), ReleaseError> {
+    pub async fn release_unreferenced_ranges(
+        &self,
+        id: VolumeId,
+        request: ReleaseRequest,
+    ) -> Result<(), ReleaseError> {
         let (cluster, metadata) = (&self.cluster, &self.cluster.metadata);
         self.history.confirm_history().await?;
+        self.require_reconciled_volumes().await?;
+        if !request.ignore_absent_nodes
+            && let Some(reason) = self.history.describe_unchecked_files().await
+        {
+            return Err(ReleaseError::UncheckedHistory(reason));
+        }
+        self.history.check_history()?;
         let volume = loop {
             self.require_reconciled_volumes().await?;
             let volume = metadata.get_volume(id).await?;

@@ -7,6 +7,7 @@
 //!
 //! A shard that is older than `cluster` leaves no such trace. Its [position](clast_metadata::ShardPosition) shows it.
 
+mod absent_nodes;
 mod copies;
 mod open_cluster;
 mod proof;
@@ -21,9 +22,11 @@ use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::{HistoryGuard, HistoryState};
+use clast_runtime::names::format_names;
 use clast_stripes::write::HolderCheck;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::absent_nodes::list_required_nodes;
 pub(crate) use self::copies::compare_with_shard;
 pub(crate) use self::open_cluster::{TailAction, examine_tails};
 use self::proof::{Comparison, SlotFileSurvey};
@@ -52,6 +55,7 @@ impl HistoryChecker {
         let (profile, deadline) = (self.cluster.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
         let (mut listed_nodes, mut volumes, mut has_failed) =
             (BTreeSet::new(), BTreeSet::new(), false);
+        let mut last_survey = SlotFileSurvey::default();
         while self.history.check_history().is_ok() {
             // This check would hide the planted bug from the history checker, which it is meant to test.
             #[cfg(feature = "fault-injection")]
@@ -81,23 +85,26 @@ impl HistoryChecker {
                 for silent_holder in result.unwrap_or_default() {
                     survey.nodes.remove(&silent_holder);
                 }
-                (volumes, listed_nodes) = (survey.list_volumes(&view), survey.nodes);
+                // Their disks may be mounted late, so they are listed until the result is conclusive.
+                if !self.history.is_history_consistent() {
+                    (survey.nodes).retain(|node| !survey.incomplete_nodes.contains(node));
+                }
+                (volumes, listed_nodes) = (survey.list_volumes(&view), survey.nodes.clone());
+                last_survey = survey;
             }
             let is_complete = are_shards_checked
                 && !has_failed
-                && listed_nodes.len() + profile.tolerance()
+                && (&listed_nodes | &last_survey.incomplete_nodes).len() + profile.tolerance()
                     >= nodes.len().max(profile.slot_count());
             let mut delay = POLL_INTERVAL;
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;
-                let missing_holders = view.topology().nodes().filter(|node| {
-                    !listed_nodes.contains(&node.id) && view.count_node_volumes(node.id) > 0
-                });
-                let result = match has_failed || missing_holders.count() > profile.tolerance() {
-                    true => HistoryState::Inconclusive,
-                    false => HistoryState::Consistent,
-                };
-                self.history.record_result(result);
+                if has_failed {
+                    let reason = "the tail of a volume could not be examined".to_owned();
+                    (self.history).record_result(HistoryState::Inconclusive(reason));
+                } else if !self.history.is_history_consistent() {
+                    (self.history).record_result(self.assess_survey(&last_survey, &listed_nodes));
+                }
             }
             let (_, result) = tokio::join!(
                 sleep(delay),
@@ -106,6 +113,22 @@ impl HistoryChecker {
             if let Ok(Err(error)) = result {
                 tracing::debug!(%error, "recording the positions of the shards will be retried");
             }
+        }
+    }
+
+    /// Returns the result of a `survey` of `listed_nodes` that has given no proof.
+    fn assess_survey(
+        &self,
+        survey: &SlotFileSurvey,
+        listed_nodes: &BTreeSet<NodeId>,
+    ) -> HistoryState {
+        let view = self.cluster.get_view();
+        let nodes = list_required_nodes(self.cluster.profile, &view, survey, listed_nodes);
+        match format_names(nodes.iter().map(|node| &node.name)) {
+            Some(names) => HistoryState::Inconclusive(format!(
+                "these nodes have not shown all their slot files: {names}"
+            )),
+            None => HistoryState::Consistent,
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
-use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
+use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, SlotState, Volume, VolumeId};
 use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
@@ -38,6 +38,8 @@ pub(super) enum Comparison<'a> {
 pub(super) struct SlotFileSurvey {
     /// The nodes that answered.
     pub nodes: BTreeSet<NodeId>,
+    /// Those of them whose full listing lacks the file of an active slot.
+    pub incomplete_nodes: BTreeSet<NodeId>,
     headers: HashMap<(NodeId, SlotFileId), SlotHeader>,
 }
 
@@ -52,6 +54,17 @@ impl SlotFileSurvey {
     ) {
         let (view, rpc) = (&*cluster.get_view(), &cluster.rpc);
         let min_generation = view.next_generation();
+        let mut expected_counts = HashMap::<NodeId, usize>::new();
+        if volumes.is_none() && !nodes.is_empty() {
+            for volume in view.archive_volumes() {
+                for (index, _) in volume.iter_slots() {
+                    if let Some(holder) = find_required_holder(volume, volume.get_slot_file(index))
+                    {
+                        *expected_counts.entry(holder).or_default() += 1;
+                    }
+                }
+            }
+        }
         let search = &volumes
             .filter(|_| rpc.get_active_format() >= FormatVersion::KEPT_TAILS)
             .map(|volumes| FindSlotHeaders {
@@ -60,7 +73,9 @@ impl SlotFileSurvey {
             });
         let permits = &Semaphore::new(MAX_CONCURRENT_LISTING_COUNT);
         let mut calls = Vec::new();
-        for peer in nodes.iter().copied().map(get_peer) {
+        for node in nodes {
+            let (id, peer) = (node.id, get_peer(node));
+            let expected_count = expected_counts.get(&id).copied().unwrap_or(0);
             calls.push(async move {
                 let _permit = permits.acquire().await;
                 let payload = Payload::empty();
@@ -72,14 +87,21 @@ impl SlotFileSurvey {
                     }
                 };
                 let (mut headers, _) = result.ok()?;
+                let required_files = headers.iter().filter(|header| {
+                    let volume = view.get_volume(header.slot_file.volume);
+                    volume.and_then(|volume| find_required_holder(volume, header.slot_file))
+                        == Some(id)
+                });
+                let is_complete = required_files.count() >= expected_count;
                 headers.retain(|header| is_ahead_of_view(view, header));
                 headers.shrink_to_fit();
-                Some(headers)
+                Some((headers, is_complete))
             });
         }
         for (headers, node) in join_all(calls).await.into_iter().zip(nodes) {
-            if let Some(headers) = headers {
+            if let Some((headers, is_complete)) = headers {
                 self.nodes.insert(node.id);
+                (self.incomplete_nodes).extend((!is_complete).then_some(node.id));
                 for header in headers {
                     self.headers.insert((node.id, header.slot_file), header);
                 }
@@ -87,13 +109,22 @@ impl SlotFileSurvey {
         }
     }
 
-    /// Returns the volumes of which a holder has one of these files.
+    /// Returns the volumes of which a holder has one of these files, and those that `view` lacks.
     pub fn list_volumes(&self, view: &ClusterView) -> BTreeSet<VolumeId> {
         let files = self.headers.keys().filter(|(node, id)| {
             (view.get_volume(id.volume))
-                .is_some_and(|volume| volume.iter_nodes().any(|holder| holder == *node))
+                .is_none_or(|volume| volume.iter_nodes().any(|holder| holder == *node))
         });
         files.map(|(_, id)| id.volume).collect()
+    }
+
+    /// Returns whether the file of slot `index` exceeds the committed length of `volume`.
+    pub fn has_tail(&self, volume: &Volume, index: SlotIndex) -> bool {
+        let file = (
+            volume.slots[index.as_usize()].node,
+            volume.get_slot_file(index),
+        );
+        (self.headers.get(&file)).is_some_and(|header| header.length > volume.committed_length)
     }
 
     /// Returns the tails that enough files have to decode them, of the volumes that are `is_selected`.
@@ -132,7 +163,7 @@ impl SlotFileSurvey {
         let node_count = self.count_nodes_with_unissued_numbers(view);
         if node_count > cluster.profile.tolerance() {
             return Ok(Comparison::LostHistory(format!(
-                "{node_count} nodes have files with a generation or write epoch that it has not issued"
+                "{node_count} nodes have files with a volume ID, generation or write epoch that it has not issued"
             )));
         }
         let (mut needed_tails, mut failure) = (Vec::new(), None);
@@ -154,16 +185,33 @@ impl SlotFileSurvey {
         failure.map_or(Ok(Comparison::Consistent { needed_tails }), Err)
     }
 
-    fn count_nodes_with_unissued_numbers(&self, view: &ClusterView) -> usize {
+    pub fn count_nodes_with_unissued_numbers(&self, view: &ClusterView) -> usize {
         let files = (self.headers.iter()).filter(|(_, header)| has_unissued_number(view, header));
         BTreeSet::from_iter(files.map(|((node, _), _)| node)).len()
     }
 }
 
+/// Returns the holder of `file`, if that is an active slot of an archive `volume` with records.
+fn find_required_holder(volume: &Volume, file: SlotFileId) -> Option<NodeId> {
+    let slot = volume.slots.get(file.slot.as_usize())?;
+    let is_required = !volume.id.is_staging()
+        && volume.committed_length > 0
+        && (slot.state, slot.generation) == (SlotState::Active, file.generation);
+    is_required.then_some(slot.node)
+}
+
 fn has_unissued_number(view: &ClusterView, header: &SlotHeader) -> bool {
-    header.slot_file.generation >= view.next_generation()
-        || (view.get_volume(header.slot_file.volume))
-            .is_some_and(|volume| header.write_epoch > volume.current_write_epoch())
+    let (file, next_generation) = (header.slot_file, view.next_generation());
+    file.generation >= next_generation
+        || match view.get_volume(file.volume) {
+            Some(volume) => header.write_epoch > volume.current_write_epoch(),
+            // Repairs and staging volumes may have taken its generations while its holders were absent.
+            None => {
+                !file.volume.is_staging()
+                    && view.has_issued(file.generation)
+                    && file.volume.get_recovery_epoch() == next_generation.get_recovery_epoch()
+            }
+        }
 }
 
 fn is_ahead_of_view(view: &ClusterView, header: &SlotHeader) -> bool {

@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use clap::Subcommand;
 use clast_gateway::status::{SlotStatus, VolumeReport};
 use clast_maintenance::membership::FileName;
+use clast_maintenance::release::ReleaseRequest;
 use clast_recovery::FinalizationRequest;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -49,6 +50,9 @@ pub enum VolumeCommand {
         /// Select every volume that has such ranges
         #[arg(long, conflicts_with = "id")]
         all: bool,
+        /// Confirm that the metadata is not from a backup, although too many nodes are absent to check that
+        #[arg(long)]
+        ignore_absent_nodes: bool,
         #[command(flatten)]
         report: ReportArguments,
     },
@@ -70,8 +74,20 @@ impl VolumeCommand {
                 let volume: VolumeReport = client.post_command(&path, &request).await?;
                 report.output.print_report(&volume)
             }
-            Self::ReleaseUnreferenced { id, report, .. } => {
-                release_unreferenced_ranges(id, &report).await
+            Self::ReleaseUnreferenced {
+                id,
+                ignore_absent_nodes,
+                report,
+                ..
+            } => {
+                release_unreferenced_ranges(
+                    id,
+                    ReleaseRequest {
+                        ignore_absent_nodes,
+                    },
+                    &report,
+                )
+                .await
             }
             Self::Show { id, report } => {
                 report
@@ -85,12 +101,13 @@ impl VolumeCommand {
 /// Releases the marked ranges of volume `id`, or of all volumes, and prints the resulting reports.
 async fn release_unreferenced_ranges(
     id: Option<u64>,
+    request: ReleaseRequest,
     report: &ReportArguments,
 ) -> anyhow::Result<()> {
     let client = &report.connection.create_client()?;
     let release_volume = |id: u64| async move {
         let path = format!("volumes/{id}/release-unreferenced");
-        client.post_command::<VolumeReport>(&path, &()).await
+        client.post_command::<VolumeReport>(&path, &request).await
     };
     if let Some(id) = id {
         return report.output.print_report(&release_volume(id).await?);

@@ -1,0 +1,116 @@
+"""Metadata from a backup, while the proof of that is out of a gateway's reach."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+from support.cluster import wait_until
+from support.processes import get_pid
+from support.s3 import Upload, generate_bytes, read_object
+
+NODE_NAMES = [f"node-{index}" for index in range(9)]
+CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h", "--cache-size=0"]
+SINGLE_ATTEMPT = Config(retries={"total_max_attempts": 1})
+
+
+def get_raft_directory(cluster, name: str):
+    return cluster.directory / "data" / name / "raft"
+
+
+def create_backup(cluster, directory) -> None:
+    pids = [get_pid(cluster, name) for name in NODE_NAMES]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for name in NODE_NAMES:
+            shutil.copytree(get_raft_directory(cluster, name), directory / name)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_nothing_is_freed_while_absent_nodes_may_have_newer_files(start_small_cluster, tmp_path):
+    # Five voters, and a volume that cannot be decoded without two holders of one group.
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, profile="6,3,3,1,196608", CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        client, data = cluster.create_client(), generate_bytes(3 << 20)
+        client.create_bucket(Bucket="archive")
+        upload = Upload(client, "archive", "key")
+        parts = upload.upload_parts([data])
+
+        def list_voter_sets() -> list[set[str]]:
+            return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
+
+        wait_until(lambda: all(len(names) == 5 for names in list_voter_sets()), "all nodes vote")
+        voter_sets = list_voter_sets()
+        holders = [slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]]
+        absent_nodes = next(
+            set(pair)
+            for start in (0, 3, 6)
+            for pair in itertools.combinations(holders[start : start + 3], 2)
+            if not any(set(pair) <= names for names in voter_sets)
+        )
+        create_backup(cluster, tmp_path)
+        upload.complete(parts)
+        cluster.run_dev_command("kill", "--all")
+        for name in NODE_NAMES:
+            shutil.rmtree(get_raft_directory(cluster, name))
+            shutil.move(tmp_path / name, get_raft_directory(cluster, name))
+        cluster.run_dev_command("start", *(set(NODE_NAMES) - absent_nodes))
+        cluster.run_dev_command("start", "gateway-0")
+
+        def abort_upload() -> bool:
+            with suppress(ClientError):
+                return bool(cluster.create_client().abort_multipart_upload(**upload.identity))
+            return False
+
+        wait_until(abort_upload, "the upload is aborted")
+        # The refusal takes longer than two passes over the release queue.
+        result = cluster.run_command("volume", "release-unreferenced", "1")
+        assert result.returncode != 0
+        assert all(name in result.stderr for name in absent_nodes), result.stderr
+        assert cluster.get_report("volume", "show", "1")["released"] == []
+        cluster.get_report("volume", "release-unreferenced", "1", "--ignore-absent-nodes")
+
+        cluster.run_dev_command("start", *absent_nodes)
+        wait_until(lambda: "lost_history" in str(cluster.get_report("status")["notices"]), "proof")
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.get_report("cluster", "recover", "--apply")
+        cluster.run_dev_command("up")
+        assert read_object(cluster.create_client(), "archive", "key") == data
+
+
+def test_running_gateway_uses_no_restored_shard_before_comparing_it(start_small_cluster, tmp_path):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        client = cluster.create_client(config=SINGLE_ATTEMPT)
+        cluster.create_client().create_bucket(Bucket="archive")
+        create_backup(cluster, tmp_path)
+        cluster.create_client().put_object(Bucket="archive", Key="key", Body=b"data")
+        cluster.run_dev_command("kill", *NODE_NAMES)
+        # Without `cluster`, the time before the periodic comparison does not end.
+        for name in NODE_NAMES:
+            replicas = get_raft_directory(cluster, name) / "replicas"
+            for path in list(replicas.glob("c*")):
+                shutil.rmtree(path)
+            for path in (tmp_path / name / "replicas").glob("catalog*"):
+                shutil.move(path, replicas)
+        cluster.run_dev_command("start", *NODE_NAMES)
+
+        def has_shard_leader() -> bool:
+            with suppress(subprocess.CalledProcessError):
+                groups = cluster.get_report("cluster", "recover")["groups"]
+                return groups[1]["quorum"] == "available"
+            return False
+
+        wait_until(has_shard_leader, "the shard has a leader")
+        with pytest.raises(ClientError, match="ServiceUnavailable"):
+            client.list_objects_v2(Bucket="archive")
