@@ -84,6 +84,19 @@ impl Testbed {
         Ok(steps)
     }
 
+    /// Restarts some or all nodes with an empty mount point in place of their disks.
+    pub fn start_before_mounts(&mut self, rng: &mut StdRng) -> anyhow::Result<Vec<HealStep>> {
+        let count = rng.random_range(1..=2 * self.nodes.len());
+        let victims = self.reserve_victims(self.nodes.clone(), count, rng);
+        self.kill_processes(&victims);
+        for name in &victims {
+            self.get_machine(name).unmount_disk(0)?;
+        }
+        self.start_processes(&victims);
+        let remount_disk = |node| HealStep::RemountDisk(Disk { node, index: 0 });
+        Ok(victims.into_iter().map(remount_disk).collect())
+    }
+
     /// Replaces `disk`, or restarts its node with the same disk, which has lost its unsynced writes.
     pub fn repair_dead_disk(&mut self, disk: Disk, rng: &mut StdRng) -> anyhow::Result<()> {
         let (machine, names) = (self.get_machine(&disk.node), slice::from_ref(&disk.node));

@@ -81,6 +81,30 @@ impl Testbed {
             HungDisk | DeadDisk | UnmountedDisk | ReplacedDisk => {
                 self.start_disk_outage(fault.kind, victims, rng).await?
             }
+            LateMounts => self.start_before_mounts(rng)?,
+            PermissionError | DescriptorShortage => {
+                let errno = match fault.kind {
+                    PermissionError => Errno::ACCESS,
+                    _ => Errno::MFILE,
+                };
+                for name in &victims {
+                    (self.get_machine(name))
+                        .set_control(ControlField::OpenErrno, errno.raw_os_error().into())?;
+                }
+                vec![HealStep::ClearControl(victims, ControlField::OpenErrno)]
+            }
+            FailedSiteLink => {
+                let sites = self.list_sites();
+                let ends = Vec::from_iter(sites.choose_multiple(rng, 2));
+                self.workload
+                    .history
+                    .record_note(format!("failed link between {ends:?}"));
+                self.partition_sides(ends[0], ends[1])
+            }
+            PartialBackup => {
+                self.restore_partial_backup(rng).await?;
+                Vec::new()
+            }
             FullDisks => self.fill_disks(rng).await?,
             SlowBadSectors | UnreadableBlock => {
                 self.fail_sectors(fault.kind, rng).await?;
@@ -231,7 +255,7 @@ impl Testbed {
     async fn choose_victims(&mut self, fault: Fault, rng: &mut StdRng) -> Vec<String> {
         let processes = self.list_processes();
         let (candidates, count) = match fault.kind {
-            DelaySites | PowerLossAll => return processes,
+            DelaySites | FailedSiteLink | PowerLossAll => return processes,
             PauseHolders => {
                 let volumes: Vec<Volume> = self.fetch_report("volumes").await.unwrap_or_default();
                 let open_volumes = volumes.into_iter().filter(|volume| volume.owner.is_some());

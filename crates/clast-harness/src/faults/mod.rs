@@ -3,6 +3,7 @@
 //! A seed fixes the faults, their parameters and the clients' choices. The operating system's
 //! scheduling is not fixed, so a failed run keeps its history and logs.
 
+mod backup;
 mod checker;
 mod disaster;
 mod disk_outages;

@@ -114,12 +114,33 @@ declare_fault_kinds! {
     UnmountedDisk,
     /// An empty disk is mounted in place of one with slots.
     ReplacedDisk,
+    /// Two sites cannot reach each other, but both reach all others.
+    FailedSiteLink,
+    /// Opening any path on a node's disks fails with EACCES. The node is not restarted.
+    PermissionError,
+    /// The same with EMFILE.
+    DescriptorShortage,
+    /// Up to all nodes start before any of their disks is mounted.
+    LateMounts,
+    /// Some groups return to a backup on every node, and an operator recovers them.
+    PartialBackup,
 }
+
+/// Lower seeds draw only the kinds before `FailedSiteLink`, so that their schedules stay the same.
+const FIRST_SEED_WITH_ALL_KINDS: u64 = 10_000;
 
 /// A fault that needs a round of its own counts as this many, because it has several steps.
 const EXCLUSIVE_FAULT_WEIGHT: usize = 2;
 
 impl FaultKind {
+    /// Returns the kinds that the schedule of `seed` draws from by default.
+    pub fn list_for_seed(seed: u64) -> &'static [Self] {
+        match seed {
+            ..FIRST_SEED_WITH_ALL_KINDS => &Self::ALL[..Self::FailedSiteLink as usize],
+            _ => Self::ALL,
+        }
+    }
+
     fn is_disaster(self) -> bool {
         use FaultKind::*;
         matches!(
@@ -141,6 +162,8 @@ impl FaultKind {
                     | FullDisks
                     | SlowBadSectors
                     | UnreadableBlock
+                    | LateMounts
+                    | PartialBackup
             )
     }
 
@@ -157,6 +180,7 @@ impl FaultKind {
                 | FullDisks
                 | SlowBadSectors
                 | UnreadableBlock
+                | LateMounts
         )
     }
 
@@ -230,6 +254,9 @@ impl FaultKind {
                 | DeadDisk
                 | UnmountedDisk
                 | ReplacedDisk
+                | FailedSiteLink
+                | PermissionError
+                | DescriptorShortage
         )
     }
 }

@@ -61,6 +61,10 @@ struct control {
     int64_t bad_sector_mask;
     /* The error of every operation on `faulty_disk`. */
     int64_t disk_errno;
+    /* The error of opening a path on any disk. Open descriptors keep working. */
+    int64_t open_errno;
+    /* Nonzero makes disk 0 a device of its own, like the further disks. */
+    int64_t mounts_first_disk;
 };
 
 struct undo_header {
@@ -107,8 +111,10 @@ __attribute__((constructor)) static void initialize_shim(int argument_count, cha
     control = mapping;
     char *directories = data_path;
     int is_new = control->disk_count > 1 && mkdir(data_path, 0777) == 0;
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/lost+found", data_path);
+    require_success(!is_new || !control->mounts_first_disk || mkdir(path, 0777) == 0, "create a disk");
     for (int index = 1; index < control->disk_count; index++) {
-        char path[PATH_MAX];
         snprintf(path, sizeof path, "%s/disk-%d", data_path, index);
         require_success(!is_new || (mkdir(path, 0777) == 0 && mkdir(strcat(path, "/lost+found"), 0777) == 0),
                         "create a disk");
@@ -171,15 +177,19 @@ int open64(const char *path, int flags, ...) {
     mode_t mode = va_arg(arguments, mode_t);
     va_end(arguments);
     if (apply_disk_fault(path)) return -1;
+    int64_t error = control ? control->open_errno : 0;
+    if (error && find_disk(path) >= 0) return errno = error, -1;
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 
-/* A further disk is a device of its own while it has `lost+found`. Returns its index, or else 0. */
+/* A disk is a device of its own while it has `lost+found`. Returns a number for that device, or else 0. */
 static int find_mounted_disk(const char *path) {
     int index = find_disk(path);
     char marker[PATH_MAX];
     snprintf(marker, sizeof marker, "%s/disk-%d/lost+found", data_path, index);
-    return index > 0 && access(marker, F_OK) == 0 ? index : 0;
+    if (index > 0 && access(marker, F_OK) == 0) return index;
+    snprintf(marker, sizeof marker, "%s/lost+found", data_path);
+    return index >= 0 && access(marker, F_OK) == 0 ? control->disk_count : 0;
 }
 
 int statx(int directory, const char *path, int flags, unsigned mask, struct statx *status) {

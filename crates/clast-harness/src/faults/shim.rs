@@ -13,7 +13,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use walkdir::WalkDir;
 
 const UNDO_HEADER_LENGTH: usize = 24;
-const CONTROL_LENGTH: usize = 8 * (ControlField::DiskErrno as usize + 1);
+const CONTROL_LENGTH: usize = 8 * (ControlField::MountsFirstDisk as usize + 1);
 /// The disks of a node that has several.
 pub(super) const DISK_COUNT: usize = 3;
 /// The entry that makes the library show a disk's directory as a mount point.
@@ -37,6 +37,8 @@ pub(super) enum ControlField {
     BadSectorDelayMs,
     BadSectorMask,
     DiskErrno,
+    OpenErrno,
+    MountsFirstDisk,
 }
 
 /// What a power loss has undone.
@@ -118,7 +120,7 @@ impl Machine {
             .with_extension(UNMOUNTED_EXTENSION)
     }
 
-    /// Leaves an empty directory in place of a further disk. Open files keep working, as after a lazy unmount.
+    /// Leaves an empty directory in place of a disk. Open files keep working, as after a lazy unmount.
     pub fn unmount_disk(&self, index: usize) -> io::Result<()> {
         fs::create_dir(self.get_unmounted_directory(index))?;
         self.exchange_directories(index)
@@ -182,6 +184,25 @@ impl Machine {
         let directory = self.get_raft_directory();
         fs::remove_dir_all(&directory)?;
         fs::rename(self.get_image_path().join("raft"), &directory)?;
+        fs::remove_dir_all(self.get_image_path())?;
+        self.record_entries(&directory)
+    }
+
+    /// Replaces the replicas of a stopped server that `is_selected` with those of the saved image.
+    pub fn restore_replicas(&self, is_selected: impl Fn(&Path) -> bool) -> io::Result<()> {
+        let directory = self.get_raft_directory().join("replicas");
+        let list_replicas = |directory: &Path| {
+            let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+            let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+            paths.retain(|path| is_selected(path));
+            io::Result::Ok(paths)
+        };
+        list_replicas(&directory)?
+            .iter()
+            .try_for_each(fs::remove_dir_all)?;
+        for path in list_replicas(&self.get_image_path().join("raft/replicas"))? {
+            fs::rename(&path, directory.join(path.file_name().unwrap_or_default()))?;
+        }
         fs::remove_dir_all(self.get_image_path())?;
         self.record_entries(&directory)
     }

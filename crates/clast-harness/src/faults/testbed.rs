@@ -88,10 +88,12 @@ impl Testbed {
             Machine::new(cluster.directory(), name).create_control_file()?;
         }
         let mut kinds = schedule.rounds.iter().flatten().map(|fault| fault.kind);
+        let has_late_mounts = kinds.clone().any(|kind| kind == FaultKind::LateMounts);
         if kinds.any(FaultKind::needs_several_disks) {
             for name in &nodes {
                 let machine = Machine::new(cluster.directory(), name);
                 machine.set_control(ControlField::DiskCount, DISK_COUNT as i64)?;
+                machine.set_control(ControlField::MountsFirstDisk, has_late_mounts.into())?;
             }
         }
         let options = format!(

@@ -41,14 +41,15 @@ fn seeded_schedules_keep_every_promise() {
             )
         })
     };
-    let kinds = std::env::var("FAULT_KINDS").map_or(FaultKind::ALL.to_vec(), |names| {
-        names.split(',').map(parse_kind).collect()
-    });
+    let kinds = std::env::var("FAULT_KINDS")
+        .ok()
+        .map(|names| Vec::from_iter(names.split(',').map(parse_kind)));
+    let get_kinds = |seed| kinds.as_deref().unwrap_or(FaultKind::list_for_seed(seed));
     let schedules = (first_seed..).take(schedule_count).map(|seed| Schedule {
         program: PROGRAM.into(),
         profile,
         seed,
-        rounds: draw_rounds(seed, &kinds, fault_count, profile.tolerance()),
+        rounds: draw_rounds(seed, get_kinds(seed), fault_count, profile.tolerance()),
         planted_bug: None,
     });
     let (counts, failed_seeds) = run_schedules(
