@@ -182,8 +182,25 @@ impl Testbed {
             );
         }
         self.require_reconciled_volumes().await?;
+        // A release could hide a slot that is not repaired, so the slots are checked before it too.
+        self.check_slots(&logs, true).await?;
         self.release_unreferenced_ranges().await?;
+        self.check_slots(&logs, false).await
+    }
+
+    /// Checks that every slot is active and undamaged. With `may_lack_marked_ranges`, it may lack
+    /// as many bytes as its volume has marked as unreferenced.
+    async fn check_slots(
+        &self,
+        logs: &BTreeMap<String, String>,
+        may_lack_marked_ranges: bool,
+    ) -> anyhow::Result<()> {
         for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
+            let marked_ranges = volume
+                .unreferenced
+                .iter()
+                .filter(|_| may_lack_marked_ranges);
+            let max_damaged_bytes = marked_ranges.map(|range| range.end - range.start).sum();
             volume
                 .check_placement(self.profile)
                 .map_err(|error| describe_invalid_volume(&volume, error))?;
@@ -191,7 +208,8 @@ impl Testbed {
                 let path = volume.get_slot_path(self.cluster.directory(), index);
                 ensure!(
                     slot.state == "active"
-                        && (slot.damaged_bytes == 0 || self.undecodable_volume == Some(volume.id)),
+                        && (slot.damaged_bytes <= max_damaged_bytes
+                            || self.undecodable_volume == Some(volume.id)),
                     "{} is {} with {} damaged bytes",
                     path.display(),
                     slot.state,
@@ -345,6 +363,8 @@ impl Testbed {
         {
             // A recovery may miss a release that freed no disk block (docs/recovery.md). The scrub
             // must then find it, and a gateway marks the range only if nothing refers to it.
+            self.counts
+                .add_observations("releases that a recovery missed", 1);
             self.run_scrub().await?;
             self.wait_for_healthy_reports().await?;
             let check_storage = async || self.check_storage().await;

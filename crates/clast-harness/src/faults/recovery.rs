@@ -33,15 +33,6 @@ struct Report {
     losses: BTreeMap<String, Vec<serde_json::Value>>,
 }
 
-impl Report {
-    /// Without some holders, a release that was under way looks like a lost range.
-    fn lacks_only_ranges(&self) -> bool {
-        !self.is_complete
-            && (self.losses.iter())
-                .all(|(field, entries)| entries.is_empty() != (field == "unreadable_ranges"))
-    }
-}
-
 impl Testbed {
     /// Waits until every running node answers the preview. Returns false if there is nothing to recover.
     pub async fn preview_recovery(&self) -> Result<bool, Violation> {
@@ -64,7 +55,7 @@ impl Testbed {
             .await
     }
 
-    /// Recovers the lost groups. The `absent` nodes may be started if the command reports losses.
+    /// Recovers the lost groups. Losses are accepted, or the `absent` nodes started, only beyond the tolerance.
     pub async fn recover_groups(
         &mut self,
         absent: &[String],
@@ -104,21 +95,8 @@ impl Testbed {
         } else {
             "recoveries without some holders"
         };
-        let keeps_holders_absent = rng.random();
         let complete_recovery = async || {
-            let is_holder_absent = self.find_running(absent).len() < absent.len();
-            let mut report = self.run_recovery_command::<Report>(&options).await?;
-            if is_holder_absent && report.as_ref().is_some_and(Report::lacks_only_ranges) {
-                if keeps_holders_absent {
-                    // The checker still requires every key.
-                    let options = ["--apply", "--accept-data-loss"];
-                    report = self.run_recovery_command(&options).await?;
-                } else {
-                    // A later run must then report no loss.
-                    self.start_processes(absent);
-                }
-            }
-            if let Some(report) = report {
+            if let Some(report) = self.run_recovery_command::<Report>(&options).await? {
                 ensure!(
                     report.is_complete,
                     "`cluster recover` reports losses: {:.1000}",
