@@ -223,3 +223,7 @@ class TestFormat15(Format2Tests):
             read_object(client, "private", "withdrawn.mseed")
         cluster.get_report("withdraw", "s3://private/withdrawn.mseed", "--undo")
         assert read_object(client, "private", "withdrawn.mseed")
+
+
+class TestFormat16(TestFormat15):
+    version = 16
