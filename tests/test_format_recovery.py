@@ -45,6 +45,12 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
     def has_notice(kind: str) -> bool:
         return any(notice["kind"] == kind for notice in cluster.get_report("status")["notices"])
 
+    def is_hole_explained() -> bool:
+        """If a key's first revision returns before its second, the latter releases the chunk."""
+        volumes = cluster.get_report("volume", "list")
+        is_released = version >= 2 and any(volume["released"] for volume in volumes)
+        return is_released or has_notice("unreferenced_ranges")
+
     try:
         report = recover_cluster(cluster, ["node-0", "node-1", "node-2"], "--accept-data-loss")
         assert report["object_count"] == 0
@@ -52,7 +58,7 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
         cluster.run_dev_command("up")
         wait_until(lambda: read_digests() == expected, "every file is listed and readable")
         wait_until(lambda: not has_notice("unreconciled_volumes"), "every volume is reconciled")
-        wait_until(lambda: has_notice("unreferenced_ranges"), "the released range is marked")
+        wait_until(is_hole_explained, "the released range is marked or released again")
         if version >= 15:
             assert_attributes_are_recovered(cluster)
     finally:
