@@ -80,7 +80,10 @@ impl Testbed {
                 .for_each(|name| self.cluster.set_fault(name, bug, true));
         }
         let mut faults = schedule.rounds.iter().flatten();
-        if schedule.seed % 2 == 1 || faults.any(|fault| fault.kind.is_raft_rot()) {
+        // A Raft store opens files only when it flushes.
+        let needs_flushes =
+            |fault: &Fault| fault.kind.is_raft_rot() || fault.kind == FaultKind::DescriptorShortage;
+        if schedule.seed % 2 == 1 || faults.any(needs_flushes) {
             for name in &self.nodes {
                 self.cluster
                     .set_fault(name, "raft_memtable_size", SMALL_MEMTABLE_SIZE);
