@@ -61,9 +61,12 @@ impl Objects {
         loop {
             self.wait_for_sweep(shard).await;
             while self.writer.check_ready().is_ok()
-                && let Ok(1..) = metadata.resolve_superseded_chunks(shard, restore_key).await
-            {
-            }
+                && let may_lack_keys =
+                    (self.cluster.get_view().volumes()).any(|volume| volume.is_unreconciled())
+                && let Ok(1..) = metadata
+                    .resolve_superseded_chunks(shard, may_lack_keys, restore_key)
+                    .await
+            {}
         }
     }
 

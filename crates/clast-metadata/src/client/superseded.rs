@@ -55,10 +55,11 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Takes one page of the superseded chunks of `shard`, and queues those for release that no
     /// manifest of any shard refers to. Calls `restore_key` for each key that still does. Returns the
-    /// length of the page.
+    /// length of the page. With `may_lack_keys`, an absent copy may share the chunks, so all are kept.
     pub async fn resolve_superseded_chunks<F: Future<Output = ()>>(
         &self,
         shard: u32,
+        may_lack_keys: bool,
         restore_key: impl Fn(FileName) -> F,
     ) -> Result<usize> {
         let page = self.query_shard(shard, ListSupersededChunks {}).await?;
@@ -71,7 +72,10 @@ impl<T: Transport> MetadataClient<T> {
             let references = try_join_all(searches).await?;
             let command = ResolveSupersededChunks {
                 chunks: chunks.to_vec(),
-                referenced: references.into_iter().flatten().collect(),
+                referenced: match may_lack_keys {
+                    true => addresses.clone(),
+                    false => references.into_iter().flatten().collect(),
+                },
             };
             self.propose_to_shard(shard, command).await?;
         }
