@@ -10,4 +10,5 @@ acknowledged another in the last 30 s, and a stripe while the gateway has commit
 
 The cost is that a holder which answers other requests but withholds one can now delay a read that cannot do without it for longer than 10 s.
 
-`a_download_over_slow_links_outlasts_the_fetch_timeout` shows it for reads. It needs a new fault rule, so I did not run it without the fix. The tester's case now gives 22 complete downloads and two `SlowDown`. The change to uploads has only the unit test of the timeout.
+`a_download_over_slow_links_outlasts_the_fetch_timeout` shows it for reads. It needs a new fault rule, so I did not run it without the fix. The tester's case now gives 22 complete downloads and two `SlowDown`.
+Uploads needed [further fixes](slow-link-uploads.md).

@@ -15,4 +15,4 @@ reading, and it also verifies a file that it has reported as lost. Every verific
 The fix needs format 17. It costs one Raft command for each write that is repeated or whose commit takes over a second, and one round of probes for each verification and revision.
 
 `test_revision_in_flight_does_not_degrade_an_acknowledged_key` and `test_holder_that_fails_after_its_audit_is_not_counted` in `tests/test_write_races.py` show the two cases.
-The second failed without the fix.
+The second failed without the fix, and the first in a build that skipped the confirmation.

@@ -2,6 +2,8 @@
 
 mod accounting;
 mod admin;
+mod admitted;
+mod connection_limit;
 mod cors;
 mod fdsn;
 mod metrics;

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::accounting::{AccessLog, MeteredBody, RequestRecord, track_requests, update_record};
+use crate::connection_limit::{ConnectionLimit, ConnectionPermit};
 use crate::cors::{self, CorsPolicy};
 use crate::request_id::RequestId;
 use crate::router::{Endpoint, Router, find_service};
@@ -74,22 +75,23 @@ impl HttpServer {
         let socket_permits = Arc::new(Semaphore::new(
             self.max_connection_count + MAX_REFUSAL_COUNT,
         ));
-        let service_permits = Arc::new(Semaphore::new(self.max_connection_count));
+        let limit = ConnectionLimit::new(self.max_connection_count);
         let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
-        while let Some((stream, socket_permit)) = shutdown
+        while let Some((stream, peer, socket_permit)) = shutdown
             .run_until_cancelled(accept_connection(&listener, &socket_permits))
             .await
         {
+            // A child token has its own lock, which every poll of the connection takes.
+            let shutdown = shutdown.child_token();
             let connection = Connection {
                 server: self.clone(),
                 endpoint,
-                // A child token has its own lock, which every poll of the connection takes.
-                shutdown: shutdown.child_token(),
-                service_permit: service_permits.clone().try_acquire_owned().ok(),
+                service_permit: limit.try_admit_connection(peer, shutdown.clone()),
+                shutdown,
             };
             let abort = abort.child_token();
             connections.spawn(async move {
-                let service = abort.run_until_cancelled(connection.serve_stream(stream));
+                let service = abort.run_until_cancelled(connection.serve_stream(stream, peer));
                 if let Some(Err(error)) = service.await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }
@@ -178,7 +180,7 @@ impl HttpServer {
 async fn accept_connection(
     listener: &TcpListener,
     permits: &Arc<Semaphore>,
-) -> (TcpStream, OwnedSemaphorePermit) {
+) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
     let permit = permits
         .clone()
         .acquire_owned()
@@ -186,7 +188,7 @@ async fn accept_connection(
         .expect("the semaphore is never closed");
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => return (stream, permit),
+            Ok((stream, address)) => return (stream, address.ip(), permit),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -198,19 +200,19 @@ async fn accept_connection(
 struct Connection {
     server: Arc<HttpServer>,
     endpoint: Endpoint,
+    /// Also cancelled if another connection replaces this one.
     shutdown: CancellationToken,
     /// `None` for a connection beyond the limit.
-    service_permit: Option<OwnedSemaphorePermit>,
+    service_permit: Option<ConnectionPermit>,
 }
 
 impl Connection {
-    async fn serve_stream(self, stream: TcpStream) -> io::Result<()> {
+    async fn serve_stream(self, stream: TcpStream, peer: IpAddr) -> io::Result<()> {
         stream.set_nodelay(true)?;
         // The kernel closes a connection whose client accepts no response bytes for this long.
         let send_timeout_ms = self.server.client_timeout.as_millis().min(i32::MAX as u128);
         set_tcp_user_timeout(&stream, send_timeout_ms as u32)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
-        let peer = stream.peer_addr()?.ip();
         let record = RequestRecord::new(peer, self.server.access_log.clone());
         let requests = track_requests(record, async {
             let Some(acceptor) = &self.server.tls else {
@@ -225,9 +227,24 @@ impl Connection {
             session.set_buffer_limit(Some(TLS_SEND_BUFFER_LENGTH));
             self.serve_requests(stream, peer).await
         });
-        match self.service_permit {
-            Some(_) => requests.await,
+        match &self.service_permit {
+            Some(permit) => tokio::select! {
+                biased;
+                result = requests => result,
+                () = self.wait_until_obsolete(permit) => Ok(()),
+            },
             None => timeout(REFUSAL_TIMEOUT, requests).await?,
+        }
+    }
+
+    /// A graceful shutdown of a replaced connection would wait for an incomplete handshake or header.
+    async fn wait_until_obsolete(&self, permit: &ConnectionPermit) {
+        self.shutdown.cancelled().await;
+        loop {
+            tokio::time::sleep(REFUSAL_TIMEOUT).await;
+            if permit.is_obsolete() {
+                return;
+            }
         }
     }
 
@@ -242,8 +259,12 @@ impl Connection {
             server, shutdown, ..
         } = self;
         let service = service_fn(move |request| async move {
+            let guard = self
+                .service_permit
+                .as_ref()
+                .map(ConnectionPermit::start_request);
             let response = server.handle_request(self, peer, request).await;
-            Ok::<_, Infallible>(MeteredBody::wrap_response(response))
+            Ok::<_, Infallible>(MeteredBody::wrap_response(response, guard))
         });
         {
             let mut connection = pin!(

@@ -20,6 +20,8 @@ pub mod status;
 pub mod usage;
 mod wiring;
 
+pub use clast_runtime::admission;
+
 pub use access_keys::AccessKeyError;
 pub use error::StartError;
 pub use gateway::Gateway;

@@ -14,6 +14,7 @@ use s3s::{Body, HttpResponse, StdError};
 use tokio::time::{Sleep, sleep};
 
 use super::{RequestRecord, update_record};
+use crate::connection_limit::RequestGuard;
 
 /// Returns `body`, delayed according to the rate limit of the current request.
 pub(crate) fn limit_upload_rate(body: Body) -> Body {
@@ -49,10 +50,14 @@ pub(crate) struct MeteredBody {
     unsent: Bytes,
     /// The length of the next piece of `unsent`, and a timer if that must wait.
     reservation: Option<(usize, Option<Pin<Box<Sleep>>>)>,
+    _request_guard: Option<RequestGuard>,
 }
 
 impl MeteredBody {
-    pub(crate) fn wrap_response(mut response: HttpResponse) -> Response<Self> {
+    pub(crate) fn wrap_response(
+        mut response: HttpResponse,
+        guard: Option<RequestGuard>,
+    ) -> Response<Self> {
         let rate_limiter = update_record(|record| {
             record.start_response(&mut response);
             let progress = &mut record.progress;
@@ -64,6 +69,7 @@ impl MeteredBody {
             rate_limiter: rate_limiter.flatten(),
             unsent: Bytes::new(),
             reservation: None,
+            _request_guard: guard,
         })
     }
 

@@ -7,11 +7,11 @@ use clast_mseed::{Channel, Interval, join_spans, merge_spans};
 use clast_waveform::{AvailableSpan, Search};
 use s3s::HttpResponse;
 
-use super::admitted::attach_permit;
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
 use super::table::{Format, Layout, Row};
+use crate::admitted::attach_permit;
 
 type RowOrder = fn(&Row<'_>, &Row<'_>) -> Ordering;
 

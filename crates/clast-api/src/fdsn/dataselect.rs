@@ -14,11 +14,11 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse};
 
-use super::admitted::attach_permit;
 use super::create_response;
 use super::error::FdsnError;
 use super::request::Query;
 use crate::accounting::update_record;
+use crate::admitted::attach_permit;
 
 const CONTENT_TYPE: &str = "application/vnd.fdsn.mseed";
 const BUFFER_LENGTH: usize = 1 << 20;

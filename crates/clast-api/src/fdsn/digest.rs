@@ -1,25 +1,36 @@
 //! HTTP digest authentication (RFC 2617) with MD5, the only algorithm that ObsPy accepts.
 //!
 //! A nonce is its time of issue with a MAC under a key that all gateways share, so the challenge
-//! and its response may reach different gateways.
+//! and its response may reach different gateways. Clients' digests do not cover a POST body, so that MAC
+//! does. A client whose nonce is for another body gets a new one with `stale=true`, and repeats its request.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use aws_lc_rs::hmac;
+use aws_lc_rs::{digest, hmac};
 use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::AccessKey;
 use clast_planner::Timestamp;
+use clast_rpc::FormatVersion;
 use http::header::AUTHORIZATION;
+use http::{HeaderMap, Method, Uri};
 use md5::{Digest, Md5};
 use s3s::HttpRequest;
 
 use super::error::FdsnError;
+use super::request::read_body;
 
 const REALM: &str = "FDSN";
 const NONCE_LIFETIME_MS: u64 = 300_000;
 const WRONG_CREDENTIALS: &str = "the user and password must be an access key and its secret";
+
+const STALE_NONCE: &str = "the nonce has expired, or is for another request body";
+
+enum Refusal {
+    Challenge { detail: String, is_stale: bool },
+    Unavailable(AccessKeyError),
+}
 
 pub(super) struct DigestAuthenticator {
     gateway: Arc<Gateway>,
@@ -32,27 +43,73 @@ impl DigestAuthenticator {
         Self { gateway, nonce_key }
     }
 
-    /// Returns the access key whose secret signed the method and URI of `request`.
+    /// Returns the access key whose secret signed the method and URI of `request`, and the nonce, which
+    /// the caller must pass to [`Self::check_nonce`].
+    ///
+    /// A challenge consumes the body. Some clients send all of it before they read the response.
     pub(super) async fn authenticate_request(
         &self,
-        request: &HttpRequest,
-    ) -> Result<AccessKey, FdsnError> {
-        let header = request
-            .headers()
+        request: &mut HttpRequest,
+    ) -> Result<(AccessKey, String), FdsnError> {
+        let verification = self.verify_digest(request.method(), request.uri(), request.headers());
+        let (detail, is_stale) = match verification.await {
+            Ok(credentials) => return Ok(credentials),
+            Err(Refusal::Unavailable(error)) => return Err(FdsnError::from_unavailable(error)),
+            Err(Refusal::Challenge { detail, is_stale }) => (detail, is_stale),
+        };
+        let mut body_hash = None;
+        if request.method() == Method::POST {
+            let mut hasher = digest::Context::new(&digest::SHA256);
+            let hash_bytes = |bytes: &[u8]| {
+                hasher.update(bytes);
+                Ok(())
+            };
+            read_body(std::mem::take(request.body_mut()), hash_bytes).await?;
+            body_hash = Some(hasher.finish());
+        }
+        Err(self.create_challenge(&detail, is_stale, body_hash))
+    }
+
+    /// Fails unless `nonce` was issued for a request with this POST `body`, or for one without.
+    pub(super) fn check_nonce(&self, nonce: &str, body: Option<&[u8]>) -> Result<(), FdsnError> {
+        let body_hash = body.map(|body| digest::digest(&digest::SHA256, body));
+        let is_valid = |body_hash| is_authentic_nonce(&self.nonce_key, nonce, body_hash);
+        if is_valid(body_hash) || !self.binds_bodies() && is_valid(None) {
+            return Ok(());
+        }
+        Err(self.create_challenge(STALE_NONCE, true, body_hash))
+    }
+
+    /// Gateways of earlier releases neither issue nor accept a nonce that covers a body.
+    fn binds_bodies(&self) -> bool {
+        self.gateway.formats().get_active_format() >= FormatVersion::V17
+    }
+
+    async fn verify_digest(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+    ) -> Result<(AccessKey, String), Refusal> {
+        let create_refusal = |detail: &str, is_stale| Refusal::Challenge {
+            detail: detail.to_owned(),
+            is_stale,
+        };
+        let header = headers
             .get(AUTHORIZATION)
             .and_then(|value| value.to_str().ok());
         let fields = header
             .and_then(parse_fields)
-            .ok_or_else(|| self.create_challenge(WRONG_CREDENTIALS, false))?;
+            .ok_or_else(|| create_refusal(WRONG_CREDENTIALS, false))?;
         let [user, nonce, count, client_nonce, response] =
             ["username", "nonce", "nc", "cnonce", "response"]
                 .map(|name| fields.get(name).copied().unwrap_or_default());
         let convert_error = |error| match error {
-            AccessKeyError::NotFound(_) => self.create_challenge(WRONG_CREDENTIALS, false),
+            AccessKeyError::NotFound(_) => create_refusal(WRONG_CREDENTIALS, false),
             AccessKeyError::Suspended(_) | AccessKeyError::Expired(_) => {
-                self.create_challenge(&error.to_string(), false)
+                create_refusal(&error.to_string(), false)
             }
-            error => FdsnError::from_unavailable(error),
+            error => Refusal::Unavailable(error),
         };
         let secret = self
             .gateway
@@ -60,12 +117,9 @@ impl DigestAuthenticator {
             .get_secret_key(user)
             .await
             .map_err(convert_error)?;
-        let target = request
-            .uri()
-            .path_and_query()
-            .map_or("", |target| target.as_str());
+        let target = uri.path_and_query().map_or("", |target| target.as_str());
         let secret_hash = hash_fields(&[user, REALM, &secret]);
-        let request_hash = hash_fields(&[request.method().as_str(), target]);
+        let request_hash = hash_fields(&[method.as_str(), target]);
         let expected = hash_fields(&[
             &secret_hash,
             nonce,
@@ -75,20 +129,23 @@ impl DigestAuthenticator {
             &request_hash,
         ]);
         if verify_slices_are_equal(expected.as_bytes(), response.as_bytes()).is_err() {
-            return Err(self.create_challenge(WRONG_CREDENTIALS, false));
+            return Err(create_refusal(WRONG_CREDENTIALS, false));
         }
-        if !is_current_nonce(&self.nonce_key, nonce, Timestamp::now()) {
-            return Err(self.create_challenge("the nonce has expired", true));
+        if !is_current_nonce(nonce, Timestamp::now()) {
+            return Err(create_refusal(STALE_NONCE, true));
         }
-        self.gateway
-            .access_keys()
-            .get_access_key(user)
-            .await
-            .map_err(convert_error)
+        let key = self.gateway.access_keys().get_access_key(user).await;
+        Ok((key.map_err(convert_error)?, nonce.to_owned()))
     }
 
-    fn create_challenge(&self, detail: &str, is_stale: bool) -> FdsnError {
-        let nonce = create_nonce(&self.nonce_key, Timestamp::now());
+    fn create_challenge(
+        &self,
+        detail: &str,
+        is_stale: bool,
+        body_hash: Option<digest::Digest>,
+    ) -> FdsnError {
+        let body_hash = body_hash.filter(|_| self.binds_bodies());
+        let nonce = create_nonce(&self.nonce_key, Timestamp::now(), body_hash);
         let challenge = format!(
             r#"Digest realm="{REALM}", nonce="{nonce}", qop="auth", algorithm=MD5, stale={is_stale}"#
         );
@@ -99,19 +156,28 @@ impl DigestAuthenticator {
     }
 }
 
-fn create_nonce(key: &hmac::Key, Timestamp(issued_at): Timestamp) -> String {
-    format!(
-        "{issued_at}-{}",
-        hex::encode(hmac::sign(key, &issued_at.to_le_bytes()))
-    )
+fn create_nonce(
+    key: &hmac::Key,
+    Timestamp(issued_at): Timestamp,
+    body_hash: Option<digest::Digest>,
+) -> String {
+    let mut message = issued_at.to_le_bytes().to_vec();
+    message.extend(body_hash.iter().flat_map(AsRef::as_ref));
+    format!("{issued_at}-{}", hex::encode(hmac::sign(key, &message)))
 }
 
-fn is_current_nonce(key: &hmac::Key, nonce: &str, now: Timestamp) -> bool {
-    let issued_at = nonce.split('-').next().and_then(|text| text.parse().ok());
-    issued_at.is_some_and(|issued_at| {
-        let expected = create_nonce(key, Timestamp(issued_at));
-        now.0.abs_diff(issued_at) <= NONCE_LIFETIME_MS
-            && verify_slices_are_equal(expected.as_bytes(), nonce.as_bytes()).is_ok()
+fn parse_issue_time(nonce: &str) -> Option<Timestamp> {
+    nonce.split('-').next()?.parse().ok().map(Timestamp)
+}
+
+fn is_current_nonce(nonce: &str, now: Timestamp) -> bool {
+    parse_issue_time(nonce).is_some_and(|time| now.0.abs_diff(time.0) <= NONCE_LIFETIME_MS)
+}
+
+fn is_authentic_nonce(key: &hmac::Key, nonce: &str, body_hash: Option<digest::Digest>) -> bool {
+    parse_issue_time(nonce).is_some_and(|time| {
+        let expected = create_nonce(key, time, body_hash);
+        verify_slices_are_equal(expected.as_bytes(), nonce.as_bytes()).is_ok()
     })
 }
 
@@ -147,14 +213,15 @@ mod tests {
     #[test]
     fn nonce_expires_and_cannot_be_extended() {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &[1; 32]);
-        let nonce = create_nonce(&key, Timestamp(1));
+        let nonce = create_nonce(&key, Timestamp(1), None);
         let expiry = Timestamp(2 + NONCE_LIFETIME_MS);
-        assert!(is_current_nonce(&key, &nonce, Timestamp(expiry.0 - 1)));
-        assert!(!is_current_nonce(&key, &nonce, expiry));
-        assert!(!is_current_nonce(
+        assert!(is_current_nonce(&nonce, Timestamp(expiry.0 - 1)));
+        assert!(!is_current_nonce(&nonce, expiry));
+        assert!(is_authentic_nonce(&key, &nonce, None));
+        assert!(!is_authentic_nonce(
             &key,
             &nonce.replacen('1', "9", 1),
-            expiry
+            None
         ));
     }
 }

@@ -1,6 +1,5 @@
 //! The FDSN web services: dataselect, availability, and a proxy for station.
 
-mod admitted;
 mod availability;
 mod buckets;
 mod dataselect;
@@ -25,7 +24,7 @@ use s3s::{Body, HttpRequest, HttpResponse};
 use self::digest::DigestAuthenticator;
 use self::error::FdsnError;
 use self::path::ServicePath;
-use self::request::Query;
+use self::request::{Query, receive_body};
 use self::service::Service;
 pub use self::station::StationProxy;
 use crate::accounting::{self, update_record};
@@ -102,7 +101,7 @@ impl FdsnServices {
         let mut request = HttpRequest::default();
         *request.uri_mut() = uri.clone();
         let result = self
-            .run_query(Operation::Records, Some(key), bucket, request)
+            .run_query(Operation::Records, Some(key), None, bucket, request)
             .await;
         result.unwrap_or_else(FdsnError::into_brief_response)
     }
@@ -112,7 +111,7 @@ impl FdsnServices {
         path: &ServicePath<'_>,
         service: Service,
         resource: &str,
-        request: HttpRequest,
+        mut request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
         let operation = match (service, resource) {
             (_, "version") => {
@@ -129,26 +128,38 @@ impl FdsnServices {
             (Service::Availability, "extent" | "extentauth") => Operation::Extents,
             _ => return Err(FdsnError::from_unknown_resource(resource)),
         };
-        let mut key = None;
+        let mut credentials = None;
         if resource.ends_with("auth") {
-            let key = key.insert(self.authenticator.authenticate_request(&request).await?);
+            let (key, _) = credentials.insert(
+                self.authenticator
+                    .authenticate_request(&mut request)
+                    .await?,
+            );
             update_record(|record| record.set_access_key(key));
         }
-        self.run_query(operation, key, path.get_bucket().as_deref(), request)
+        let (key, nonce) = credentials.unzip();
+        self.run_query(operation, key, nonce, path.get_bucket().as_deref(), request)
             .await
     }
 
+    /// `nonce` is that of the digest which has identified `key`.
     async fn run_query(
         &self,
         operation: Operation,
         key: Option<AccessKey>,
+        nonce: Option<String>,
         bucket: Option<&str>,
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
         let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
         let permit = self.gateway.waveforms().admit_query(access_key)?;
         let http_version = request.version();
-        let mut query = Query::receive(request, &permit).await?;
+        let uri = request.uri().clone();
+        let body = receive_body(request, Some(&permit)).await?;
+        if let Some(nonce) = nonce {
+            self.authenticator.check_nonce(&nonce, body.as_deref())?;
+        }
+        let mut query = Query::parse(&uri, body)?;
         let no_data_status = query.take_choice(
             "nodata",
             &[

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use clast_mseed::{Interval, Time};
 use clast_planner::Timestamp;
 use clast_waveform::{QueryPermit, Search, Selector};
-use http::{Method, StatusCode};
+use http::{Method, StatusCode, Uri};
 use http_body_util::BodyExt;
 use s3s::{Body, HttpRequest};
 
@@ -50,20 +50,10 @@ pub(super) async fn receive_body(
     }
 }
 
-async fn collect_body(mut body: Body, permit: Option<&QueryPermit>) -> Result<Bytes, FdsnError> {
+async fn collect_body(body: Body, permit: Option<&QueryPermit>) -> Result<Bytes, FdsnError> {
     let (mut buffer, mut reserved_length) = (Vec::new(), UNRESERVED_BODY_LENGTH);
-    while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|error| {
-            FdsnError::from_invalid(format!("cannot read the request body: {error}"))
-        })?;
-        let data = frame.into_data().unwrap_or_default();
-        let length = buffer.len() + data.len();
-        if length > MAX_BODY_LENGTH {
-            return Err(FdsnError::from_too_large(format!(
-                "the request body exceeds {MAX_BODY_LENGTH} bytes"
-            )));
-        }
-        let capacity = length.next_power_of_two();
+    let append_bytes = |data: &[u8]| {
+        let capacity = (buffer.len() + data.len()).next_power_of_two();
         if let Some(permit) = permit
             && capacity > reserved_length
         {
@@ -71,9 +61,33 @@ async fn collect_body(mut body: Body, permit: Option<&QueryPermit>) -> Result<By
             reserved_length = capacity;
         }
         buffer.reserve_exact(capacity - buffer.len());
-        buffer.extend_from_slice(&data);
-    }
+        buffer.extend_from_slice(data);
+        Ok(())
+    };
+    read_body(body, append_bytes).await?;
     Ok(buffer.into())
+}
+
+/// Passes up to [`MAX_BODY_LENGTH`] bytes of `body` to `consume`.
+pub(super) async fn read_body(
+    mut body: Body,
+    mut consume: impl FnMut(&[u8]) -> Result<(), FdsnError>,
+) -> Result<(), FdsnError> {
+    let mut length = 0;
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| {
+            FdsnError::from_invalid(format!("cannot read the request body: {error}"))
+        })?;
+        let data = frame.into_data().unwrap_or_default();
+        length += data.len();
+        if length > MAX_BODY_LENGTH {
+            return Err(FdsnError::from_too_large(format!(
+                "the request body exceeds {MAX_BODY_LENGTH} bytes"
+            )));
+        }
+        consume(&data)?;
+    }
+    Ok(())
 }
 
 /// A request's input. A service takes the parameters that it knows, then calls [`Self::finish`].
@@ -85,15 +99,12 @@ pub(super) struct Query {
 }
 
 impl Query {
-    pub(super) async fn receive(
-        request: HttpRequest,
-        permit: &QueryPermit,
-    ) -> Result<Self, FdsnError> {
+    pub(super) fn parse(uri: &Uri, body: Option<Bytes>) -> Result<Self, FdsnError> {
         let mut query = Self::default();
-        for (name, value) in parse_parameters(request.uri()) {
+        for (name, value) in parse_parameters(uri) {
             query.add_parameter(&name, &value)?;
         }
-        if let Some(body) = receive_body(request, Some(permit)).await? {
+        if let Some(body) = body {
             let text = str::from_utf8(&body);
             query.add_body(
                 text.map_err(|_| FdsnError::from_invalid("the request body is not UTF-8 text"))?,

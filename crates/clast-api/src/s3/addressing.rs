@@ -1,5 +1,6 @@
 //! Path-style and virtual-host addresses.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use http::header::HOST;
@@ -7,7 +8,7 @@ use http::{HeaderMap, Uri};
 use percent_encoding::percent_decode_str;
 use s3s::S3Result;
 use s3s::host::{S3Host, VirtualHost};
-use s3s::path::parse_virtual_hosted_style;
+use s3s::path::{check_bucket_name, parse_virtual_hosted_style};
 
 use super::get_header;
 
@@ -49,6 +50,21 @@ impl Domains {
         }
         let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
         (bucket.to_owned(), key.to_owned())
+    }
+
+    /// Returns the buckets that the host would name if one of its parent domains were configured. There
+    /// are none if the configured domains cover it.
+    pub(super) fn list_possible_buckets(&self, headers: &HeaderMap) -> Vec<String> {
+        let host = normalize_host(get_header(headers, HOST).unwrap_or_default());
+        if self.0.contains(&host)
+            || self.find_bucket(&host).is_some()
+            || host.parse::<IpAddr>().is_ok()
+        {
+            return Vec::new();
+        }
+        let prefixes = host.match_indices('.').map(|(index, _)| &host[..index]);
+        let names = prefixes.filter(|prefix| check_bucket_name(prefix));
+        names.map(str::to_owned).collect()
     }
 
     fn find_bucket(&self, host: &str) -> Option<String> {

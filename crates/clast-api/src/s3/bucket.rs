@@ -4,18 +4,42 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_metadata::Permission;
-use s3s::{S3Request, S3Result, dto};
+use s3s::{S3Request, S3Result, dto, s3_error};
 
+use super::addressing::Domains;
 use super::auth::{Requirement, authorize_request};
 use super::error::MapS3Error;
 use super::list::parse_page_size;
+use crate::query::find_parameter;
 
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
+const UPLOAD_HEADER_PREFIXES: [&str; 11] = [
+    "content-disposition",
+    "content-encoding",
+    "content-md5",
+    "expect",
+    "x-amz-checksum-",
+    "x-amz-copy-source",
+    "x-amz-meta-",
+    "x-amz-sdk-checksum-algorithm",
+    "x-amz-storage-class",
+    "x-amz-tagging",
+    "x-amz-trailer",
+];
+/// HTTP libraries and SDKs add these to any PUT.
+const DEFAULT_CONTENT_TYPES: [&str; 3] = [
+    "application/octet-stream",
+    "application/x-www-form-urlencoded",
+    "application/xml",
+];
 
 pub(super) async fn create_bucket(
     gateway: &Gateway,
-    input: dto::CreateBucketInput,
+    domains: &Domains,
+    request: S3Request<dto::CreateBucketInput>,
 ) -> S3Result<dto::CreateBucketOutput> {
+    reject_virtual_host_upload(gateway, domains, &request).await?;
+    let input = request.input;
     gateway
         .buckets()
         .create_bucket(&input.bucket)
@@ -24,6 +48,51 @@ pub(super) async fn create_bucket(
     Ok(dto::CreateBucketOutput {
         location: Some(format!("/{}", input.bucket)),
     })
+}
+
+/// If `domains` omits its host, the virtual-host PUT of an empty object has the method, path and body of
+/// a CreateBucket. The host alone proves nothing, because an endpoint may start with a bucket's name.
+async fn reject_virtual_host_upload(
+    gateway: &Gateway,
+    domains: &Domains,
+    request: &S3Request<dto::CreateBucketInput>,
+) -> S3Result<()> {
+    let is_upload = request
+        .headers
+        .iter()
+        .any(|(name, value)| is_upload_header(name.as_str(), value.as_bytes()))
+        || find_parameter(&request.uri, "x-id").is_some_and(|name| name == "PutObject");
+    if !is_upload || request.input.create_bucket_configuration.is_some() {
+        return Ok(());
+    }
+    for name in domains.list_possible_buckets(&request.headers) {
+        if gateway
+            .buckets()
+            .find_bucket(&name)
+            .await
+            .map_s3_error()?
+            .is_some()
+        {
+            return Err(s3_error!(
+                InvalidRequest,
+                "this looks like a virtual-host upload to the bucket {name:?}, but the gateway's \
+                 `domains` omit its host; add its domain there, or use path-style addresses"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether clients send this header with an empty object, but not with an empty CreateBucket.
+fn is_upload_header(name: &str, value: &[u8]) -> bool {
+    match name {
+        "content-type" => !DEFAULT_CONTENT_TYPES
+            .iter()
+            .any(|text| value.starts_with(text.as_bytes())),
+        _ => UPLOAD_HEADER_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix)),
+    }
 }
 
 pub(super) fn head_bucket(region: &str) -> dto::HeadBucketOutput {

@@ -21,6 +21,7 @@ pub(crate) mod guard;
 mod header_parameters;
 mod keep_alive;
 mod list;
+mod listing_budget;
 pub(crate) mod lookup;
 mod multipart;
 mod operations;
@@ -47,6 +48,7 @@ pub(crate) use self::addressing::Domains;
 pub use self::addressing::{InvalidDomain, parse_domain};
 use self::auth::Authorizer;
 pub(crate) use self::error_document::ErrorContext;
+use self::listing_budget::ListingBudget;
 use self::operations::Operations;
 use self::routes::CustomRoutes;
 use crate::request_body::BodyMonitor;
@@ -58,6 +60,7 @@ const MAX_XML_BODY_LENGTH: usize = 4 << 20;
 #[derive(Clone)]
 pub(crate) struct SignedService {
     service: S3Service,
+    listings: ListingBudget,
     pub(crate) domains: Domains,
 }
 
@@ -71,10 +74,13 @@ impl SignedService {
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BODY_LENGTH;
         let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        let listings = ListingBudget::new();
         let create_builder = || {
             let mut builder = S3ServiceBuilder::new(Operations {
                 gateway: gateway.clone(),
                 region: region.clone(),
+                domains: domains.clone(),
+                listings: listings.clone(),
             });
             builder.set_config(config.clone());
             builder.set_auth(Authorizer::new(gateway.clone()));
@@ -87,10 +93,11 @@ impl SignedService {
             gateway: gateway.clone(),
             domains: domains.clone(),
             admin_route,
-            utf8_write_service: create_builder().build(),
+            forwarding_service: create_builder().build(),
         });
         Self {
             service: builder.build(),
+            listings,
             domains,
         }
     }
@@ -112,7 +119,9 @@ impl SignedService {
 
     async fn build_response(&self, mut request: HttpRequest) -> HttpResponse {
         let context = ErrorContext::new(&mut request, &self.domains);
-        context.encode_result(self.run_operation(request).await)
+        let response = context.encode_result(self.run_operation(request).await);
+        (self.listings.charge_response(response))
+            .unwrap_or_else(|error| context.encode_result(Err(error)))
     }
 
     async fn run_operation(&self, request: HttpRequest) -> S3Result<HttpResponse> {

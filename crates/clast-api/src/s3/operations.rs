@@ -7,12 +7,18 @@ use async_trait::async_trait;
 use clast_gateway::Gateway;
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
+use super::addressing::Domains;
+use super::listing_budget::ListingBudget;
 use super::utf8_headers::restore_request;
-use super::{bucket, copy, delete, get, get_attributes, list, multipart, put, tagging};
+use super::{
+    bucket, copy, delete, get, get_access_key, get_attributes, list, multipart, put, tagging,
+};
 
 pub(super) struct Operations {
     pub(super) gateway: Arc<Gateway>,
     pub(super) region: String,
+    pub(super) domains: Domains,
+    pub(super) listings: ListingBudget,
 }
 
 #[async_trait]
@@ -21,7 +27,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::CreateBucketInput>,
     ) -> S3Result<S3Response<dto::CreateBucketOutput>> {
-        bucket::create_bucket(&self.gateway, request.input)
+        bucket::create_bucket(&self.gateway, &self.domains, restore_request(request))
             .await
             .map(S3Response::new)
     }
@@ -44,7 +50,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::ListBucketsInput>,
     ) -> S3Result<S3Response<dto::ListBucketsOutput>> {
-        bucket::list_buckets(&self.gateway, request)
+        bucket::list_buckets(&self.gateway, restore_request(request))
             .await
             .map(S3Response::new)
     }
@@ -60,41 +66,50 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::GetObjectInput>,
     ) -> S3Result<S3Response<dto::GetObjectOutput>> {
-        get::get_object(&self.gateway, request).await
+        get::get_object(&self.gateway, restore_request(request)).await
     }
 
     async fn head_object(
         &self,
         request: S3Request<dto::HeadObjectInput>,
     ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
-        get::head_object(&self.gateway, request).await
+        get::head_object(&self.gateway, restore_request(request)).await
     }
 
     async fn list_objects(
         &self,
         request: S3Request<dto::ListObjectsInput>,
     ) -> S3Result<S3Response<dto::ListObjectsOutput>> {
-        list::list_objects(&self.gateway, request.input)
+        let request = restore_request(request);
+        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_keys);
+        let listing = list::list_objects(&self.gateway, request.input);
+        self.listings
+            .run_listing(access_key, page_size, listing)
             .await
-            .map(S3Response::new)
     }
 
     async fn list_objects_v2(
         &self,
         request: S3Request<dto::ListObjectsV2Input>,
     ) -> S3Result<S3Response<dto::ListObjectsV2Output>> {
-        list::list_objects_v2(&self.gateway, request.input)
+        let request = restore_request(request);
+        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_keys);
+        let listing = list::list_objects_v2(&self.gateway, request.input);
+        self.listings
+            .run_listing(access_key, page_size, listing)
             .await
-            .map(S3Response::new)
     }
 
     async fn list_multipart_uploads(
         &self,
         request: S3Request<dto::ListMultipartUploadsInput>,
     ) -> S3Result<S3Response<dto::ListMultipartUploadsOutput>> {
-        list::list_uploads(&self.gateway, request.input)
+        let request = restore_request(request);
+        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_uploads);
+        let listing = list::list_uploads(&self.gateway, request.input);
+        self.listings
+            .run_listing(access_key, page_size, listing)
             .await
-            .map(S3Response::new)
     }
 
     async fn create_multipart_upload(
@@ -135,7 +150,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::GetObjectAttributesInput>,
     ) -> S3Result<S3Response<dto::GetObjectAttributesOutput>> {
-        get_attributes::get_object_attributes(&self.gateway, request).await
+        get_attributes::get_object_attributes(&self.gateway, restore_request(request)).await
     }
 
     async fn get_object_tagging(
@@ -178,9 +193,15 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::DeleteObjectsInput>,
     ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
-        delete::delete_objects(&self.gateway, request.input)
+        let request = restore_request(request);
+        let (access_key, page_size) = (
+            get_access_key(&request).into(),
+            request.input.delete.objects.len().try_into().ok(),
+        );
+        let listing = delete::delete_objects(&self.gateway, request.input);
+        self.listings
+            .run_listing(access_key, page_size, listing)
             .await
-            .map(S3Response::new)
     }
 
     async fn delete_bucket(

@@ -7,17 +7,17 @@ use clast_gateway::Gateway;
 use http::{Extensions, HeaderMap, Method, Uri};
 use s3s::route::S3Route;
 use s3s::service::S3Service;
-use s3s::{Body, S3Request, S3Response, S3Result};
+use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
 
 use super::addressing::Domains;
 use super::completion::{complete_upload, is_completion};
-use super::utf8_headers::{forward_request, is_utf8_write};
+use super::utf8_headers::{forward_request, needs_forwarding};
 
 pub(super) struct CustomRoutes<R> {
     pub(super) gateway: Arc<Gateway>,
     pub(super) domains: Domains,
     pub(super) admin_route: R,
-    pub(super) utf8_write_service: S3Service,
+    pub(super) forwarding_service: S3Service,
 }
 
 impl<R: S3Route> CustomRoutes<R> {
@@ -39,7 +39,18 @@ impl<R: S3Route> S3Route for CustomRoutes<R> {
     ) -> bool {
         self.is_admin_request(method, uri, headers)
             || is_completion(method, uri)
-            || is_utf8_write(method, headers)
+            || needs_forwarding(uri, headers)
+    }
+
+    /// The second service authorizes a forwarded request, which may be an anonymous read.
+    async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result<()> {
+        let (method, uri) = (&request.method, &request.uri);
+        if request.credentials.is_none()
+            && (self.is_admin_request(method, uri, &request.headers) || is_completion(method, uri))
+        {
+            return Err(s3_error!(AccessDenied, "Signature is required"));
+        }
+        Ok(())
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
@@ -48,7 +59,7 @@ impl<R: S3Route> S3Route for CustomRoutes<R> {
         } else if is_completion(&request.method, &request.uri) {
             complete_upload(&self.gateway, &self.domains, request).await
         } else {
-            forward_request(&self.utf8_write_service, request).await
+            forward_request(&self.forwarding_service, request).await
         }
     }
 }

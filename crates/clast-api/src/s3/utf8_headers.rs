@@ -1,30 +1,76 @@
-//! Writes with UTF-8 in a stored header, such as a file name in `Content-Disposition`.
+//! Requests with a valid header that s3s 0.14 refuses to parse: UTF-8 in a stored header, a list in
+//! several lines, or a date in another form than the preferred one.
 //!
-//! s3s 0.14 verifies the signature of such a header and then refuses to parse it, and no hook can
-//! change a request between those steps. So a custom route takes the verified request, and passes it
-//! without its signature and those headers to a second service, whose handlers restore them.
+//! s3s verifies the signature of such a header first, and no hook can change a request between those
+//! steps. So a custom route takes the verified request, and passes it without its signature and those
+//! headers to a second service, whose handlers restore them.
 
 use http::header::AUTHORIZATION;
-use http::{Extensions, HeaderMap, Method, Uri};
+use http::{Extensions, HeaderMap, HeaderValue, Uri};
 use s3s::auth::Credentials;
+use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::service::S3Service;
-use s3s::{Body, HttpRequest, S3Request, S3Response, S3Result};
+use s3s::{Body, HttpRequest, S3Request, S3Response, S3Result, s3_error};
 
-use super::attributes::STORED_HEADERS;
+use super::attributes::{STORED_HEADERS, insert_header};
 use super::guard::SIGNATURE_PARAMETERS;
 use super::{call_service, get_header};
+use crate::query::parse_parameters;
 
 /// The request as s3s verified it, without its body. No client can set an extension.
 #[derive(Clone)]
 struct VerifiedRequest(S3Request<()>);
 
-pub(super) fn is_utf8_write(method: &Method, headers: &HeaderMap) -> bool {
-    matches!(*method, Method::PUT | Method::POST) && list_utf8_headers(headers).next().is_some()
+/// The headers whose lines form one comma-separated list.
+const LIST_HEADERS: [&str; 5] = [
+    "cache-control",
+    "content-encoding",
+    "content-language",
+    "if-match",
+    "if-none-match",
+];
+/// HTTP permits three forms of a date, and gives a meaning to an invalid one.
+const DATE_HEADERS: [&str; 5] = [
+    "expires",
+    "if-modified-since",
+    "if-unmodified-since",
+    "x-amz-copy-source-if-modified-since",
+    "x-amz-copy-source-if-unmodified-since",
+];
+
+pub(super) fn needs_forwarding(uri: &Uri, headers: &HeaderMap) -> bool {
+    list_refused_headers(headers).next().is_some()
+        || parse_parameters(uri).any(|(name, value)| is_refused_parameter(&name, &value))
 }
 
-fn list_utf8_headers(headers: &HeaderMap) -> impl Iterator<Item = &'static str> {
+fn list_refused_headers(headers: &HeaderMap) -> impl Iterator<Item = &'static str> {
     let has_utf8 = |name: &&str| get_header(headers, *name).is_some_and(|value| !value.is_ascii());
-    STORED_HEADERS.into_iter().filter(has_utf8)
+    let is_repeated = |name: &&str| headers.get_all(*name).iter().count() > 1;
+    let has_other_date = |name: &&str| get_header(headers, *name).is_some_and(is_refused_date);
+    (STORED_HEADERS.into_iter().filter(has_utf8))
+        .chain(LIST_HEADERS.into_iter().filter(is_repeated))
+        .chain(DATE_HEADERS.into_iter().filter(has_other_date))
+}
+
+fn is_refused_parameter(name: &str, value: &str) -> bool {
+    name == "response-expires" && is_refused_date(value)
+}
+
+fn is_refused_date(text: &str) -> bool {
+    Timestamp::parse(TimestampFormat::HttpDate, text).is_err()
+}
+
+/// Gives each list in `headers` a single line.
+fn join_list_headers(headers: &mut HeaderMap) -> S3Result<()> {
+    for name in LIST_HEADERS {
+        let lines = Vec::from_iter(headers.get_all(name).iter().map(HeaderValue::as_bytes));
+        if lines.len() > 1 {
+            let list = String::from_utf8(lines.join(&b", "[..]))
+                .map_err(|_| s3_error!(InvalidArgument, "the header {name} is not UTF-8"))?;
+            insert_header(headers, name, &list)?;
+        }
+    }
+    Ok(())
 }
 
 /// Passes `verified` to `service`, which must have no custom route.
@@ -33,30 +79,34 @@ pub(super) async fn forward_request(
     verified: S3Request<Body>,
 ) -> S3Result<S3Response<Body>> {
     let mut request = HttpRequest::default();
-    let verified = verified.map_input(|body| *request.body_mut() = body);
+    let mut verified = verified.map_input(|body| *request.body_mut() = body);
     *request.method_mut() = verified.method.clone();
-    *request.uri_mut() = remove_signature(&verified.uri);
+    *request.uri_mut() = remove_parameters(&verified.uri);
     *request.headers_mut() = verified.headers.clone();
     request.headers_mut().remove(AUTHORIZATION);
-    for name in list_utf8_headers(&verified.headers) {
+    for name in list_refused_headers(&verified.headers) {
         request.headers_mut().remove(name);
     }
+    join_list_headers(&mut verified.headers)?;
     request.extensions_mut().insert(VerifiedRequest(verified));
 
     let (head, body) = call_service(service, request).await?.into_parts();
     let mut response = S3Response::with_status(body, head.status);
     response.headers = head.headers;
+    response.extensions = head.extensions;
     Ok(response)
 }
 
-fn remove_signature(uri: &Uri) -> Uri {
+/// Removes the signature, and the parameters that s3s refuses.
+fn remove_parameters(uri: &Uri) -> Uri {
     let parameters = uri
         .query()
         .unwrap_or_default()
         .split('&')
         .filter(|parameter| {
-            !form_urlencoded::parse(parameter.as_bytes())
-                .any(|(name, _)| SIGNATURE_PARAMETERS.contains(&&*name))
+            !form_urlencoded::parse(parameter.as_bytes()).any(|(name, value)| {
+                SIGNATURE_PARAMETERS.contains(&&*name) || is_refused_parameter(&name, &value)
+            })
         });
     let target = format!("{}?{}", uri.path(), Vec::from_iter(parameters).join("&"));
     target.parse().unwrap_or_else(|_| uri.clone())

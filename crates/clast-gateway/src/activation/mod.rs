@@ -70,6 +70,11 @@ pub struct FormatCommands {
 }
 
 impl FormatCommands {
+    /// Returns the version that this gateway knows to be active.
+    pub fn get_active_format(&self) -> FormatVersion {
+        self.cluster.rpc.get_active_format()
+    }
+
     /// Reports the active format version, and the processes that the next one waits for.
     pub async fn describe_format(&self) -> Result<FormatReport, MetadataError> {
         survey_formats(&self.cluster).await

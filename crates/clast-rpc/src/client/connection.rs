@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -41,6 +41,8 @@ pub(super) struct Connection {
     /// Set before the first request is written.
     pub server: OnceLock<Arc<Identity>>,
     pub receive_clock: OnceLock<ReceiveClock>,
+    /// The highest call ID of any response.
+    pub max_answered_call_id: AtomicU64,
     pub has_started_warm_up: AtomicBool,
     /// Set before a failed connection leaves the pool.
     pub has_failed: AtomicBool,
@@ -57,6 +59,7 @@ impl Connection {
                 queue,
                 server: OnceLock::new(),
                 receive_clock: OnceLock::new(),
+                max_answered_call_id: AtomicU64::new(0),
                 has_started_warm_up: AtomicBool::new(false),
                 has_failed: AtomicBool::new(false),
             }),
@@ -71,6 +74,10 @@ impl Connection {
             id,
             outcome,
         })
+    }
+
+    pub fn get_last_call_id(&self) -> u64 {
+        self.calls.lock().last_call_id()
     }
 
     pub fn fail_calls(&self, reason: TransportError) {
@@ -119,6 +126,8 @@ impl Connection {
         loop {
             let frame = reader.read_frame().await?;
             clock.record_receipt();
+            self.max_answered_call_id
+                .fetch_max(frame.call_id, Ordering::Relaxed);
             endpoint
                 .received_bytes
                 .fetch_add(frame.wire_length() as u64, Ordering::Relaxed);

@@ -80,12 +80,23 @@ pub struct ByteCounts {
 
 /// Observes one connection, without keeping it open.
 #[derive(Default)]
-pub struct ConnectionMonitor(Weak<Connection>);
+pub struct ConnectionMonitor {
+    connection: Weak<Connection>,
+    /// The ID of the first call after the creation of this monitor.
+    next_call_id: u64,
+}
 
 impl ConnectionMonitor {
     /// Returns when the connection last received a response or a part of one, for any call.
     pub fn get_receive_time(&self) -> Option<Instant> {
-        self.0.upgrade()?.receive_clock.get()?.get_time()
+        self.connection.upgrade()?.receive_clock.get()?.get_time()
+    }
+
+    /// Returns whether the peer has answered a later call than the first after this monitor's creation.
+    pub fn has_answered_later_call(&self) -> bool {
+        self.connection.upgrade().is_some_and(|connection| {
+            connection.max_answered_call_id.load(Ordering::Relaxed) > self.next_call_id
+        })
     }
 }
 
@@ -176,7 +187,11 @@ impl Client {
         if clast_faults::is_simulated() {
             return ConnectionMonitor::default();
         }
-        ConnectionMonitor(Arc::downgrade(&self.get_connection(peer, lane)))
+        let connection = self.get_connection(peer, lane);
+        ConnectionMonitor {
+            next_call_id: connection.get_last_call_id() + 1,
+            connection: Arc::downgrade(&connection),
+        }
     }
 
     /// Starts to open the connection to `peer` on `lane` unless it exists, and postpones its idle

@@ -251,3 +251,15 @@ async fn a_replaced_connection_keeps_its_calls_and_its_failure_affects_no_others
     fixture.send_request(Request::Echo, b"").await.unwrap();
     assert!(!second_call.is_finished());
 }
+
+#[tokio::test]
+async fn monitor_notices_the_response_to_a_later_call() {
+    let fixture = Fixture::start(PLAIN, PLAIN).await;
+    let monitor = fixture
+        .client
+        .monitor_connection(&fixture.peer, Request::LANE);
+    for expected in [false, true] {
+        fixture.send_request(Request::Echo, &[]).await.unwrap();
+        assert_eq!(monitor.has_answered_later_call(), expected);
+    }
+}

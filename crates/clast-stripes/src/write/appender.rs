@@ -1,9 +1,9 @@
 //! Encodes stripes into records and sends them to all holders of one open volume.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::stripe::StripeData;
 use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
-/// An append fails when its holder has answered no request of this gateway for this long.
+/// An append fails when its holder has answered no earlier request of this gateway for this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A holder has stalled when it takes this much longer than twice the time that most holders took.
@@ -72,6 +72,8 @@ impl Batch {
 pub(super) struct HolderError {
     pub(super) nodes: Vec<NodeId>,
     pub(super) is_disk_full: bool,
+    /// Whether the nodes only lag behind the others.
+    pub(super) is_slow: bool,
     cause: String,
 }
 
@@ -85,6 +87,8 @@ pub(super) struct Appender {
     encoder: Encoder,
     key_id: u32,
     tag_key: Arc<TagKey>,
+    /// Appends wait for these while they answer, because the next volume would have them too.
+    required_nodes: HashSet<NodeId>,
 }
 
 impl Appender {
@@ -95,17 +99,19 @@ impl Appender {
         topology: &Topology,
         volume: Volume,
         (key_id, tag_key): (u32, Arc<TagKey>),
+        required_nodes: HashSet<NodeId>,
     ) -> Result<Self, HolderError> {
         let peers = volume.slots.iter().map(|slot| {
             let peer = topology.get_node(slot.node).map(get_peer);
             peer.ok_or_else(|| HolderError {
                 nodes: vec![slot.node],
                 is_disk_full: false,
+                is_slow: false,
                 cause: format!("holder {} is not in the node table", slot.node),
             })
         });
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
-        let appender = Self {
+        let mut appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
             encoder: Encoder::new(cluster.profile, &volume.matrix),
             cluster,
@@ -113,6 +119,7 @@ impl Appender {
             volume,
             key_id,
             tag_key,
+            required_nodes: HashSet::new(),
         };
         let volume = &appender.volume;
         let build_request = |slot_file: SlotFileId| OpenSlot {
@@ -125,6 +132,7 @@ impl Appender {
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];
         appender.call_holders(build_request, payloads).await?;
+        appender.required_nodes = required_nodes;
         Ok(appender)
     }
 
@@ -230,10 +238,16 @@ impl Appender {
             let (rpc, peer) = (&self.cluster.rpc, &self.peers[slot.as_usize()]);
             calls.push(async move {
                 let connection = rpc.monitor_connection(peer, M::LANE);
+                // Requests arrive in order, so once a later one is answered, this one is not queued.
+                let final_time = OnceLock::new();
+                let get_progress_time = || match connection.has_answered_later_call() {
+                    true => *final_time.get_or_init(|| connection.get_receive_time()),
+                    false => connection.get_receive_time(),
+                };
                 let result = run_while_progressing(
                     Instant::now() + CALL_TIMEOUT,
                     CALL_TIMEOUT,
-                    || connection.get_receive_time(),
+                    get_progress_time,
                     rpc.call(peer, &request, payload, MAX_TRANSFER_DURATION),
                 );
                 let timeout_error = CallError::OutcomeUnknown(TransportError::Timeout);
@@ -248,8 +262,11 @@ impl Appender {
                 biased;
                 response = calls.next() => response,
                 slots = &mut stall => {
+                    let slots: BTreeSet<usize> = slots;
                     let cause = format!("no response in {:.1?}", started_at.elapsed());
-                    return Err(self.describe_failure(slots, cause));
+                    let is_silent = |&slot: &usize| self.peer_health.is_suspect(self.volume.slots[slot].node);
+                    let is_slow = !slots.iter().any(is_silent);
+                    return Err(HolderError { is_slow, ..self.describe_failure(slots, cause) });
                 }
             };
             match response {
@@ -295,8 +312,16 @@ impl Appender {
             }
             std::future::pending().await
         };
-        let result = timeout(STALL_MARGIN - SILENCE_MARGIN, find_silent_slots).await;
-        result.unwrap_or_else(|_| pending_slots.lock().clone())
+        let mut find_silent_slots = pin!(find_silent_slots);
+        if let Ok(slots) = timeout(STALL_MARGIN - SILENCE_MARGIN, &mut find_silent_slots).await {
+            return slots;
+        }
+        let mut slots = pending_slots.lock().clone();
+        slots.retain(|&slot| !self.required_nodes.contains(&self.volume.slots[slot].node));
+        match slots.is_empty() {
+            true => find_silent_slots.await,
+            false => slots,
+        }
     }
 
     fn describe_failure(
@@ -310,6 +335,7 @@ impl Appender {
         HolderError {
             nodes,
             is_disk_full: false,
+            is_slow: false,
             cause: format!("{}: {cause}", names.join(", ")),
         }
     }

@@ -11,14 +11,18 @@ use clast_metadata::Stripe;
 use clast_planner::stripe::{StripeGeometry, StripeLayout};
 use clast_protocol::record::get_record_length;
 use clast_runtime::admission::{Admission, AdmissionLimits};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::WriteError;
 use super::retention::{RetainedStripes, RetentionGuard};
 use super::stripe::{Reservation, StripeBuffer, StripeData};
+use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
 const MAX_WAITERS_PER_KEY: usize = 256;
 /// Longer than the time for which a stalled holder blocks the budget.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An admitted request is refused once no stripe has been granted memory for this long.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Grants memory to stripes, fairly between access keys.
@@ -26,6 +30,7 @@ pub(super) struct MemoryBudget {
     profile: Profile,
     budget_bytes: usize,
     admission: Arc<Admission>,
+    last_grant_time: Mutex<Option<Instant>>,
     pub(super) retained: RetainedStripes,
 }
 
@@ -34,6 +39,7 @@ impl MemoryBudget {
         Self {
             profile,
             budget_bytes,
+            last_grant_time: Mutex::default(),
             retained: RetainedStripes::default(),
             admission: Arc::new(Admission::new(AdmissionLimits {
                 total_bytes: budget_bytes,
@@ -108,9 +114,11 @@ impl MemoryAccount<'_> {
         let admit_stripe = async {
             if std::mem::replace(&mut self.is_admitted, true) {
                 let permit = admission.admit_continuation(&self.access_key, cost);
-                tokio::time::timeout(CONTINUATION_TIMEOUT, permit)
-                    .await
-                    .ok()
+                let deadline = Instant::now() + CONTINUATION_TIMEOUT;
+                let get_grant_time = || *self.budget.last_grant_time.lock();
+                let wait =
+                    run_while_progressing(deadline, CONTINUATION_TIMEOUT, get_grant_time, permit);
+                timeout(MAX_TRANSFER_DURATION, wait).await.ok()?
             } else {
                 admission.admit_request(&self.access_key, cost).await
             }
@@ -120,6 +128,37 @@ impl MemoryAccount<'_> {
         let reservation = Reservation {
             _permit: permit.ok_or(WriteError::Overloaded)?,
         };
+        *self.budget.last_grant_time.lock() = Some(Instant::now());
         Ok(StripeBuffer::new(self.budget.profile, length, reservation))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// Returns how many of five admitted requests get the whole budget, if each keeps it for `duration`.
+    async fn count_granted_stripes(duration: Duration) -> usize {
+        let budget = MemoryBudget::new(Profile::SMALL, 1);
+        let store_stripe = async |_| {
+            let mut account = budget.open_account("key");
+            account.is_admitted = true;
+            let _buffer = account.reserve_buffer(1).await.ok()?;
+            tokio::time::sleep(duration).await;
+            Some(())
+        };
+        join_all((0..5).map(store_stripe))
+            .await
+            .iter()
+            .flatten()
+            .count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admitted_request_waits_as_long_as_other_stripes_progress() {
+        assert_eq!(count_granted_stripes(CONTINUATION_TIMEOUT * 2 / 3).await, 5);
+        assert_eq!(count_granted_stripes(CONTINUATION_TIMEOUT * 2).await, 1);
     }
 }

@@ -32,6 +32,9 @@ use super::volume_task::can_append_chunk;
 const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How long new volumes wait for a slow holder, after no volume could be opened without it.
+const SLOW_HOLDER_PERIOD: Duration = Duration::from_mins(5);
+
 /// How long a volume with a slot on a full disk is not reopened. Its holder may have other disks, and
 /// then still reports free space.
 const FULL_DISK_PERIOD: Duration = Duration::from_hours(24);
@@ -111,6 +114,10 @@ pub struct Opener {
     tasks: TaskGroup,
     /// The nodes that failed a probe or an append.
     suspects: Arc<FailureTimes>,
+    /// The nodes that lagged behind the other holders of an append.
+    pub(super) slow_nodes: FailureTimes,
+    /// The slow nodes without which no volume could be opened.
+    required_nodes: FailureTimes,
     /// The holder that refused an append to each volume for lack of space, and when.
     full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
     /// When the check of each volume's tail last failed, for example because a shard is unavailable.
@@ -140,6 +147,8 @@ impl Opener {
             holder_check,
             tasks,
             suspects: Arc::default(),
+            slow_nodes: FailureTimes::default(),
+            required_nodes: FailureTimes::default(),
             full_volumes: Mutex::default(),
             unchecked_volumes: Mutex::default(),
             owned_volumes: Arc::default(),
@@ -181,6 +190,10 @@ impl Opener {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
             if !matches!(error, OpenError::Deferred) {
                 self.suspects.clear();
+                self.slow_nodes.remove_expired_failures(SUSPICION_PERIOD);
+                for node in self.slow_nodes.list_nodes() {
+                    self.required_nodes.record_failure(node);
+                }
             }
         })?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
@@ -188,12 +201,15 @@ impl Opener {
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
         let cluster = Arc::clone(&self.cluster);
+        self.required_nodes
+            .remove_expired_failures(SLOW_HOLDER_PERIOD);
         let result = Appender::open(
             cluster,
             self.peer_health.clone(),
             view.topology(),
             volume,
             tag_key,
+            self.required_nodes.list_nodes(),
         )
         .await;
         Ok(result.inspect_err(|error| {

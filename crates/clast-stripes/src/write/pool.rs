@@ -337,6 +337,9 @@ impl VolumePool {
     fn handle_volume_error(&self, volume: VolumeId, error: &VolumeError) {
         if let VolumeError::Holder(error) = error {
             self.opener.suspect_nodes(&error.nodes);
+            for &node in error.nodes.iter().filter(|_| error.is_slow) {
+                self.opener.slow_nodes.record_failure(node);
+            }
             if error.is_disk_full {
                 self.opener.record_full_disk(volume, error.nodes[0]);
             }

@@ -1,9 +1,9 @@
-//! Keeps the bytes of an answer charged to their query until the connection has sent them.
+//! Keeps the bytes of a response charged to their request until the connection has sent them.
 
 use bytes::Bytes;
 
 /// Returns `bytes` as a buffer that keeps `permit` until it has been sent.
-pub(super) fn attach_permit(
+pub(crate) fn attach_permit(
     bytes: impl AsRef<[u8]> + Send + 'static,
     permit: impl Send + 'static,
 ) -> Bytes {
