@@ -4,13 +4,12 @@
 //! its unimpaired probers suspect it. All probers evaluate that rule on the same committed votes, so gateways
 //! that disagree reach a stable state instead of overwriting each other.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_metadata::{NodeUpdate, NodeUsage};
 use clast_planner::{GatewayId, Liveness, Node, Timestamp};
 
-use super::probers::Probers;
+use super::probers::{Probers, has_majority};
 
 /// Consecutive failed probes that make a node suspect. One failure can be a pause of the gateway.
 const FAILURE_THRESHOLD: u32 = 2;
@@ -117,7 +116,7 @@ pub(super) fn plan_update(
 ) -> Option<NodeUpdate> {
     let mut update = NodeUpdate::new(node);
     let mut votes = node.suspected_by.clone();
-    votes.retain(|gateway| probers.all.contains(gateway));
+    votes.retain(|gateway| probers.all.contains_key(gateway));
     match verdict {
         Verdict::Healthy(usage) => {
             votes.remove(&observer.gateway);
@@ -150,11 +149,6 @@ pub(super) fn plan_update(
     }
     update.suspected_by = (votes != node.suspected_by).then_some(votes);
     (update != NodeUpdate::new(node)).then_some(update)
-}
-
-fn has_majority(votes: &BTreeSet<GatewayId>, probers: &[GatewayId]) -> bool {
-    let votes = probers.iter().filter(|prober| votes.contains(prober));
-    votes.count() > probers.len() / 2
 }
 
 /// A failure that a fast clock has dated would postpone repair by that clock's error.
@@ -204,9 +198,10 @@ mod tests {
         verdict: Verdict,
         now: Timestamp,
     ) -> Option<NodeUpdate> {
+        let gateways = probers.iter().map(|&gateway| (gateway, SiteId(0)));
         let probers = Probers {
-            all: probers.to_vec(),
-            unimpaired: probers.to_vec(),
+            all: gateways.clone().collect(),
+            unimpaired: gateways.collect(),
         };
         let observer = Observer {
             gateway,

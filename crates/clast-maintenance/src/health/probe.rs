@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_metadata::{NodeUpdate, NodeUsage};
-use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
+use clast_metadata::{ClusterView, NodeUpdate, NodeUsage};
+use clast_planner::{GatewayId, Membership, Node, NodeId, SiteId, Timestamp};
 use clast_protocol::{DiskState, NodeReport, Probe};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::damage::commit_lost_slots;
 use super::disks::commit_disks;
 use super::liveness::{Observer, ProbeHistory, ProbeOutcome, has_only_gained_votes, plan_update};
-use super::probers::{Connectivity, Probers};
+use super::probers::{Connectivity, Gateways, Probers};
 use super::timeout::ProbeTimeout;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -72,7 +72,7 @@ pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
     loop {
         let view = cluster.get_view();
         let topology = Arc::clone(view.topology());
-        let connectivity = Connectivity::new(&topology, &Vec::from_iter(view.live_gateways()));
+        let connectivity = Connectivity::new(&topology, &list_gateways(&cluster, &view));
         drop(view);
         *state.connectivity.lock() = connectivity;
         (state.failing_nodes.lock()).retain(|&id| topology.get_node(id).is_some());
@@ -129,6 +129,17 @@ async fn monitor_node(
     }
 }
 
+/// Returns the live gateways. All must choose the same probers, and an earlier program ignores sites.
+fn list_gateways(cluster: &ClusterHandle, view: &ClusterView) -> Gateways {
+    let uses_sites = cluster.rpc.get_active_format() >= FormatVersion::V17;
+    (view.gateways().filter(|record| record.is_live))
+        .map(|record| {
+            let site = if uses_sites { record.site } else { SiteId(0) };
+            (record.session.gateway, site)
+        })
+        .collect()
+}
+
 /// Returns the node `id` and its probers if this gateway is one of them.
 fn find_assignment(
     cluster: &ClusterHandle,
@@ -137,10 +148,10 @@ fn find_assignment(
 ) -> Option<(Node, Probers)> {
     let view = cluster.get_view();
     let node = view.topology().get_node(id)?;
-    let gateways = Vec::from_iter(view.live_gateways());
+    let gateways = list_gateways(cluster, &view);
     let probers = state.connectivity.lock().select_probers(node, &gateways);
-    let is_assigned =
-        node.membership != Membership::Removed && probers.all.contains(&cluster.session.gateway);
+    let is_assigned = node.membership != Membership::Removed
+        && probers.all.contains_key(&cluster.session.gateway);
     is_assigned.then(|| (node.clone(), probers))
 }
 

@@ -1,22 +1,34 @@
 //! Chooses the gateways that probe a node, and those of them whose votes decide its liveness.
 //!
-//! Most probers of a node may share a network fault. A gateway is *impaired* if it suspects a much
+//! The gateways of one site share its links, so probers are in distinct sites where possible. Most of
+//! them may still share a network fault. A gateway is *impaired* if it suspects a much
 //! larger share of its nodes than another gateway does, and that gateway can then overrule it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use clast_planner::rendezvous::select_gateways;
-use clast_planner::{GatewayId, Membership, Node, NodeId, Topology};
+use clast_planner::{GatewayId, Membership, Node, NodeId, SiteId, Topology};
 
 const PROBERS_PER_NODE: usize = 3;
 /// The largest excess over the lowest share of suspected nodes. One site of six is below it.
 const MAX_EXCESS_SHARE: f64 = 0.25;
 
+/// Gateways with their sites.
+pub(super) type Gateways = BTreeMap<GatewayId, SiteId>;
+
 /// The gateways that probe one node.
 pub(super) struct Probers {
-    pub all: Vec<GatewayId>,
+    pub all: Gateways,
     /// Never empty, unless `all` is.
-    pub unimpaired: Vec<GatewayId>,
+    pub unimpaired: Gateways,
+}
+
+/// Returns whether most `probers` are among `votes`, and no single failed link explains that.
+pub(super) fn has_majority(votes: &BTreeSet<GatewayId>, probers: &Gateways) -> bool {
+    let voters = (probers.iter()).filter(|(gateway, _)| votes.contains(gateway));
+    let required_site_count = BTreeSet::from_iter(probers.values()).len().min(2);
+    voters.clone().count() > probers.len() / 2
+        && BTreeSet::from_iter(voters.map(|(_, site)| site)).len() >= required_site_count
 }
 
 /// How many of its nodes each live gateway reaches, according to the committed votes.
@@ -27,12 +39,12 @@ pub(super) struct Connectivity {
 }
 
 impl Connectivity {
-    pub fn new(topology: &Topology, gateways: &[GatewayId]) -> Self {
+    pub fn new(topology: &Topology, gateways: &Gateways) -> Self {
         let mut assigned_counts = BTreeMap::<GatewayId, usize>::new();
         let mut suspected_counts = BTreeMap::<GatewayId, usize>::new();
         for node in topology.nodes() {
             if node.membership != Membership::Removed {
-                for gateway in select_regular_probers(node.id, gateways) {
+                for gateway in select_regular_probers(node.id, gateways).into_keys() {
                     *assigned_counts.entry(gateway).or_default() += 1;
                     *suspected_counts.entry(gateway).or_default() +=
                         usize::from(node.suspected_by.contains(&gateway));
@@ -60,23 +72,30 @@ impl Connectivity {
 
     /// Impaired gateways keep their nodes, or their votes could never be withdrawn. A node that has
     /// only such probers gets a further one.
-    pub fn select_probers(&self, node: &Node, gateways: &[GatewayId]) -> Probers {
+    pub fn select_probers(&self, node: &Node, gateways: &Gateways) -> Probers {
         let is_unimpaired = |gateway: &GatewayId| !self.impaired_gateways.contains(gateway);
         let mut all = select_regular_probers(node.id, gateways);
-        if !all.iter().any(is_unimpaired) {
-            let candidates = gateways.iter().copied().filter(is_unimpaired);
-            all.extend(select_gateways(node.id.0.into(), candidates, 1));
+        if !all.keys().any(is_unimpaired) {
+            let candidates = gateways.keys().copied().filter(is_unimpaired);
+            let selected = select_gateways(node.id.0.into(), candidates, 1).into_iter();
+            all.extend(selected.map(|gateway| (gateway, gateways[&gateway])));
         }
-        let mut unimpaired = Vec::from_iter(all.iter().copied().filter(is_unimpaired));
-        if unimpaired.is_empty() {
-            unimpaired.clone_from(&all);
+        let mut unimpaired = all.clone();
+        if all.keys().any(is_unimpaired) {
+            unimpaired.retain(|gateway, _| is_unimpaired(gateway));
         }
         Probers { all, unimpaired }
     }
 }
 
-fn select_regular_probers(node: NodeId, gateways: &[GatewayId]) -> Vec<GatewayId> {
-    select_gateways(node.0.into(), gateways.iter().copied(), PROBERS_PER_NODE)
+fn select_regular_probers(node: NodeId, gateways: &Gateways) -> Gateways {
+    let mut ranking = select_gateways(node.0.into(), gateways.keys().copied(), gateways.len());
+    let mut used_sites = BTreeSet::new();
+    let first_of_sites = ranking.extract_if(.., |gateway| used_sites.insert(gateways[gateway]));
+    (Vec::from_iter(first_of_sites).into_iter().chain(ranking))
+        .take(PROBERS_PER_NODE)
+        .map(|gateway| (gateway, gateways[&gateway]))
+        .collect()
 }
 
 #[cfg(test)]
@@ -84,7 +103,7 @@ mod tests {
     use std::time::Duration;
 
     use clast_metadata::NodeUsage;
-    use clast_planner::{SiteId, Timestamp};
+    use clast_planner::Timestamp;
 
     use super::super::liveness::{Observer, Verdict, plan_update};
     use super::*;
@@ -98,12 +117,13 @@ mod tests {
         unreachable_counts: &[u32],
         round_count: usize,
     ) -> Vec<usize> {
-        let gateways = Vec::from_iter((0..).map(GatewayId).take(unreachable_counts.len()));
+        let ids = 0..unreachable_counts.len() as u16;
+        let gateways = Gateways::from_iter(ids.map(|id| (GatewayId(id.into()), SiteId(id))));
         let run_round = |_| {
             let connectivity = Connectivity::new(topology, &gateways);
             for mut node in Vec::from_iter(topology.nodes().cloned()) {
                 let probers = connectivity.select_probers(&node, &gateways);
-                for &gateway in &probers.all {
+                for &gateway in probers.all.keys() {
                     let unreachable_count = unreachable_counts[gateway.0 as usize];
                     let verdict = match node.id.0 < unreachable_count {
                         true => Verdict::Suspect(Duration::ZERO),
@@ -146,6 +166,21 @@ mod tests {
             assert_eq!(run_rounds(&mut topology, counts, 5)[1..], [0; 4]);
             let counts = Vec::from_iter(counts.iter().map(|&count| count.max(3)));
             assert_eq!(run_rounds(&mut topology, &counts, 3), [3; 3]);
+        }
+    }
+
+    #[test]
+    fn the_gateways_of_one_site_are_no_majority() {
+        for site_count in [2, 6] {
+            let ids = 0..2 * site_count;
+            let gateways =
+                Gateways::from_iter(ids.map(|id| (GatewayId(id.into()), SiteId(id / 2))));
+            for node in build_topology().nodes() {
+                let probers = Connectivity::default().select_probers(node, &gateways).all;
+                assert_eq!(probers.len(), PROBERS_PER_NODE);
+                assert!(!has_majority(&[0, 1].map(GatewayId).into(), &probers));
+                assert!(has_majority(&probers.keys().copied().collect(), &probers));
+            }
         }
     }
 
