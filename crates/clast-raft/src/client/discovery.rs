@@ -238,10 +238,15 @@ impl Discovery {
             && !self.peers.fences.is_superseded(group, history)
     }
 
+    /// Drops the route to the leader of `group` if it is still `failed`. One with another relay is newer.
+    pub(super) fn forget_route(&self, group: GroupId, failed: &LeaderRoute) {
+        (self.lock_route(group).leader).take_if(|current| current == failed);
+    }
+
+    #[cfg(test)]
     pub(crate) fn forget_leader(&self, group: GroupId, leader: &Peer) {
-        self.lock_route(group)
-            .leader
-            .take_if(|current| current.leader == *leader);
+        let (leader, relay) = (leader.clone(), None);
+        self.forget_route(group, &LeaderRoute { leader, relay });
     }
 
     pub(super) fn get_leaderless_duration(&self, group: GroupId) -> Duration {

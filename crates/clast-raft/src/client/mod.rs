@@ -266,7 +266,7 @@ impl RaftClient {
                     }
                     Err(error) => last_error = Some(format!("leader {leader}: {error}")),
                 }
-                self.discovery.forget_leader(group, &leader.leader);
+                self.discovery.forget_route(group, &leader);
             }
             let is_outage = self.discovery.get_leaderless_duration(group) > REQUEST_TIMEOUT;
             if start.elapsed()

@@ -33,3 +33,21 @@ async fn only_a_follower_renews_the_confirmation_of_a_leader() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_failed_direct_call_does_not_drop_the_relay_that_has_replaced_it() {
+    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let gateway = authority.issue(Role::Gateway, "gateway", "site-0").unwrap();
+    let (rpc, group) = (Client::new(&gateway, Default::default()), GroupId::Cluster);
+    let discovery = RaftClient::new(rpc, &gateway, Vec::new(), None).discovery;
+    let build_peer = |name| Peer::new(name, ([127, 0, 0, 1], 1).into());
+    let [direct, relayed] = [None, Some(build_peer("relay"))].map(|relay| LeaderRoute {
+        leader: build_peer("leader"),
+        relay,
+    });
+    discovery.lock_route(group).leader = Some(relayed.clone());
+    discovery.forget_route(group, &direct);
+    assert_eq!(discovery.lock_route(group).leader, Some(relayed.clone()));
+    discovery.forget_route(group, &relayed);
+    assert_eq!(discovery.lock_route(group).leader, None);
+}
