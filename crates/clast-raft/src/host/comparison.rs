@@ -28,6 +28,8 @@ const NARROWING_FACTOR: u64 = 32;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Gateways repeat a failed query more often, so the backoff grows if the replicas agree on its row.
+const DECODE_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) struct Comparison<'a> {
     pub host: &'a Host,
@@ -47,7 +49,9 @@ impl Comparison<'_> {
         let (mut backoff, mut finished_at) = (POLL_INTERVAL, Instant::now());
         loop {
             sleep(POLL_INTERVAL).await;
-            let is_requested = self.monitor.needs_comparison();
+            let decode_failure_time = *self.instance.store.decode_failure_time.lock();
+            let is_requested = self.monitor.needs_comparison()
+                || decode_failure_time.is_some_and(|time| time.elapsed() < DECODE_FAILURE_LIFETIME);
             if !is_requested {
                 backoff = POLL_INTERVAL;
             }

@@ -1,7 +1,7 @@
 //! Executes clients' commands and queries on a leader.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_common::task::run_blocking;
@@ -184,9 +184,16 @@ async fn read_state(
             )));
         }
         let result = read(&*replica.machine, &view);
-        // A row that passes its checksum but cannot be decoded may be the same on every replica.
-        if let Err(MachineError::Store(error @ StoreError::Engine(_))) = &result {
-            replica.store.record_read_error(Severity::Unreadable, error);
+        match &result {
+            Err(MachineError::Store(error @ StoreError::Engine(_))) => {
+                replica.store.record_read_error(Severity::Unreadable, error);
+            }
+            // A row that passes its checksum but cannot be decoded may be the same on every replica.
+            // Only a comparison can tell.
+            Err(MachineError::Store(StoreError::Corrupt(_))) => {
+                *replica.store.decode_failure_time.lock() = Some(Instant::now());
+            }
+            _ => {}
         }
         Ok((applied_index, result?.into()))
     })

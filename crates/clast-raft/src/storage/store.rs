@@ -100,6 +100,8 @@ pub(crate) struct Store {
     pub(super) pinned_range: watch::Sender<PinnedRange>,
     pub(super) damage: watch::Sender<Option<Damage>>,
     pub(super) has_failed_write: AtomicBool,
+    /// When a query last met a row that it could not decode.
+    pub(crate) decode_failure_time: parking_lot::Mutex<Option<std::time::Instant>>,
     state_sequence: parking_lot::Mutex<BatchSequence>,
     log_sequence: parking_lot::Mutex<(BatchSequence, WatermarkFile)>,
     pub(super) log: Keyspace,
@@ -164,6 +166,7 @@ impl Store {
             current_view: watch::Sender::new(view),
             pinned_range: watch::Sender::default(),
             damage: watch::Sender::default(),
+            decode_failure_time: parking_lot::Mutex::default(),
             has_failed_write: AtomicBool::new(false),
             state_sequence: state_sequence.into(),
             log_sequence: (log_sequence, WatermarkFile::open(&directory, watermark)?).into(),

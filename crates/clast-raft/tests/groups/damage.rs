@@ -282,3 +282,21 @@ async fn a_failed_flush_on_every_voter_stops_no_node_and_discards_no_replica() {
     }
     assert_eq!(list_replicas(&cluster), replicas);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_query_meets_a_corrupt_row_is_compared_and_rebuilt() {
+    let mut cluster = Cluster::new(VOTER_COUNT);
+    cluster.timing.min_verification_interval = std::time::Duration::from_hours(1);
+    cluster = cluster.bootstrap().await;
+    // The end of a rebuild shows that the comparisons after the activation are over.
+    let (replicas, follower) = (list_replicas(&cluster), select_majority(&cluster).await[1]);
+    (cluster.put_value(CATALOG, &format!("lost-by/node-{follower}"), b"value")).await;
+    cluster.activate_format();
+    cluster.write_marker("upgraded").await;
+    wait_until_rebuilt(&cluster, &replicas, &[follower]).await;
+
+    let (leader, _) = cluster.wait_for_voters(CATALOG, |_| true).await;
+    let key = format!("lost-by/node-{leader}");
+    cluster.put_value(CATALOG, &key, b"value").await;
+    (cluster.assert_value(CATALOG, &format!("required/{key}"), b"value")).await;
+}

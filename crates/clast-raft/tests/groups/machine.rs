@@ -9,6 +9,7 @@ use clast_rpc::{FormatVersion, Identity, Role};
 
 /// The machine of the node `NAME` imitates damage once: it loses the write of the key `lost-by/NAME`,
 /// or fails at that of `failed-by/NAME`. It hangs at the key `hung-at/NAME/PATH` while `/PATH` exists.
+/// The query `required/KEY` takes the absence of `KEY` for corruption.
 pub struct KeyValueMachine {
     node_name: String,
     has_had_fault: AtomicBool,
@@ -77,6 +78,10 @@ impl StateMachine for KeyValueMachine {
 
     fn query(&self, _: &Identity, key: &[u8], view: &ReadView) -> Result<Vec<u8>, MachineError> {
         self.wait_for_disk(&String::from_utf8_lossy(key));
+        if let Some(key) = key.strip_prefix(b"required/") {
+            let error = || StoreError::Corrupt("a required row is missing".to_owned());
+            return Ok(view.get(key)?.ok_or_else(error)?.to_vec());
+        }
         Ok(view.get(key)?.map_or_else(Vec::new, |value| value.to_vec()))
     }
 
