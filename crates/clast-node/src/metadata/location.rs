@@ -21,6 +21,8 @@ use crate::store::mount::find_mount_point;
 pub(super) const STORE_NAME: &str = "raft";
 const WRITE_CHECK_FILE_NAME: &str = "write-check";
 pub(super) const RECORD_FILE_NAME: &str = "metadata-directory.toml";
+/// Ends a loop of symbolic links, like the kernel's limit.
+const MAX_LINK_COUNT: usize = 40;
 
 /// Why the Raft store has no directory.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +105,8 @@ pub(super) struct SearchOptions {
     pub record_path: Option<PathBuf>,
     /// Whether a data directory is missing, hung or failed.
     pub has_closed_directory: bool,
+    /// The absolute paths of such directories.
+    pub closed_directories: Vec<PathBuf>,
     /// Whether this process has had a store. It then creates none, and uses none that an unmount has revealed.
     pub has_had_store: bool,
 }
@@ -126,6 +130,16 @@ impl Location {
     ) -> Result<Self, LocationError> {
         let data_directories =
             Vec::from_iter(data_directories.iter().map(|path| resolve_path(path)));
+        // A closed directory may hang, so its path is not resolved.
+        let is_closed = |path: &Path| {
+            let paths = [
+                std::path::absolute(path).unwrap_or_default(),
+                resolve_path(path),
+            ];
+            (options.closed_directories.iter())
+                .any(|closed| paths.iter().any(|path| path.starts_with(closed)))
+        };
+        let is_on_closed_disk = configured.is_some_and(is_closed);
         let configured = configured.map(resolve_path);
         let (mut records, mut read_error) = (Vec::new(), None);
         for path in &data_directories {
@@ -160,8 +174,9 @@ impl Location {
             // The state directory need not be accessible.
             let copy = (options.record_path.as_deref()).and_then(|path| read_record(path).ok()?);
             let record = (records.iter().chain(&copy)).find(|record| record.directory == *path);
-            let may_create =
-                !options.has_had_store && (record.is_some() || !data_directories.is_empty());
+            let may_create = !options.has_had_store
+                && !is_on_closed_disk
+                && (record.is_some() || !data_directories.is_empty());
             if let Some(record) = record.filter(|record| is_unmounted(record)) {
                 return Err(LocationError::Unmounted(record.mount_point.clone()));
             }
@@ -338,9 +353,21 @@ fn set_unused_stores_aside(
     Ok(())
 }
 
-/// Returns the canonical form of `path`, which need not exist.
+/// Returns the canonical form of `path`, which need not exist, and neither need the target of a link.
 fn resolve_path(path: &Path) -> PathBuf {
-    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    let mut path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    for _ in 0..MAX_LINK_COUNT {
+        let follow_link = |prefix: &Path| {
+            let target = prefix.read_link().ok().filter(|_| !prefix.exists())?;
+            let mut resolved = prefix.parent()?.join(target);
+            resolved.extend(path.strip_prefix(prefix).ok()?);
+            Some(resolved)
+        };
+        match path.ancestors().find_map(follow_link) {
+            Some(resolved) => path = resolved,
+            None => break,
+        }
+    }
     let resolve_prefix = |prefix: &Path| {
         let mut resolved = prefix.canonicalize().ok()?;
         resolved.extend(path.strip_prefix(prefix).ok()?);

@@ -215,6 +215,10 @@ async fn search_location(
     let options = SearchOptions {
         record_path: std::path::absolute(config.disk_list_path.with_extension("metadata")).ok(),
         has_closed_directory: node.store.has_closed_directory(),
+        closed_directories: (config.data_directories.iter())
+            .filter_map(|path| std::path::absolute(path).ok())
+            .filter(|path| !directories.contains(path))
+            .collect(),
         has_had_store,
     };
     run_blocking(move || Location::choose(configured.as_deref(), directories, &options)).await

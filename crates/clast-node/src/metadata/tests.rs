@@ -224,7 +224,7 @@ fn no_store_is_created_while_no_record_can_be_read() {
     let options = SearchOptions {
         record_path: Some(node.get_path("node.metadata")),
         has_closed_directory: true,
-        has_had_store: false,
+        ..SearchOptions::default()
     };
     let get_error = || Location::choose(Some(&directory), Vec::new(), &options).err();
     assert!(matches!(get_error(), Some(LocationError::AbsentDirectory)));
@@ -232,4 +232,28 @@ fn no_store_is_created_while_no_record_can_be_read() {
     fs::write(node.get_path("node.metadata"), record).unwrap();
     assert!(matches!(get_error(), Some(LocationError::Unmounted(_))));
     assert!(!mount_point.exists());
+}
+
+#[test]
+fn no_store_is_created_in_a_configured_data_directory_that_is_absent() {
+    let node = Node::new();
+    let directory = node.get_path("first");
+    let options = SearchOptions {
+        closed_directories: vec![directory.clone()],
+        ..SearchOptions::default()
+    };
+    let result = Location::choose(Some(&directory), vec![node.get_path("second")], &options);
+    assert!(matches!(result, Err(LocationError::AbsentDirectory)));
+}
+
+#[test]
+fn a_link_to_an_unmounted_disk_is_no_error_of_the_configuration() {
+    let node = Node::new();
+    let (mount_point, directory) = (node.get_path("ssd"), node.get_path("ssd/metadata"));
+    fs::create_dir(&mount_point).unwrap();
+    std::os::unix::fs::symlink("ssd/metadata", node.get_path("link")).unwrap();
+    let record = format!("directory = {directory:?}\nmount_point = {mount_point:?}");
+    fs::write(node.get_path("first").join(RECORD_FILE_NAME), record).unwrap();
+    let result = node.open_location(Some("link"));
+    assert!(matches!(result, Err(LocationError::Unmounted(_))));
 }
