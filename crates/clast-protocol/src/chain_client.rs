@@ -60,15 +60,20 @@ impl<'a> ChainRun<'a> {
         })
     }
 
-    /// Has the hops deliver the records from the start of the span to the report's `end`.
-    pub async fn stream_records(&self, keys: &GatewayKeys) -> Result<ChainReport, ChainError> {
+    /// Has the hops deliver the records from the start of the span to the report's `end`. The caller's
+    /// clock is `clock_lag` behind those of the hops, which check the ticket's expiry.
+    pub async fn stream_records(
+        &self,
+        keys: &GatewayKeys,
+        clock_lag: Duration,
+    ) -> Result<ChainReport, ChainError> {
         if self.plan.span.range.is_empty() {
             return Ok(ChainReport {
                 end: self.plan.span.range.start,
                 traffic: RepairTraffic::default(),
             });
         }
-        call_last_hop(self.client, keys, self.plan, self.transfer).await
+        call_last_hop(self.client, keys, self.plan, self.transfer, clock_lag).await
     }
 
     /// On success every target durably holds unaudited records up to `end`, and accepts no more.
@@ -106,12 +111,13 @@ async fn call_last_hop(
     keys: &GatewayKeys,
     plan: &ChainPlan,
     transfer: TransferId,
+    clock_lag: Duration,
 ) -> Result<ChainReport, ChainError> {
     let ticket = keys.sign_ticket(&ChainClaims {
         plan: plan.clone(),
         transfer,
         nonce: rand::random(),
-        expires_at: (SystemTime::now() + TICKET_LIFETIME).into(),
+        expires_at: (SystemTime::now() + clock_lag + TICKET_LIFETIME).into(),
     });
     let hop = plan.hops.len() - 1;
     // The last hop starts batches for half of `hop_timeout`, then fetches and delivers the last.

@@ -15,6 +15,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prometheus_client::metrics::counter::Counter;
 
 use super::is_responsible;
+use crate::clock::fetch_earliest_time;
 
 pub(super) async fn expire_uploads(
     cluster: Arc<ClusterHandle>,
@@ -26,13 +27,19 @@ pub(super) async fn expire_uploads(
     if !history.is_history_consistent() {
         return Ok(());
     }
+    let mut earliest_time = None;
     let buckets = Vec::from_iter(cluster.get_view().buckets().cloned());
     for bucket in buckets {
         let mut uploads = list_open_uploads(&cluster, bucket.name);
         while is_responsible(&cluster, bucket.created_at.0)
             && let Some(upload) = uploads.try_next().await?
         {
-            match abort_if_idle(&cluster, &history, &upload, upload_expiry, &expired_count).await {
+            let now = match earliest_time {
+                Some(time) => time,
+                None => *earliest_time.insert(fetch_earliest_time(&cluster).await),
+            };
+            let is_recent = |time| now.saturating_duration_since(time) < upload_expiry;
+            match abort_if_idle(&cluster, &history, &upload, is_recent, &expired_count).await {
                 Err(MetadataError::Rejected(Rejection::NoSuchUpload)) => {}
                 result => result?,
             }
@@ -71,11 +78,9 @@ async fn abort_if_idle(
     cluster: &ClusterHandle,
     history: &HistoryGuard,
     upload: &Upload,
-    upload_expiry: Duration,
+    is_recent: impl Fn(Timestamp) -> bool,
     expired_count: &Counter,
 ) -> Result<(), MetadataError> {
-    let now = cluster.get_view().get_earliest_time(Timestamp::now());
-    let is_recent = |time| now.saturating_duration_since(time) < upload_expiry;
     if is_recent(upload.created_at) {
         return Ok(());
     }

@@ -50,6 +50,7 @@ mod transfer;
 mod undecodable;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_metadata::{MetadataError, RepairCounters};
 use clast_planner::NodeId;
@@ -70,7 +71,10 @@ use self::planning::TargetPlanner;
 pub(crate) use self::salvage::may_hold_needed_fragments;
 use self::throttle::Throttle;
 pub use self::undecodable::create_range_examiner;
+use crate::clock::measure_clock_lag;
 use crate::integrity::FindingCounters;
+
+const CLOCK_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Why the repair of a volume did not commit.
 #[derive(Debug, thiserror::Error)]
@@ -125,6 +129,17 @@ struct Coordinator {
     /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
     /// all correct the same imbalance.
     move_planning: tokio::sync::Mutex<()>,
+    /// How far this gateway's clock is behind those of the nodes.
+    clock_lag: Mutex<Duration>,
+}
+
+async fn track_clock_lag(coordinator: Arc<Coordinator>) {
+    loop {
+        if let Some(lag) = measure_clock_lag(&coordinator.cluster).await {
+            *coordinator.clock_lag.lock() = lag;
+        }
+        tokio::time::sleep(CLOCK_MEASUREMENT_INTERVAL).await;
+    }
 }
 
 /// The settings of repair.
@@ -148,7 +163,7 @@ pub fn create_workers(
 ) -> Vec<Worker> {
     let metrics = RepairMetrics::new(registry);
     let unstable_nodes = UnstableNodes::default();
-    let coordinator = Coordinator {
+    let coordinator = Arc::new(Coordinator {
         cluster: cluster.clone(),
         delays: config.delays,
         peer_health: peer_health.clone(),
@@ -166,9 +181,11 @@ pub fn create_workers(
         move_planning: tokio::sync::Mutex::default(),
         metrics,
         unreported_traffic: Mutex::default(),
-    };
+        clock_lag: Mutex::default(),
+    });
     vec![
-        Worker::new(scheduler::run_scheduler(Arc::new(coordinator))).require_history_check(),
+        Worker::new(track_clock_lag(coordinator.clone())),
+        Worker::new(scheduler::run_scheduler(coordinator)).require_history_check(),
         Worker::new(downtime::accumulate_downtimes(
             cluster.clone(),
             config.delays.repair_delay,

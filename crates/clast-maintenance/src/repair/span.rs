@@ -210,7 +210,8 @@ impl RepairSpan<'_> {
 
         let stream = async {
             self.begin_trace(chain_index, plan).await?;
-            run.stream_records(&cluster.keys.gateway)
+            let clock_lag = *self.coordinator.clock_lag.lock();
+            run.stream_records(&cluster.keys.gateway, clock_lag)
                 .await
                 .map_err(to_failure)
         };

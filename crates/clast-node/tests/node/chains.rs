@@ -119,7 +119,7 @@ impl TestChain {
         let committed_length = self.volume.get_span().range.end;
         let run =
             ChainRun::begin_transfers(&self.network.client, &self.plan, committed_length).await?;
-        let report = run.stream_records(keys).await?;
+        let report = run.stream_records(keys, std::time::Duration::ZERO).await?;
         run.finish_transfers(report.end).await?;
         Ok(report)
     }

@@ -1,12 +1,12 @@
-"""Open bugs that need a wrong clock. Each test states the correct behaviour."""
+"""Gateways with a wrong clock."""
 
 import subprocess
+import time
 
-from support.cluster import Cluster, wait_until
-from support.known_issues import check_behavior, known_issue
+from support.cluster import Cluster, start_cluster, wait_until
+from support.disk_faults import inject_fault, install_shim
+from support.processes import read_log
 from support.s3 import generate_bytes
-
-pytestmark = known_issue
 
 SLOW_CLOCK_SOURCE = """
 #include <sys/syscall.h>
@@ -21,6 +21,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 # Each is assigned to one of the two gateways.
 VOLUME_COUNT = 24
+UPLOAD_EXPIRY_SECONDS = 10
 
 
 def test_gateway_with_a_slow_clock_blocks_no_repair(start_small_cluster, tmp_path):
@@ -46,6 +47,21 @@ def test_gateway_with_a_slow_clock_blocks_no_repair(start_small_cluster, tmp_pat
             return is_repaired or status["stuck_volume_count"] > 0
 
         wait_until(has_repair_ended, "the volumes are repaired or stuck")
-        reasons = [volume["reason"] for volume in statuses[-1]["stuck_volumes"]]
-        assert not any("no spare node" in reason for reason in reasons), reasons
-        check_behavior(not reasons, reasons)
+        assert statuses[-1]["stuck_volumes"] == []
+
+
+def test_fast_clock_of_the_only_gateway_expires_no_upload_early(clast_binary, tmp_path):
+    shim = str(install_shim(tmp_path, [*(f"node-{index}" for index in range(9)), "gateway-0"]))
+    options = ["--profile=small", "--nodes=9", "--sites=3", "--gateways=1", "--catalog-shards=1"]
+    environment = {"LD_PRELOAD": shim, "CLAST_UPLOAD_EXPIRY": f"{UPLOAD_EXPIRY_SECONDS}s"}
+    with start_cluster(clast_binary, tmp_path, *options, **environment) as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        start_time = time.monotonic()
+        client.create_multipart_upload(Bucket="archive", Key="key")
+        with inject_fault(tmp_path, "gateway-0", clock_offset_seconds=86_400):
+            wait_until(
+                lambda: "aborted an expired" in read_log(cluster, "gateway-0"), "the upload expires"
+            )
+        # The nodes' clocks are read with an error of up to one round trip.
+        assert time.monotonic() - start_time > UPLOAD_EXPIRY_SECONDS - 1
