@@ -293,7 +293,8 @@ fn describe_nodes<'a>(
 ) -> Vec<NodeReport> {
     let mut retained_file_counts = HashMap::new();
     for volume in view.volumes() {
-        for (_, node) in list_needed_files(profile, view.topology(), volume) {
+        let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
+        for (_, node) in list_needed_files(profile, view.topology(), volume, &acknowledged) {
             *retained_file_counts.entry(node).or_default() += 1;
         }
     }

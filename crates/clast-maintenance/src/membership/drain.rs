@@ -71,7 +71,7 @@ pub enum MembershipError {
     Evacuation(#[from] EvacuationError),
     /// A removed node can never return its fragments.
     #[error(
-        "refused, because {0} may hold fragments that volume {1} needs to decode a range; keep it running until the repair finishes, or upload the files that `clast integrity unreadable` lists again and run `clast volume release-unreferenced {1}`"
+        "refused, because {0} may hold fragments that volume {1} needs to decode a range; keep it running until the repair finishes, or upload the files that `clast integrity unreadable` lists again (or, if the node is destroyed, acknowledge their loss) and run `clast volume release-unreferenced {1}`"
     )]
     FragmentsNeeded(String, VolumeId),
     /// The remaining nodes cannot hold a new volume.
@@ -189,9 +189,10 @@ fn check_change(
     }
     for node in nodes.iter().filter(|_| membership == Membership::Removing) {
         let mut volumes = view.volumes();
-        if let Some(volume) =
-            volumes.find(|volume| holds_needed_fragments(profile, view.topology(), volume, node))
-        {
+        if let Some(volume) = volumes.find(|volume| {
+            let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
+            holds_needed_fragments(profile, view.topology(), volume, &acknowledged, node)
+        }) {
             return Err(MembershipError::FragmentsNeeded(
                 node.name.clone(),
                 volume.id,

@@ -12,7 +12,7 @@ use super::{
     UnrepairableRange, check_repairable, choose_newcomers, find_all_undecodable_ranges, get_site,
 };
 use crate::capacity::can_store;
-use crate::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, VolumeId};
+use crate::{Node, NodeId, RangeSet, SlotFileId, SlotIndex, Topology, Volume, VolumeId};
 
 /// What leaves one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,10 +48,13 @@ pub enum EvacuationError {
 
 /// Returns the superseded files that may have fragments which the slots of `volume` lack, with their
 /// nodes. Only an audit of such a file can show that it has none.
+///
+/// Once every undecodable range is `acknowledged` as lost, the files of nodes that are down are left out.
 pub fn list_needed_files(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
+    acknowledged: &RangeSet,
 ) -> Vec<(SlotFileId, NodeId)> {
     let mut files = Vec::from_iter(volume.iter_kept_files());
     // A salvaged file stays listed until every slot is intact.
@@ -60,19 +63,37 @@ pub fn list_needed_files(
     {
         files.truncate(volume.retained_files.len());
     }
+    if is_loss_acknowledged(profile, topology, volume, acknowledged) {
+        files.retain(|&(_, node)| topology.get_node(node).is_some_and(Node::is_up));
+    }
     files
+}
+
+fn is_loss_acknowledged(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    acknowledged: &RangeSet,
+) -> bool {
+    !acknowledged.is_empty()
+        && (find_all_undecodable_ranges(profile, topology, volume).difference(acknowledged))
+            .is_empty()
 }
 
 /// Returns whether `node` may have fragments of an undecodable range of `volume` that a drain would
 /// leave behind: it or its disk is down, it has a salvaged file, or its retained file is still
-/// being copied.
+/// being copied. A node that is down has none if every such range is `acknowledged` as lost.
 pub fn holds_needed_fragments(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
+    acknowledged: &RangeSet,
     node: &Node,
 ) -> bool {
-    let mut files = list_needed_files(profile, topology, volume);
+    if !node.is_up() && is_loss_acknowledged(profile, topology, volume, acknowledged) {
+        return false;
+    }
+    let mut files = list_needed_files(profile, topology, volume, acknowledged);
     files.retain(|&(_, holder)| holder == node.id);
     let has_down_file = (volume.iter_files())
         .any(|(file, holder)| holder == node.id && node.is_disk_down(file.generation));

@@ -228,7 +228,9 @@ impl Observations {
 
     /// No margin counts these files, and `ignore_undecodable` leaves out their ranges.
     fn assess_needed_files(&self, volume: &Volume, report: &mut StopReport) {
-        let files = list_needed_files(self.profile, &self.topology, volume).into_iter();
+        // Only running nodes matter here, and an acknowledgement does not give up their files.
+        let files = list_needed_files(self.profile, &self.topology, volume, &Default::default());
+        let files = files.into_iter();
         let holders = files.filter_map(|(_, node)| self.topology.get_node(node));
         let holders =
             holders.filter(|node| node.is_up() && self.request.names.contains(&node.name));

@@ -516,3 +516,15 @@ async fn the_holders_of_a_lost_volume_can_leave_once_its_loss_is_acknowledged() 
     );
     assert_eq!(fixture.list_unreadable_keys(), ["0", "1"]);
 }
+
+#[tokio::test]
+async fn destroyed_holders_can_be_removed_once_the_loss_is_acknowledged() {
+    let (fixture, original) = start_with_undecodable_record("fresh", "destroy", |_, _| ()).await;
+    let holders = original.slots[..3].iter().map(|slot| slot.node.as_str());
+    let arguments = Vec::from_iter(["cluster", "remove", "--wait"].into_iter().chain(holders));
+    fixture.assert_command_fails(&arguments, "may hold fragments");
+
+    fixture.acknowledge_loss("0");
+    fixture.cluster.run_command(&arguments);
+    assert_eq!(fixture.list_unreadable_keys(), ["0"]);
+}
