@@ -61,7 +61,9 @@ groups:
           summary: "{{ $labels.node }} does not answer or has no usable disk"
           action: Restart it, or run `clast cluster remove` if it will not return.
       - alert: ClastDiskFailing
-        expr: max by (node, site) (max_over_time(clast_node_lost_slots[1h])) > 0
+        expr: >-
+          max by (node, site) (round(increase(clast_node_slots_lost_total[1h]))) > 0
+          or max by (node, site) (max_over_time(clast_node_lost_slots[1h])) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} lost {{ $value }} slot files"

@@ -119,6 +119,7 @@ impl StorageNode {
                 report,
                 operations,
                 times,
+                lost_slot_count: node.store.count_lost_slots(),
                 disk_queues: node.store.list_queue_counters(),
             }))
         });

@@ -23,6 +23,9 @@ pub struct NodeMetrics {
     pub times: NodeTimes,
     /// One entry for each of `report.directories`.
     pub disk_queues: Vec<BTreeMap<IoClass, ClassCounters>>,
+    /// The slot files that were reported as lost since this boot.
+    #[serde(default)]
+    pub lost_slot_count: u64,
 }
 
 /// The times that decide whether a node's certificate and the gateways' tickets are accepted.

@@ -82,6 +82,11 @@ const NODE_METRICS: &[Definition<NodeReport>] = &[
 ];
 
 #[rustfmt::skip]
+const LOSS_METRICS: &[Definition<NodeMetrics>] = &[
+    Definition("slots_lost", Counter, "Slot files that the node has reported as lost", |node| node.lost_slot_count as f64),
+];
+
+#[rustfmt::skip]
 const FAULT_METRICS: &[Definition<DiskReport>] = &[
     Definition("disk_fault", Gauge, "1 for each faulty disk, even while its node is down", |_| 1.0),
 ];
@@ -211,6 +216,7 @@ impl Collector for NodeResponses {
         let nodes = responses.filter_map(|(labels, response)| Some((labels, response.as_ref()?)));
         let reports = nodes.clone().map(|(labels, node)| (labels, &node.report));
         encode_families(&mut encoder, NODE_METRICS, reports)?;
+        encode_families(&mut encoder, LOSS_METRICS, nodes.clone())?;
         let disks = Vec::from_iter(nodes.clone().flat_map(|(labels, node)| {
             iter_valid_directories(&node.report).map(move |entry| {
                 (

@@ -44,6 +44,8 @@ pub(super) struct SlotTable {
     absent: HashMap<SlotFileId, AbsentSlot>,
     /// Whether a restart check has begun.
     is_checked: bool,
+    /// The last list of lost files, and the number of files in all lists so far.
+    listed_losses: parking_lot::Mutex<(std::collections::HashSet<SlotFileId>, u64)>,
 }
 
 impl SlotTable {
@@ -239,7 +241,16 @@ impl Store {
         let table = self.slots.read();
         let lost_slots = table.files.values().filter(|slot| slot.is_lost());
         let ids = lost_slots.map(|slot| slot.id());
-        ids.chain(table.iter_absent_files(true)).collect()
+        let ids = Vec::from_iter(ids.chain(table.iter_absent_files(true)));
+        let (listed, total_count) = &mut *table.listed_losses.lock();
+        *total_count += ids.iter().filter(|id| !listed.contains(id)).count() as u64;
+        *listed = ids.iter().copied().collect();
+        ids
+    }
+
+    /// Returns how many files [`Self::list_lost_slots`] has listed since this boot.
+    pub fn count_lost_slots(&self) -> u64 {
+        self.slots.read().listed_losses.lock().1
     }
 
     /// Returns the latest recovery epoch that a slot file shows, lost ones included.
