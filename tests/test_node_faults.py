@@ -1,11 +1,20 @@
 """Faults of one node that its first symptom does not reveal."""
 
+import os
+import signal
+import time
+
 from support.cluster import Cluster, start_cluster, wait_until
 from support.disk_faults import inject_fault, install_shim
+from support.monitoring import fetch_metrics, sum_series
+from support.processes import get_pid, list_followers
+from support.raw_http import SignedRequest
 from support.s3 import generate_bytes, read_object
 
 SERVER_NAMES = [*(f"node-{index}" for index in range(9)), "gateway-0"]
 OPTIONS = ["--gateways=1", "--catalog-shards=1", "--cache-size=0", "--repair-delay=1h"]
+# The `LISTING_TIMEOUT` of the history check.
+LISTING_TIMEOUT_SECONDS = 4
 # Root then needs permissions like any other user.
 WITHOUT_FILE_CAPABILITIES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
@@ -64,3 +73,55 @@ def test_node_starts_although_it_cannot_read_the_record_of_its_metadata_director
         assert not (cluster.directory / "data/node-0/raft").exists()
         restart_node(configured_cluster)
         wait_for_node(is_up=True, is_voter=True)
+
+
+def test_metrics_show_a_slot_file_that_was_lost_between_two_scrapes(start_small_cluster):
+    """`ClastDiskFailing` needs such a series."""
+    with start_small_cluster(*OPTIONS, node_count=9) as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
+
+        def get_first_slot() -> dict:
+            return cluster.get_report("volume", "show", str(volume_id))["slots"][0]
+
+        slot, scrapes = get_first_slot(), []
+        [path] = cluster.directory.glob(f"data/{slot['node']}/volumes/{volume_id}-0-*.slot")
+        path.unlink()
+        wait_until(
+            lambda: get_first_slot()["generation"] != slot["generation"], "the slot is replaced"
+        )
+
+        def is_loss_committed() -> bool:
+            scrapes.append(fetch_metrics(cluster))
+            return sum_series(scrapes[-1], r"clast_node_lost_slots\{") == 0
+
+        wait_until(is_loss_committed, "no node has an uncommitted loss")
+        assert sum_series(scrapes[-1], r"clast_node_slots_lost_total\{") == 1
+
+
+def test_paused_node_does_not_delay_a_restarted_gateway(start_small_cluster):
+    """The duration includes the start, so no attempt is short enough if the gateway waits."""
+    with start_small_cluster(*OPTIONS, "--voter-replacement-delay=1h") as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
+        volume = cluster.get_report("volume", "show", str(volume_id))
+        request = SignedRequest(cluster, "GET", f"{cluster.endpoint}/archive/key")
+
+        def measure_first_read() -> float:
+            wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "all nodes are up")
+            pid = get_pid(cluster, list_followers(cluster, volume)[0])
+            cluster.run_dev_command("kill", "gateway-0")
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                start_time = time.monotonic()
+                cluster.run_dev_command("start", "gateway-0")
+                wait_until(lambda: request.send().data == b"data", "the gateway serves the key")
+                return time.monotonic() - start_time
+            finally:
+                os.kill(pid, signal.SIGCONT)
+
+        wait_until(lambda: measure_first_read() < LISTING_TIMEOUT_SECONDS, "a first read is prompt")

@@ -55,7 +55,7 @@ impl HistoryChecker {
         let (profile, deadline) = (self.cluster.profile, Instant::now() + FIRST_CHECK_TIMEOUT);
         let (mut listed_nodes, mut volumes, mut has_failed) =
             (BTreeSet::new(), BTreeSet::new(), false);
-        let mut last_survey = SlotFileSurvey::default();
+        let (mut last_survey, mut is_first_round) = (SlotFileSurvey::default(), true);
         while self.history.check_history().is_ok() {
             // This check would hide the planted bug from the history checker, which it is meant to test.
             #[cfg(feature = "fault-injection")]
@@ -71,7 +71,14 @@ impl HistoryChecker {
             let (old_nodes, new_nodes): (Vec<_>, Vec<_>) =
                 (nodes.iter().copied()).partition(|node| listed_nodes.contains(&node.id));
             let mut survey = SlotFileSurvey::default();
-            survey.add_nodes(&self.cluster, &new_nodes, None).await;
+            // Requests wait for the first round, which needs all but `tolerance` nodes.
+            let required_count = match std::mem::take(&mut is_first_round) {
+                true => {
+                    view.topology().nodes().len().max(profile.slot_count()) - profile.tolerance()
+                }
+                false => new_nodes.len(),
+            };
+            (survey.add_prompt_nodes(&self.cluster, &new_nodes, None, required_count)).await;
             if has_failed || !survey.nodes.is_empty() {
                 volumes.extend(survey.list_volumes(&view));
                 survey

@@ -9,13 +9,16 @@ use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, SlotState, Volume, Volu
 use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
 
 use super::tail::{Tail, TailVerdict};
 
 /// A node lists its headers from memory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The listings share the gateway's link, so those of all nodes together could exceed the timeout.
 const MAX_CONCURRENT_LISTING_COUNT: usize = 64;
 const MAX_CONCURRENT_TAIL_COUNT: usize = 32;
@@ -52,6 +55,17 @@ impl SlotFileSurvey {
         nodes: &[&Node],
         volumes: Option<BTreeSet<VolumeId>>,
     ) {
+        (self.add_prompt_nodes(cluster, nodes, volumes, nodes.len())).await;
+    }
+
+    /// Like [`Self::add_nodes`], but waits only briefly for the others once `required_count` have answered.
+    pub async fn add_prompt_nodes(
+        &mut self,
+        cluster: &ClusterHandle,
+        nodes: &[&Node],
+        volumes: Option<BTreeSet<VolumeId>>,
+        required_count: usize,
+    ) {
         let (view, rpc) = (&*cluster.get_view(), &cluster.rpc);
         let min_generation = view.next_generation();
         let mut expected_counts = HashMap::<NodeId, usize>::new();
@@ -72,7 +86,7 @@ impl SlotFileSurvey {
                 min_generation,
             });
         let permits = &Semaphore::new(MAX_CONCURRENT_LISTING_COUNT);
-        let mut calls = Vec::new();
+        let mut calls = FuturesUnordered::new();
         for node in nodes {
             let (id, peer) = (node.id, get_peer(node));
             let expected_count = expected_counts.get(&id).copied().unwrap_or(0);
@@ -95,16 +109,22 @@ impl SlotFileSurvey {
                 let is_complete = required_files.count() >= expected_count;
                 headers.retain(|header| is_ahead_of_view(view, header));
                 headers.shrink_to_fit();
-                Some((headers, is_complete))
+                Some((id, headers, is_complete))
             });
         }
-        for (headers, node) in join_all(calls).await.into_iter().zip(nodes) {
-            if let Some((headers, is_complete)) = headers {
-                self.nodes.insert(node.id);
-                (self.incomplete_nodes).extend((!is_complete).then_some(node.id));
-                for header in headers {
-                    self.headers.insert((node.id, header.slot_file), header);
-                }
+        let mut listings = Vec::new();
+        while listings.len() < required_count
+            && let Some(listing) = calls.next().await
+        {
+            listings.extend(listing);
+        }
+        let stragglers = calls.take_until(tokio::time::sleep(STRAGGLER_TIMEOUT));
+        listings.extend(stragglers.collect::<Vec<_>>().await.into_iter().flatten());
+        for (id, headers, is_complete) in listings {
+            self.nodes.insert(id);
+            (self.incomplete_nodes).extend((!is_complete).then_some(id));
+            for header in headers {
+                self.headers.insert((id, header.slot_file), header);
             }
         }
     }
