@@ -94,6 +94,10 @@ impl StorageNode {
 
     /// The restart check (I7): marks slot files that fail `requirements` as lost, then serves.
     pub async fn check_slots(self: &Arc<Self>, requirements: Vec<SlotRequirement>) {
+        #[cfg(feature = "fault-injection")]
+        if let Some(delay_ms) = clast_faults::get_fault("restart_check_delay_ms") {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        }
         self.store.check_slots(&requirements).await;
         self.has_checked_slots.store(true, Ordering::Release);
     }

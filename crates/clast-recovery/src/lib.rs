@@ -194,6 +194,7 @@ impl Recovery {
             return Ok(recovery);
         }
         let cluster = recovery.connect_to_cluster().await?;
+        recovery.wait_for_restart_checks(&cluster).await?;
         let mut closed_groups = recovery.list_unfinished_groups().await?;
         let groups = recovery.raft.list_groups();
         closed_groups
@@ -362,6 +363,14 @@ impl Recovery {
             }
         }
         epochs
+    }
+
+    /// A node that has just started shows no file yet, so it would hide the proof of a lost history.
+    async fn wait_for_restart_checks(&self, cluster: &ClusterHandle) -> Result<(), MetadataError> {
+        let (view, members) = (cluster.get_view(), self.survey.list_nodes());
+        let nodes = (members.iter()).filter_map(|member| view.topology().find_node(&member.name));
+        slot_files::list_slot_files(cluster, nodes.collect(), &|_| false).await;
+        retry_request(|| cluster.refresh_view()).await.map(drop)
     }
 
     /// Lists the groups that have a quorum and an unfinished recovery.

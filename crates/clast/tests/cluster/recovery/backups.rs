@@ -122,6 +122,21 @@ async fn unknown_keys_in_a_tail_stop_a_running_gateway_until_a_recovery() {
 
 const SLOT_HEADER_LENGTH: u64 = 4096;
 
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn preview_waits_for_the_restart_checks_of_the_nodes() {
+    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
+    let backup = ClusterBackup::create(&cluster);
+    put_objects(&cluster, BUCKET, 4..20).await;
+    cluster.run_dev("kill", &["gateway-0"]);
+    for node in &backup.nodes {
+        cluster.set_fault(node, "restart_check_delay_ms", 10_000);
+    }
+    backup.restore_stores(&cluster);
+    let plan = run_recovery(&cluster, &[]);
+    assert!(plan["lost_history"].is_string(), "{plan}");
+}
+
 async fn fetch_volume(cluster: &TestCluster) -> VolumeReport {
     cluster.get_report("volumes/1", &[]).await
 }
