@@ -10,7 +10,7 @@ use http::{HeaderValue, StatusCode};
 use http_body::Body as _;
 use s3s::{HttpRequest, HttpResponse};
 
-use crate::accounting::Service;
+use crate::accounting::{Service, delay_upload_response};
 use crate::admin::basic_auth::BasicAuth;
 use crate::admin::response::create_text_response;
 use crate::fdsn::{self, FdsnServices};
@@ -124,7 +124,7 @@ impl Router {
             )
         };
         metrics.record_request(&method, response.status(), start_time.elapsed());
-        response
+        delay_upload_response(response).await
     }
 
     async fn handle_admin_request(&self, peer: IpAddr, request: HttpRequest) -> HttpResponse {

@@ -1,4 +1,4 @@
-//! Counts the bytes of response bodies, and paces file data in both directions.
+//! Counts the bytes of response bodies, and paces their file data.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -6,33 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_gateway::usage::RateLimiter;
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use http::Response;
 use http_body::{Frame, SizeHint};
-use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse, StdError};
 use tokio::time::{Sleep, sleep};
 
 use super::{RequestRecord, update_record};
 use crate::connection_limit::RequestGuard;
-
-/// Returns `body`, delayed according to the rate limit of the current request.
-pub(crate) fn limit_upload_rate(body: Body) -> Body {
-    let Some(limiter) = update_record(|record| record.progress.rate_limiter.clone()).flatten()
-    else {
-        return body;
-    };
-    let frames = body.and_then(move |bytes| {
-        let delay = reserve_bytes(&limiter, bytes.len());
-        async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            Ok(Frame::data(bytes))
-        }
-    });
-    Body::http_body_unsync(StreamBody::new(frames))
-}
 
 fn reserve_bytes(limiter: &RateLimiter, length: usize) -> Duration {
     let delay = limiter.reserve_bytes(length);

@@ -6,6 +6,7 @@
 mod access_log;
 mod body;
 mod record;
+mod upload_rate;
 
 use std::sync::Arc;
 
@@ -13,8 +14,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 
 pub use self::access_log::AccessLog;
-pub(crate) use self::body::{MeteredBody, limit_upload_rate};
+pub(crate) use self::body::MeteredBody;
 pub(crate) use self::record::{RequestRecord, Service};
+pub(crate) use self::upload_rate::{delay_upload_response, limit_upload_rate};
 
 tokio::task_local! {
     static RECORD: Arc<Mutex<RequestRecord>>;

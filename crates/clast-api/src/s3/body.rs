@@ -78,7 +78,7 @@ pub(super) async fn receive_body<T>(
         .get::<Arc<BodyMonitor>>()
         .cloned()
         .unwrap_or_default();
-    let stream = limit_upload_rate(body.map_or_else(Body::empty, Body::from))
+    let stream = limit_upload_rate(body.map_or_else(Body::empty, Body::from), size)
         .inspect_ok(move |_| monitor.reset_buffered_length())
         .map_err(|error| BodyError(error.to_string()));
     let (content, verifier) = gateway

@@ -19,6 +19,8 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Short pieces keep each of a key's connections from being idle until its client times out.
 const PIECES_PER_SECOND: u64 = 64;
+/// Bounds how far a client that does not read its responses can get ahead of the limit.
+const MAX_DEFERRED_BYTES: usize = 256 << 20;
 
 struct TokenBucket {
     max_rate: u64,
@@ -29,6 +31,8 @@ struct TokenBucket {
     /// The bytes that were reserved after `measurement_start`.
     measured_bytes: u64,
     measurement_start: Instant,
+    /// The bytes that have been transferred, but not reserved yet.
+    deferred_bytes: usize,
 }
 
 impl TokenBucket {
@@ -87,6 +91,7 @@ impl RateLimiters {
             reserved_until: Instant::now(),
             measured_bytes: 0,
             measurement_start: Instant::now(),
+            deferred_bytes: 0,
         })));
         buckets.insert(identity.to_owned(), limiter.clone());
         limiter
@@ -134,9 +139,26 @@ impl RateLimiters {
 pub struct RateLimiter(Arc<Mutex<TokenBucket>>);
 
 impl RateLimiter {
-    /// Returns the most bytes that a response should send in one piece.
+    /// Returns the most bytes that a transfer should reserve at once.
     pub fn get_piece_length(&self) -> usize {
         self.0.lock().max_rate.div_ceil(PIECES_PER_SECOND) as usize
+    }
+
+    /// Returns whether `length` bytes may be transferred now. If so, the caller must pass them to
+    /// [`Self::reserve_deferred_bytes`] later.
+    pub fn try_defer_bytes(&self, length: usize) -> bool {
+        let mut bucket = self.0.lock();
+        let is_permitted = bucket.deferred_bytes + length <= MAX_DEFERRED_BYTES;
+        if is_permitted {
+            bucket.deferred_bytes += length;
+        }
+        is_permitted
+    }
+
+    /// Like [`Self::reserve_bytes`], for bytes that [`Self::try_defer_bytes`] has permitted.
+    pub fn reserve_deferred_bytes(&self, length: usize) -> Duration {
+        self.0.lock().deferred_bytes -= length;
+        self.reserve_bytes(length)
     }
 
     /// Reserves `length` bytes, and returns the delay that must precede their transfer.
