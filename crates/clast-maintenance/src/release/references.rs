@@ -9,11 +9,14 @@ use std::ops::Range;
 
 use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejection};
 use clast_objects::{MAX_PART_NUMBER, ObjectError, Objects};
-use clast_planner::{RangeSet, VolumeId};
+use clast_planner::repair::find_rank_deficient_ranges;
+use clast_planner::{Membership, RangeSet, SlotState, Volume, VolumeId};
+use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use clast_stripes::read::get_record_range;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::drain::find_record_ranges;
 use super::expiry::list_open_uploads;
 
 /// Returns those of `ranges` to no part of which a key or an open upload refers.
@@ -59,6 +62,26 @@ pub(super) async fn find_unreferenced_records(
     let mut records = search.referenced_records.unwrap_or_default();
     records.sort_unstable_by_key(|record| record.start);
     Ok(search.ranges.difference(&RangeSet::from_iter(records)))
+}
+
+/// Returns the marked records of `volume` that reads can find by their hash, and that are not lost
+/// for good. After a recovery, a key may depend on one although no manifest has its address.
+pub(super) async fn find_marked_replacements(
+    cluster: &ClusterHandle,
+    volume: &Volume,
+) -> Result<RangeSet, MetadataError> {
+    let view = cluster.refresh_view().await?;
+    if cluster.rpc.get_active_format() < FormatVersion::V17 {
+        return Ok(RangeSet::default());
+    }
+    let addresses = cluster.metadata.list_replacement_chunks(volume.id).await?;
+    let lost_ranges = find_rank_deficient_ranges(cluster.profile, volume, |_, slot| {
+        let holder = view.topology().get_node(slot.node);
+        slot.state == SlotState::Active
+            && holder.is_some_and(|node| node.membership != Membership::Removed)
+    });
+    let records = find_record_ranges(cluster.profile, volume, &addresses);
+    Ok((records.intersection(&volume.unreferenced)).difference(&lost_ranges))
 }
 
 /// Returns a page of the manifest copies of `shard` in `range`, and moves the start of `range` beyond it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::drain::deallocate_ranges;
 use super::marks::verify_marks;
-use super::references::replace_manifest_copies;
+use super::references::{find_marked_replacements, replace_manifest_copies};
 
 /// The options of a release.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +79,11 @@ impl RangeReleaser {
             }
             // A fence is permanent, so wrong marks are cleared first.
             if verify_marks(cluster, &volume).await? != volume.unreferenced {
+                continue;
+            }
+            let replacements = find_marked_replacements(cluster, &volume).await?;
+            if !replacements.is_empty() {
+                (metadata.set_unreferenced_marks(&volume, replacements, false)).await?;
                 continue;
             }
             metadata.fence_unreferenced_ranges(&volume).await?;

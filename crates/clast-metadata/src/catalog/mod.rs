@@ -44,7 +44,7 @@ use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
 use staging::{FenceStagingVolumes, FindUsedStagingVolumes, ListStagedChunks};
 use superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
-    ListSupersededChunks, ResolveSupersededChunks,
+    ListReplacementChunks, ListSupersededChunks, ResolveSupersededChunks,
 };
 use totals::{AdvanceTotals, GetTotals};
 use types::ManifestInsert;
@@ -115,5 +115,6 @@ crate::request::define_machine! {
         ListStagedChunks,
         GetTotals,
         ListUsage,
+        ListReplacementChunks,
     },
 }

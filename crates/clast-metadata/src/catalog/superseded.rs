@@ -128,6 +128,37 @@ impl Query for FindReplacementChunks {
     }
 }
 
+/// Lists the replacements in `volume`. The table is ordered by hash, so a page examines a bounded
+/// number of rows of all volumes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListReplacementChunks {
+    pub volume: VolumeId,
+    pub start: Hash,
+}
+
+impl Query for ListReplacementChunks {
+    /// The addresses, and the `start` of the next page.
+    type Response = (Vec<ChunkAddress>, Option<Hash>);
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Self::Response> {
+        let mut addresses = Vec::new();
+        for (index, row) in REPLACEMENT_CHUNKS
+            .scan_entries(view, self.start)?
+            .enumerate()
+        {
+            let (key, address) = row?;
+            if index >= MAX_PAGE_LENGTH
+                && let Some(&hash) = key.first_chunk()
+                && hash != self.start.0
+            {
+                return Ok((addresses, Some(Hash(hash))));
+            }
+            addresses.extend((address.volume == self.volume).then_some(address));
+        }
+        Ok((addresses, None))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListSupersededChunks {}
 

@@ -10,7 +10,7 @@ use super::{MetadataClient, Result, Transport};
 use crate::catalog::fenced_ranges::FenceRanges;
 use crate::catalog::superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
-    ListSupersededChunks, ResolveSupersededChunks,
+    ListReplacementChunks, ListSupersededChunks, ResolveSupersededChunks,
 };
 use crate::{ChunkRef, FileName};
 
@@ -51,6 +51,22 @@ impl<T: Transport> MetadataClient<T> {
         let shard = self.compute_hash_shard(hash.as_bytes());
         let query = FindReplacementChunks { hash };
         self.query_shard(shard, query).await
+    }
+
+    /// Returns every address in `volume` that reads can find by a hash. Nodes before format 17
+    /// cannot answer.
+    pub async fn list_replacement_chunks(&self, volume: VolumeId) -> Result<Vec<ChunkAddress>> {
+        let mut addresses = Vec::new();
+        for shard in 0..self.transport.get_catalog_shard_count() {
+            let mut cursor = Some(Hash([0; Hash::LENGTH]));
+            while let Some(start) = cursor {
+                let query = ListReplacementChunks { volume, start };
+                let (page, next_start) = self.query_shard(shard, query).await?;
+                addresses.extend(page);
+                cursor = next_start;
+            }
+        }
+        Ok(addresses)
     }
 
     /// Takes one page of the superseded chunks of `shard`, and queues those for release that no

@@ -162,3 +162,60 @@ async fn stalled_write_does_not_publish_released_chunks() {
     assert_eq!(manifest.revision, 0);
     verify_objects(&cluster, BUCKET, 0..5).await;
 }
+
+/// A recovery can keep the row of a replacement whose revision it loses or does not choose.
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn replacement_chunk_without_a_manifest_is_not_released() {
+    const FAULT: &str = "pause_reservation";
+    let cluster = start_cluster(&OPTIONS).await;
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    let (client, content) = (cluster.create_client(0), Bytes::from(vec![7; 5000]));
+    (client.put_object(BUCKET, "key", content.clone()).await).unwrap();
+    let manifest = metadata.get_manifest(BUCKET, "key").await.unwrap().unwrap();
+    let mut chunk = manifest.iter_chunks().next().unwrap();
+    let profile = clast_codec::Profile::SMALL;
+    let original_volume = chunk.address.volume;
+    let original_range = clast_stripes::read::get_record_range(profile, &chunk);
+
+    // A stalled write of another key stores the same chunk, to which no manifest refers.
+    cluster.set_fault("gateway-0", FAULT, true);
+    // A new process reads its faults before its first write.
+    cluster.run_dev("kill", &["gateway-0"]);
+    cluster.run_dev("start", &["gateway-0"]);
+    let earlier_volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    tokio::select! {
+        result = client.put_object(BUCKET, "other", content.clone()) => panic!("{result:?}"),
+        () = wait_until("the write has stored its chunk", async || {
+            !cluster.read_events::<()>("gateway-0", FAULT).is_empty()
+        }) => {}
+    }
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    let mut grown_volumes = volumes.iter().filter_map(|report| {
+        let earlier = earlier_volumes.iter().find(|volume| volume.id == report.id);
+        let offset = earlier.map_or(0, |volume| volume.committed_length);
+        (offset < report.committed_length).then_some((VolumeId(report.id), offset))
+    });
+    let (id, offset) = grown_volumes.next().unwrap();
+    let write_epoch = metadata.get_volume(id).await.unwrap().current_write_epoch();
+    chunk.address = clast_planner::ChunkAddress {
+        volume: id,
+        write_epoch,
+        offset,
+        ..chunk.address
+    };
+    metadata.add_replacement_chunks(vec![chunk]).await.unwrap();
+    let volume = metadata.get_volume(original_volume).await.unwrap();
+    let ranges = RangeSet::from_iter([original_range]);
+    metadata.release_ranges(&volume, ranges).await.unwrap();
+
+    let range = clast_stripes::read::get_record_range(profile, &chunk);
+    let volume = metadata.get_volume(id).await.unwrap();
+    let ranges = RangeSet::from_iter([range.clone()]);
+    (metadata.set_unreferenced_marks(&volume, ranges, true).await).unwrap();
+    assert!(client.get_object(BUCKET, "key").await.unwrap() == content);
+    cluster.run_command(&["volume", "release-unreferenced", "--all"]);
+    assert!(client.get_object(BUCKET, "key").await.unwrap() == content);
+    let volume = metadata.get_volume(id).await.unwrap();
+    assert!(volume.unreferenced.is_empty() && !volume.released.overlaps(&range));
+}
