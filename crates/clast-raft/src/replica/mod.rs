@@ -14,6 +14,8 @@ mod members;
 mod network;
 mod read_barrier;
 mod restore;
+#[cfg(test)]
+mod tests;
 mod transitions;
 
 use std::path::PathBuf;

@@ -8,7 +8,8 @@ use crate::protocol::{LogSummary, Refusal, ReplicaReport, Resume};
 use crate::storage::move_directory;
 use crate::types::{Entry, LogId, Members, Membership, ReplicaId, Vote};
 
-const MAX_INCARNATION_COUNT: usize = 32;
+/// The latest IDs that a replica records, besides those that its memberships list.
+pub(super) const MAX_INCARNATION_COUNT: usize = 32;
 
 impl Replica {
     /// Runs the replica under a new ID, which no membership lists yet.
@@ -18,12 +19,20 @@ impl Replica {
         let mut identity = lifecycle.identity.clone();
         identity.started_by = Some(started_by.to_owned());
         identity.incarnations.push(id);
-        identity.incarnations.drain(
-            ..identity
-                .incarnations
-                .len()
-                .saturating_sub(MAX_INCARNATION_COUNT),
-        );
+        // A cold start needs the IDs that the memberships list, however many were not promoted since.
+        if let Some(old_count @ 1..) = identity
+            .incarnations
+            .len()
+            .checked_sub(MAX_INCARNATION_COUNT)
+            && let Ok(log) = self.summarize_log().await
+        {
+            let recent_ids = identity.incarnations.split_off(old_count);
+            identity.incarnations.retain(|id| {
+                let mut memberships = std::iter::once(&log.effective).chain(&log.preceding);
+                memberships.any(|membership| membership.get_node(id).is_some())
+            });
+            identity.incarnations.extend(recent_ids);
+        }
         identity
             .write(&self.directory)
             .await
