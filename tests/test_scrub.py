@@ -80,3 +80,15 @@ def test_running_scrub_blocks_another_target_until_it_is_cancelled(cluster, reco
     report = cluster.get_report("scrub", "--wait", "s3://archive/")
     assert report["target"] == {"prefix": {"bucket": "archive", "key": ""}}
     assert report["oldest_pass_time"] == pass_time
+
+
+def test_wait_fails_if_no_slot_was_audited(cluster, records):
+    volume = cluster.get_report("volume", "show", str(records["b"].volume))
+    node = volume["slots"][0]["node"]
+    cluster.run_dev_command("kill", node)
+    try:
+        result = cluster.run_command("scrub", "--wait", "--node", node)
+        assert (result.returncode, "no slot was audited" in result.stderr) == (1, True)
+        assert cluster.get_report("scrub", "--wait")["skipped_slot_count"] > 0
+    finally:
+        cluster.run_dev_command("up")

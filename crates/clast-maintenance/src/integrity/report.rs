@@ -36,6 +36,9 @@ pub struct ScrubReport {
     pub damaged_slot_count: usize,
     /// The number of slots that were unavailable or gave no proof.
     pub skipped_slot_count: usize,
+    /// Whether the latest request selects slots with records, and all of them were skipped.
+    #[serde(default)]
+    pub is_target_skipped: bool,
     /// The number of slots that have a damaged range now, outside the undecodable ones.
     pub unrepaired_slot_count: usize,
     /// The number of volumes with a range that the usable slots cannot decode now.
@@ -128,7 +131,7 @@ pub fn describe_scrub(
         target: ScrubTarget::from_view(view),
         ..ScrubReport::default()
     };
-    let mut oldest_time = None;
+    let (mut oldest_time, mut has_audited_slot) = (None, false);
     for volume in view.volumes() {
         let progress = view.get_scrub_progress(volume.id);
         let selection = schedule.find_pending_selection(volume, progress);
@@ -173,9 +176,14 @@ pub fn describe_scrub(
                     count_remaining_bytes(volume, selection, pass.next_offset)
                 });
             }
+            if let Some(is_skipped) = schedule.is_selection_skipped(volume, progress) {
+                report.is_target_skipped |= is_skipped;
+                has_audited_slot |= !is_skipped;
+            }
             oldest_time = progress.completed_at.into_iter().chain(oldest_time).min();
         }
     }
+    report.is_target_skipped &= !has_audited_slot;
     report.oldest_pass_time = oldest_time.map(format_time);
     report
 }

@@ -144,6 +144,20 @@ impl<'view> ScrubSchedule<'view> {
         (progress.partial_pass.as_deref()).filter(|pass| pass.request_number == self.request.number)
     }
 
+    /// Returns whether `progress` has skipped every slot that the latest request selects of `volume`,
+    /// or `None` if the request selects no records there.
+    pub fn is_selection_skipped(&self, volume: &Volume, progress: &ScrubProgress) -> Option<bool> {
+        if (volume.released.find_gaps(0..volume.committed_length)).is_empty() {
+            return None;
+        }
+        let get_partial_count = || Some(self.find_partial_pass(progress)?.skipped_slots.len());
+        Some(match self.find_selection(volume)? {
+            Selection::Volume => progress.skipped_slots.len() == volume.slots.len(),
+            Selection::Slot(_) => get_partial_count()? > 0,
+            Selection::Ranges(_) => get_partial_count()? == volume.slots.len(),
+        })
+    }
+
     /// Returns whether no pass has ended for two intervals.
     pub fn is_overdue(&self, progress: &ScrubProgress, now: Timestamp) -> bool {
         now.saturating_duration_since(progress.completed_at.unwrap_or(progress.started_at)) / 2

@@ -78,6 +78,10 @@ impl ScrubArguments {
             "{} slots are damaged and no repair is running; `clast status` shows the cause",
             report.unrepaired_slot_count
         );
+        ensure!(
+            !self.wait || !report.is_target_skipped,
+            "no slot was audited, because the holders are down, quarantined or unreachable"
+        );
         Ok(())
     }
 }
