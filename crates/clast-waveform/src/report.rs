@@ -97,7 +97,7 @@ impl Waveforms {
             .await?;
         Ok(IndexReport {
             index_version,
-            excluded: !entries.is_empty() && exclusion.is_excluded,
+            excluded: exclusion.is_excluded,
             superseded_by: exclusion.get_successor().map(str::to_owned),
             withdrawn: self.objects.is_withdrawn(&manifest.bucket, &manifest.key),
             corrections: exclusion.history,
