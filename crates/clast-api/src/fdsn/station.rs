@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_client::{ClientError, ConnectionPool, create_pool};
-use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use futures::{TryStreamExt, stream};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, Method, Request, Uri};
-use http_body_util::{BodyExt, Full};
-use s3s::{Body, HttpRequest, HttpResponse};
-use tokio::sync::Semaphore;
+use http_body::Frame;
+use http_body_util::{Full, StreamBody};
+use s3s::{Body, HttpRequest, HttpResponse, StdError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::FdsnError;
 use super::request::receive_body;
@@ -98,18 +100,53 @@ impl StationProxy {
             FdsnError::from_unavailable(format!("the upstream station service failed: {cause}"))
         };
         let (mut head, body) = upstream.map_err(describe_failure)?.into_parts();
-        let mut response = HttpResponse::new(Body::http_body(body.map_err(move |error| {
-            let _permit = &permit;
-            error
-        })));
+        let mut response = HttpResponse::new(forward_body(body.into(), permit));
         *response.status_mut() = head.status;
         let headers = response.headers_mut();
-        headers.extend(
-            head.headers
-                .remove(CONTENT_TYPE)
-                .map(|value| (CONTENT_TYPE, value)),
-        );
+        for name in [CONTENT_TYPE, CONTENT_LENGTH] {
+            headers.extend(head.headers.remove(&name).map(|value| (name, value)));
+        }
         headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         Ok(response)
+    }
+}
+
+/// Returns `body`, which holds `permit`, and fails if the upstream sends nothing for [`RESPONSE_TIMEOUT`].
+fn forward_body(body: Body, permit: OwnedSemaphorePermit) -> Body {
+    let frames = stream::try_unfold((body, permit), |(mut body, permit)| async {
+        let bytes = tokio::time::timeout(RESPONSE_TIMEOUT, body.try_next()).await??;
+        Ok::<_, StdError>(bytes.map(|bytes| (Frame::data(bytes), (body, permit))))
+    });
+    Body::http_body_unsync(StreamBody::new(frames))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn stalled_upstream_body_fails_and_frees_its_permit() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let proxy: StationProxy = url.parse().unwrap();
+        let send_partial_response = async {
+            let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+            while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+            let response = b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\nstart";
+            lines.get_mut().write_all(response).await.unwrap();
+            lines
+        };
+        let forwarding = proxy.forward_request("query", HttpRequest::default());
+        let (response, _connection) = tokio::join!(forwarding, send_partial_response);
+        let mut body = response.ok().unwrap().into_body();
+        assert_eq!(body.try_next().await.unwrap().unwrap(), "start");
+
+        tokio::time::pause();
+        let result = tokio::time::timeout(2 * RESPONSE_TIMEOUT, body.try_next()).await;
+        assert!(matches!(result, Ok(Err(_))), "{result:?}");
+        assert_eq!(proxy.permits.available_permits(), MAX_REQUEST_COUNT);
     }
 }
