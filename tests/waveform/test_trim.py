@@ -181,6 +181,24 @@ def test_trimmed_record_starts_with_the_last_sample_at_a_whole_microsecond(archi
         assert samples == [source[index] for index in expected]
 
 
+def test_many_windows_of_a_long_record_take_linear_time(archive):
+    samples, indices = generate_samples(1_500_000, bit_count=2), range(0, 1_500_000, 75)
+    [record] = archive.pack_records(0, samples, formatversion=3, reclen=1_000_000)
+    archive.store_file("key", [record])
+    times = (nstime2timestr(MIDNIGHT.ns + index * 10**7) for index in indices)
+    body = "\n".join(f"{archive.network} STA -- HHZ {time} {time}" for time in times)
+    stat_path = Path(f"/proc/{archive.cluster.description['gateways'][1]['pid']}/stat")
+
+    def read_cpu_seconds() -> float:
+        return int(stat_path.read_text().rpartition(")")[2].split()[11]) / os.sysconf("SC_CLK_TCK")
+
+    initial_seconds = read_cpu_seconds()
+    answer = archive.send_request("dataselect/1/queryauth", data=f"format=original\n{body}").content
+    assert read_cpu_seconds() - initial_seconds < 10
+    records = MS3Record.from_buffer(answer, unpack_data=True)
+    assert [record.datasamples.tolist() for record in records] == samples[indices, None].tolist()
+
+
 def test_rover_retrieves_days_whose_records_cross_midnight(waveform_cluster, tmp_path):
     archive = Archive(waveform_cluster, "RV", bucket="rover")
     samples = generate_samples(100_000)

@@ -71,6 +71,13 @@ impl Word {
     }
 }
 
+/// A frame, and the index of its first sample.
+#[derive(Default)]
+pub(crate) struct FrameCursor {
+    frame_index: usize,
+    sample_index: usize,
+}
+
 /// The variant and the byte order of a Steim payload.
 #[derive(Clone, Copy)]
 pub(crate) struct Steim {
@@ -88,7 +95,7 @@ impl Steim {
 
     /// Decodes `sample_count` samples, or returns `None` if the frames do not hold them.
     pub fn decode_samples(self, payload: &[u8], sample_count: usize) -> Option<Vec<i32>> {
-        let mut words = self.iter_words(payload);
+        let mut words = self.iter_words(payload, 0);
         let [first_sample, last_sample] =
             [words.next()?, words.next()?].map(|word| word.bits as i32);
         let mut samples: Vec<i32> = Vec::new();
@@ -104,13 +111,27 @@ impl Steim {
     }
 
     /// Returns frames with the nonempty `range` of the `samples` that `payload` decodes to.
-    pub fn trim_frames(self, payload: &[u8], samples: &[i32], range: Range<usize>) -> Vec<u8> {
+    ///
+    /// The search starts at `cursor`, and advances it for a later range.
+    pub fn trim_frames(
+        self,
+        payload: &[u8],
+        samples: &[i32],
+        range: Range<usize>,
+        cursor: &mut FrameCursor,
+    ) -> Vec<u8> {
         let mut words = Vec::from([range.start, range.end - 1].map(|index| Word {
             layout: NO_DIFFERENCES,
             bits: samples[index] as u32,
         }));
-        let mut start = 0;
-        for word in self.iter_words(payload) {
+        let (first_frame_index, mut start) = (cursor.frame_index, cursor.sample_index);
+        for (index, word) in self.iter_words(payload, first_frame_index).enumerate() {
+            if index % FRAME_WORD_COUNT == 0 {
+                *cursor = FrameCursor {
+                    frame_index: first_frame_index + index / FRAME_WORD_COUNT,
+                    sample_index: start,
+                };
+            }
             let end = start + word.layout.difference_count;
             let retained = range.start.clamp(start, end) - start..range.end.min(end) - start;
             if retained.len() == word.layout.difference_count {
@@ -154,9 +175,9 @@ impl Steim {
         }
     }
 
-    /// Iterates over all but the control words, up to the first invalid one.
-    fn iter_words(self, payload: &[u8]) -> impl Iterator<Item = Word> {
-        let frames = payload.as_chunks::<FRAME_LENGTH>().0.iter();
+    /// Iterates over all but the control words from the frame `frame_index` on, up to the first invalid one.
+    fn iter_words(self, payload: &[u8], frame_index: usize) -> impl Iterator<Item = Word> {
+        let frames = payload.as_chunks::<FRAME_LENGTH>().0[frame_index..].iter();
         let words = frames.flat_map(move |frame| {
             let words = frame.as_chunks().0;
             let control = u32::from_be_bytes(self.convert_order(0, words[0]));
@@ -165,7 +186,11 @@ impl Steim {
         });
         words.enumerate().map_while(move |(index, (code, bytes))| {
             // Two words are the first and last sample, whatever their codes.
-            let code = if index < 2 { 0 } else { code };
+            let code = if frame_index == 0 && index < 2 {
+                0
+            } else {
+                code
+            };
             let bits = u32::from_be_bytes(self.convert_order(code, bytes));
             let &layout = self.get_layouts().iter().find(|layout| {
                 layout.code == code && layout.subcode.is_none_or(|subcode| subcode == bits >> 30)

@@ -9,7 +9,7 @@ use crate::blockette::get_blockette_length;
 use crate::encoding::{STEIM1, STEIM2, TEXT, get_sample_width};
 use crate::header::{Fields, SIGNATURE_LENGTH, read_pending_correction};
 use crate::scanner::compute_checksum;
-use crate::steim::{FRAME_LENGTH, Steim};
+use crate::steim::{FRAME_LENGTH, FrameCursor, Steim};
 use crate::{Header, Interval, Record, Time, parse_header};
 
 /// The length of blockette 1001, which has the microseconds of the start time.
@@ -53,7 +53,7 @@ pub fn trim_record(
         Some(_) => {}
     }
     let layout = Layout::parse(Record { header, bytes })?;
-    let payload = layout.decode_payload(sample_count)?;
+    let mut payload = layout.decode_payload(sample_count)?;
     let (mut trimmed, mut total_length) = (TrimmedRecords::default(), 0);
     for range in ranges {
         let start = header.get_sample_time(range.start);
@@ -146,6 +146,7 @@ enum Payload<'a> {
         steim: Steim,
         frames: &'a [u8],
         samples: Vec<i32>,
+        cursor: FrameCursor,
     },
     Uncompressed {
         width: usize,
@@ -154,16 +155,18 @@ enum Payload<'a> {
 }
 
 impl Payload<'_> {
-    /// Returns a payload in the same encoding that has the samples in `range`.
-    fn extract_samples(&self, range: Range<usize>) -> Vec<u8> {
+    /// Returns a payload in the same encoding that has the samples in `range`, which must follow the
+    /// range of the previous call.
+    fn extract_samples(&mut self, range: Range<usize>) -> Vec<u8> {
         match self {
             Self::Compressed {
                 steim,
                 frames,
                 samples,
-            } => steim.trim_frames(frames, samples, range),
+                cursor,
+            } => steim.trim_frames(frames, samples, range, cursor),
             Self::Uncompressed { width, bytes } => {
-                bytes[range.start * width..range.end * width].to_vec()
+                bytes[range.start * *width..range.end * *width].to_vec()
             }
         }
     }
@@ -240,6 +243,7 @@ impl<'a> Layout<'a> {
                     steim,
                     frames: payload,
                     samples: steim.decode_samples(payload, sample_count)?,
+                    cursor: FrameCursor::default(),
                 }
             }
             encoding => {
