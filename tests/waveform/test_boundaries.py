@@ -66,6 +66,27 @@ def test_window_between_two_files_of_a_better_quality_is_covered(archive):
     assert archive.fetch_records(start=MIDNIGHT + 9.25, end=MIDNIGHT + 9.75) == b""
 
 
+@pytest.mark.parametrize("rate", [1, 0.01])
+def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(archive, rate):
+    ranges = [range(100), range(100, 200), range(200, 300), range(301, 400)]
+    for station, file_count in [("ONE", 1), ("MANY", len(ranges))]:
+        codes = f"{archive.network}.{station}..HHZ"
+        records = [pack_range(codes, MIDNIGHT, rate, indices)[0] for indices in ranges]
+        for index in range(file_count):
+            archive.store_file(f"{station}-{index}", records[index::file_count])
+    windows = [(99.5, 199.5), (99, 200), (50, 199.7), (199.5, 300), (299.5, 350)]
+    for window in windows + [(99.2, 99.8)] * (rate == 1):
+        start, end = (MIDNIGHT + index / rate for index in window)
+        expected, actual = (
+            [line.split()[-2:] for line in response.text.splitlines()[1:]]
+            for response in (
+                archive.query_availability(sta=station, start=start, end=end)
+                for station in ["ONE", "MANY"]
+            )
+        )
+        assert actual == expected != [], window
+
+
 def test_request_lines_select_every_sample(archive):
     records, expected = [], {}
     for count in range(100, 106):

@@ -38,7 +38,7 @@ impl TimeSpan {
     }
 
     /// Returns whether the first sample of `next` directly follows the last sample of this span.
-    pub(crate) fn is_continued_by(&self, next: &Self) -> bool {
+    pub fn is_continued_by(&self, next: &Self) -> bool {
         let gap = Interval {
             start: self.interval.end,
             end: next.interval.start,

@@ -19,6 +19,11 @@ const MAX_SAMPLE_DISTANCE: f64 = 1.5;
 /// Bounds the search around a window, whatever rate a record claims.
 const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
 
+/// Returns how many seconds from `span` a continuation of it can be, unless it has no rate.
+pub(crate) fn compute_span_margin(span: &TimeSpan) -> Option<f64> {
+    (span.sample_rate > 0.0).then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / span.sample_rate))
+}
+
 /// Which of the records in a window are returned, and in which form.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordOptions {
@@ -150,8 +155,7 @@ impl Candidates {
         let spans = (self.spans.iter())
             .flat_map(|span| LeapSecond::ALL.map(|leap_second| span.get_span(leap_second)));
         let margins = spans.filter_map(|span| {
-            let margin = (span.sample_rate > 0.0)
-                .then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / span.sample_rate))?;
+            let margin = compute_span_margin(&span)?;
             let Interval { start, end } = span.interval;
             let first_index = found.windows.partition_point(|window| window.end < start);
             let windows = found.windows[first_index..].iter();
