@@ -113,6 +113,14 @@ def test_get_follows_a_named_link_and_keeps_the_mode(cluster, client, bucket, tm
     assert (tmp_path / "private").stat().st_mode & 0o777 == 0o600
 
 
+def test_get_creates_the_missing_target_of_a_named_link(cluster, client, bucket, tmp_path):
+    client.put_object(Bucket=bucket, Key="key", Body=b"stored")
+    (tmp_path / "link").symlink_to("target")
+    cluster.get_report("get", f"s3://{bucket}/key", tmp_path / "link")
+    assert (tmp_path / "link").is_symlink()
+    assert (tmp_path / "target").read_text() == "stored"
+
+
 def test_get_refuses_a_link_to_its_redirected_output(cluster, client, bucket, tmp_path):
     client.put_object(Bucket=bucket, Key="key", Body=b"stored")
     write_files(tmp_path, {"output": "earlier output"})

@@ -129,3 +129,11 @@ def test_successor_whose_suffix_is_no_version_number_is_replaced(archive, direct
     directory.correct_keys("supersede", "day", f"day#{suffix}")
     assert directory.put_version(3) == archive.fetch_records()
     assert archive.get_index_report(f"day#{suffix}")["superseded_by"] == "day#2"
+
+
+def test_downloaded_tree_reverts_no_version(archive, directory):
+    directory.put_version(1)
+    latest, restored = directory.put_version(2), directory.path / "restored"
+    archive.get_report("get", directory.url, restored)
+    archive.get_report("put", "--supersede", restored, directory.url)
+    assert archive.fetch_records() == latest

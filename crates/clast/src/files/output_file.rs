@@ -28,8 +28,11 @@ impl OutputFile {
     /// Creates a file that can replace `destination`, or its target if it is a symbolic link.
     pub fn create(destination: &Path) -> anyhow::Result<Self> {
         refuse_descriptor(destination)?;
-        let target = destination.canonicalize();
-        Self::create_without_following(target.as_deref().unwrap_or(destination))
+        // Unlike `canonicalize`, this also finds a target that does not exist yet.
+        let target = follow_links(destination).find(|path| !path.is_symlink());
+        Self::create_without_following(
+            &target.context("the destination is a loop of symbolic links")?,
+        )
     }
 
     /// Creates a file that can replace `destination` itself, even if that is a symbolic link.
@@ -115,12 +118,16 @@ pub(super) fn is_temporary_name(name: &OsStr) -> bool {
     })
 }
 
+/// Yields `path` as an absolute path, and then the target of each symbolic link.
+fn follow_links(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let follow_link = |path: &PathBuf| Some(path.parent()?.join(path.read_link().ok()?));
+    std::iter::successors(std::path::absolute(path).ok(), follow_link).take(MAX_LINK_COUNT)
+}
+
 /// Fails if `path`, or a link that it leads to, is an entry of /proc, as for /dev/stdout. Replacing the
 /// file behind a descriptor would discard its content, and detach it from that descriptor.
 pub fn refuse_descriptor(path: &Path) -> anyhow::Result<()> {
-    let follow_link = |path: &PathBuf| Some(path.parent()?.join(path.read_link().ok()?));
-    let is_descriptor = std::iter::successors(std::path::absolute(path).ok(), follow_link)
-        .take(MAX_LINK_COUNT)
+    let is_descriptor = follow_links(path)
         .filter_map(|path| statfs(path.parent()?).ok())
         .any(|file_system| file_system.f_type == PROC_SUPER_MAGIC);
     ensure!(

@@ -171,9 +171,7 @@ impl Versions<'_> {
         else {
             return Ok(false);
         };
-        let mut path = file.path.clone().into_os_string();
-        path.push(format!("#{number}"));
-        if Path::new(&path).exists() {
+        if has_local_version(file, number) {
             return Ok(false);
         }
         let index = fetch_index(self.client, &self.format_url(number)).await?;
@@ -259,6 +257,13 @@ impl Versions<'_> {
     }
 }
 
+/// Returns whether the local file `FILE#number` exists.
+fn has_local_version(file: &FileTransfer, number: u64) -> bool {
+    let mut path = file.path.clone().into_os_string();
+    path.push(format!("#{number}"));
+    Path::new(&path).exists()
+}
+
 fn has_version_tag(url: &ObjectUrl, stat: &StatReport) -> bool {
     let number = stat.tags.get(VERSION_TAG);
     number.is_some_and(|number| url.key.ends_with(&format!("#{number}")))
@@ -300,6 +305,15 @@ pub(super) async fn plan_version(
         return Ok(plan);
     }
     let next_number = versions.add_unlinked_versions(file, source_keys).await?;
+    // `get` saves each version under its own name, so the first one is then no update of the latest.
+    let latest_number = versions.get_latest().0;
+    if latest_number > 1
+        && has_local_version(file, latest_number)
+        && has_same_content(&file.path, &versions.entries[0].stat).await?
+    {
+        plan.is_stored = true;
+        return Ok(plan);
+    }
     // The file may also have been updated from a version that a manual correction made the only one.
     let mut candidates = vec![versions.get_latest().1];
     let served = Vec::from_iter(

@@ -1,0 +1,9 @@
+# `put --supersede` of a downloaded tree served the first version again
+
+Found by an independent tester (a model). `get` saves the first version as `day` and the latest as `day#2`. The next `put --supersede` of that tree took `day` for a changed file, and stored it as `day#3`.
+
+A file that equals the first version is now unchanged if the latest version has a local file beside it.
+
+The same tester found that `get` replaced a destination link whose target did not exist yet, because only an existing path can be canonicalized. It now follows the links itself.
+
+`test_downloaded_tree_reverts_no_version` in `tests/waveform/test_versions.py` and `test_get_creates_the_missing_target_of_a_named_link` in `tests/test_local_files.py` failed without the fixes.
