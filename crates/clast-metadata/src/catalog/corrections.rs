@@ -86,6 +86,24 @@ impl Exclusion {
         self.history.push(correction);
     }
 
+    /// Adds the `corrections` that the history lacks. Returns false if there are none.
+    pub(super) fn merge_history(&mut self, mut corrections: Vec<Correction>) -> bool {
+        if self.history.starts_with(&corrections) {
+            return false;
+        }
+        corrections.retain(|correction| !self.history.contains(correction));
+        if corrections.is_empty() {
+            return false;
+        }
+        self.history.extend(corrections);
+        self.history.sort_by_key(|correction| correction.time);
+        let last_value = self
+            .find_last_action(true)
+            .and_then(CorrectionAction::get_exclusion);
+        self.is_excluded = last_value.unwrap_or(self.is_excluded);
+        true
+    }
+
     /// Returns whether a search omits the object, in the present or `as_of` a past time.
     pub(super) fn is_hidden(&self, as_of: Option<Timestamp>) -> bool {
         let is_excluded = match as_of {

@@ -13,7 +13,7 @@ use super::corrections::{delete_exclusion, put_exclusion};
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
 use super::position::count_change;
-use super::publication::{check_not_pending, record_copy, request_copy};
+use super::publication::{check_not_pending, load_state, record_copy, request_copy};
 use super::schema::{
     ClosedUpload, LAST_RECOVERY_EPOCH, MANIFEST_COPIES, MANIFESTS, OPEN_UPLOADS, PARTS,
     SUPERSEDED_QUEUE, UNREFERENCED_CHUNKS,
@@ -233,6 +233,9 @@ impl Command for RestoreExclusion {
 }
 
 /// Stores `exclusion` for the key `name`, unless that has a later one.
+///
+/// If the key was corrected while an earlier correction was lost, neither history has the other. The key
+/// then gets both, in a new revision.
 fn merge_exclusion(
     transaction: &mut Transaction,
     epoch: u32,
@@ -240,7 +243,17 @@ fn merge_exclusion(
     exclusion: Exclusion,
 ) -> Outcome<()> {
     let current = get_exclusion(transaction, &name.bucket, &name.key)?;
-    if current.revision > exclusion.revision || current == exclusion {
+    let (mut exclusion, earlier) = match current.revision > exclusion.revision {
+        true => (current.clone(), exclusion),
+        false => (exclusion, current.clone()),
+    };
+    if transaction.get_format_version() >= FormatVersion::V17
+        && let Some(state) = load_state(transaction, name)?
+        && exclusion.merge_history(earlier.history)
+    {
+        exclusion.revision = state.compute_next_revision(exclusion.revision);
+    }
+    if current == exclusion {
         return Ok(());
     }
     count_change(transaction)?;

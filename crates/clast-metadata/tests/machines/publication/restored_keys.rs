@@ -69,3 +69,39 @@ async fn revision_after_a_recovery_exceeds_those_of_the_lost_history() {
     let state = client.get_key_state(state.manifest.get_name()).await;
     assert!(state.unwrap().unwrap().compute_next_revision(0) > lost_revision);
 }
+
+#[tokio::test]
+async fn returning_correction_is_merged_with_those_made_in_its_absence() {
+    use CorrectionAction::{Reinstate, Supersede, Withdraw};
+    let build_exclusion = |revision: u64, actions: Vec<CorrectionAction>| {
+        let mut exclusion = Exclusion {
+            revision,
+            ..Exclusion::default()
+        };
+        for action in actions {
+            exclusion.add_correction(Correction {
+                time: clast_planner::Timestamp(revision),
+                access_key: String::new(),
+                action,
+            });
+        }
+        exclusion
+    };
+    let lost = build_exclusion(1, vec![Supersede("new".into())]);
+    let later = build_exclusion(1 << 40, vec![Withdraw("reason".into()), Reinstate]);
+    for exclusions in [[&lost, &later, &lost], [&later, &lost, &later]] {
+        let fixture = Fixture::start().await;
+        *fixture.groups.skips_retries.lock() = true;
+        let (client, insert) = (&fixture.client, build_write("key", [1]));
+        let group = begin_recovery(client, 1).await;
+        for exclusion in exclusions.map(Clone::clone) {
+            let restoration =
+                client.restore_manifest(1, insert.clone(), None, None, Some(exclusion));
+            restoration.await.unwrap();
+        }
+        client.finish_recovery(group, 1).await.unwrap();
+        let merged = client.get_exclusion(BUCKET, "key").await.unwrap();
+        assert_eq!(merged.history, [&lost.history[..], &later.history].concat());
+        assert!(merged.is_excluded && merged.revision > later.revision);
+    }
+}
