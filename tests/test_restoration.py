@@ -91,6 +91,26 @@ def test_upload_restores_an_unreadable_key_and_its_copy(cluster, client, archive
     assert_readable()
 
 
+def test_failed_restoration_of_a_copy_is_repeated(cluster, client, bucket, data):
+    with collect_new_records(cluster) as records:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+    client.copy_object(Bucket=bucket, Key="copy", CopySource={"Bucket": bucket, "Key": "key"})
+    corrupt_records(cluster, select_content(records), ALL_SLOTS)
+    cluster.set_gateway_faults(["fail_copy_restoration"])
+    try:
+        client.put_object(Bucket=bucket, Key="key", Body=data)
+        paths = list(cluster.directory.glob("log*/gateway*"))
+        wait_until(
+            lambda: any("fail_copy_restoration" in path.read_text() for path in paths),
+            "the restoration of the copy has failed",
+        )
+    finally:
+        cluster.set_gateway_faults([])
+    wait_until(
+        lambda: not select_content(records) & list_records(cluster), "the lost chunks are released"
+    )
+
+
 def test_repeated_write_replaces_a_lost_manifest_copy(cluster, client, bucket, data):
     with collect_new_records(cluster) as records:
         client.put_object(Bucket=bucket, Key="key", Body=data)

@@ -1,7 +1,7 @@
 //! The background work on the keys of a catalog shard. Its state is in the shard, and every step is
 //! idempotent, so any gateway can continue it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::cluster::is_assigned;
 use clast_runtime::worker::TaskGroup;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::correction::acknowledge_withdrawals;
@@ -18,6 +19,9 @@ use crate::{ObjectError, Objects};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_PUBLICATIONS: usize = 16;
+/// The last retry of a server-side copy follows its first failure by about 4.5 hours.
+const MAX_RETRY_SWEEP_COUNT: u32 = 1 << 12;
+const MAX_RETRIED_COPY_COUNT: usize = 10_000;
 
 impl Objects {
     pub(crate) fn spawn_maintenance(&self, tasks: &TaskGroup) {
@@ -53,13 +57,32 @@ impl Objects {
     /// Restores the server-side copies that share superseded chunks, and releases the chunks.
     async fn sweep_superseded_chunks(self, shard: u32) {
         let (objects, metadata) = (&self, &self.cluster.metadata);
+        // The number of sweeps since each copy failed. Keeping its chunks queued instead would let one
+        // unrestorable copy block the queue.
+        let failed_copies = &Mutex::new(BTreeMap::<FileName, u32>::new());
         let restore_key = |name: FileName| async move {
-            if let Err(error) = objects.restore_key(&name).await {
+            let result = objects.restore_copy(&name).await;
+            let mut failed_copies = failed_copies.lock();
+            if let Err(error) = result {
                 tracing::warn!(name.bucket, name.key, %error, "a server-side copy keeps its degraded chunks");
+                if failed_copies.len() < MAX_RETRIED_COPY_COUNT {
+                    failed_copies.entry(name).or_default();
+                }
+            } else {
+                failed_copies.remove(&name);
             }
         };
         loop {
             self.wait_for_sweep(shard).await;
+            let mut due_names = Vec::new();
+            if self.writer.check_ready().is_ok() {
+                failed_copies.lock().retain(|name, sweep_count| {
+                    *sweep_count += 1;
+                    due_names.extend(sweep_count.is_power_of_two().then(|| name.clone()));
+                    *sweep_count <= MAX_RETRY_SWEEP_COUNT
+                });
+            }
+            stream::iter(due_names).for_each(restore_key).await;
             while self.writer.check_ready().is_ok()
                 && let may_lack_keys =
                     (self.cluster.get_view().volumes()).any(|volume| volume.is_unreconciled())
@@ -68,6 +91,12 @@ impl Objects {
                     .await
             {}
         }
+    }
+
+    async fn restore_copy(&self, name: &FileName) -> Result<(), ObjectError> {
+        #[cfg(feature = "fault-injection")]
+        crate::faults::check_fault("fail_copy_restoration")?;
+        self.restore_key(name).await
     }
 
     pub(crate) fn maintains_shard(&self, shard: u32) -> bool {
