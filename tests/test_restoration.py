@@ -8,6 +8,7 @@ import itertools
 import pytest
 
 from support.cluster import wait_until
+from support.processes import read_log
 from support.raw_http import read_counter
 from support.records import (
     ATTACHMENT,
@@ -91,24 +92,28 @@ def test_upload_restores_an_unreadable_key_and_its_copy(cluster, client, archive
     assert_readable()
 
 
-def test_failed_restoration_of_a_copy_is_repeated(cluster, client, bucket, data):
+def test_failed_restoration_of_a_copy_is_repeated(cluster, client, archive):
+    """The index of the multipart upload differs from its replacement, so only this rebuilds it."""
+    bucket, samples = archive.bucket, generate_samples(1000)
+    channels = [b"".join(archive.pack_records(0, samples, f"S{i}..HHZ")) for i in range(200)]
+    data = b"".join(channels)
+    parts = [data[:1000].rjust(5 * MIB, b"x"), data[1000:]]
     with collect_new_records(cluster) as records:
-        client.put_object(Bucket=bucket, Key="key", Body=data)
+        upload = Upload(client, bucket, "key")
+        upload.complete(upload.upload_parts(parts))
     client.copy_object(Bucket=bucket, Key="copy", CopySource={"Bucket": bucket, "Key": "key"})
-    corrupt_records(cluster, select_content(records), ALL_SLOTS)
+    corrupt_records(cluster, {each for each in records if each.kind == ATTACHMENT}, ALL_SLOTS)
     cluster.set_gateway_faults(["fail_copy_restoration"])
     try:
-        client.put_object(Bucket=bucket, Key="key", Body=data)
-        paths = list(cluster.directory.glob("log*/gateway*"))
+        client.put_object(Bucket=bucket, Key="key", Body=b"".join(parts))
         wait_until(
-            lambda: any("fail_copy_restoration" in path.read_text() for path in paths),
+            lambda: any("fail_copy_rest" in read_log(cluster, f"gateway-{i}") for i in range(2)),
             "the restoration of the copy has failed",
         )
+        assert archive.query_records(sta="S99").status_code == 503
     finally:
         cluster.set_gateway_faults([])
-    wait_until(
-        lambda: not select_content(records) & list_records(cluster), "the lost chunks are released"
-    )
+    wait_until(lambda: archive.query_records(sta="S99").content == channels[99], "a new index")
 
 
 def test_repeated_write_replaces_a_lost_manifest_copy(cluster, client, bucket, data):
