@@ -15,7 +15,7 @@ use foldhash::HashMap;
 
 use crate::blockette::MAX_INFERRED_LENGTH;
 use crate::header::SIGNATURE_LENGTH;
-use crate::index::check_limits;
+use crate::index::{check_limits, estimate_memory};
 use crate::indexer::MAX_BLOCK_LENGTH;
 use crate::{
     Block, FileIndex, IndexLimitError, IndexVersion, Indexer, MAX_RECORD_LENGTH, SeriesId,
@@ -115,6 +115,11 @@ impl Assembler {
             .push(last_blocks.map(|block| block.offset).max());
         self.parts.push((offset..offset + size, index.summary));
         self.add_series(offset, index.series)
+    }
+
+    /// Estimates the bytes that the index needs so far, until it is encoded.
+    pub fn get_memory_size(&self) -> usize {
+        estimate_memory(self.series.len(), self.entry_count)
     }
 
     fn add_series(

@@ -65,6 +65,11 @@ impl Directory {
         Ok(decode_preamble(bytes)?.1)
     }
 
+    /// Returns the version of the index that starts with `bytes`.
+    pub fn decode_version(bytes: &[u8]) -> Result<IndexVersion, FormatError> {
+        Ok(decode_preamble(bytes)?.0)
+    }
+
     /// Decodes the directory of the index that starts with `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let (version, mut offset) = decode_preamble(bytes)?;

@@ -27,6 +27,11 @@ pub(crate) fn check_limits(series_count: usize, entry_count: usize) -> Result<()
     is_within_limits.then_some(()).ok_or(IndexLimitError)
 }
 
+/// Estimates the bytes of an index while it is built and encoded, with the spare capacity of its lists.
+pub(crate) fn estimate_memory(series_count: usize, entry_count: usize) -> usize {
+    512 * series_count + 96 * entry_count
+}
+
 /// Identifies a series: the records of one channel and quality that have samples.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SeriesId {

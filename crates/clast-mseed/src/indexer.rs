@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::index::check_limits;
+use crate::index::{check_limits, estimate_memory};
 use crate::scanner::{Boundary, Item, scan_item};
 use crate::{
     Block, FileIndex, Header, IndexLimitError, IndexVersion, Record, SeriesId, SeriesIndex, Summary,
@@ -62,6 +62,12 @@ impl Indexer {
         let bytes = &bytes[copied_length - self.pending.len()..];
         let consumed_length = self.builder.scan_bytes(bytes, false);
         bytes[consumed_length..].clone_into(&mut self.pending);
+    }
+
+    /// Estimates the bytes that the index needs so far, until it is encoded.
+    pub fn get_memory_size(&self) -> usize {
+        estimate_memory(self.builder.series.len(), self.builder.entry_count)
+            + self.pending.capacity()
     }
 
     /// Returns the index of the first `length` of `bytes`, or `None` if a record extends beyond

@@ -2,7 +2,7 @@
 
 use clast_metadata::{MetadataError, Rejection};
 use clast_stripes::read::ReadError;
-use clast_stripes::write::{IndexTooLarge, WriteError};
+use clast_stripes::write::{IndexError, IndexTooLarge, WriteError};
 
 use crate::{MAX_KEY_LENGTH, MAX_PART_NUMBER, MIN_PART_SIZE};
 
@@ -87,6 +87,15 @@ impl From<WriteError> for ObjectError {
         match error {
             WriteError::Overloaded => Self::Overloaded,
             WriteError::Unavailable(_) => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<IndexError> for ObjectError {
+    fn from(error: IndexError) -> Self {
+        match error {
+            IndexError::TooLarge(error) => error.into(),
+            IndexError::Overloaded => Self::Overloaded,
         }
     }
 }

@@ -5,15 +5,13 @@ use bytes::Bytes;
 use clast_codec::Profile;
 use clast_metadata::{Manifest, Part, SecondaryRow, StripeList};
 use clast_objects::{Indexer, ObjectError};
-use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use clast_stripes::read::Reader;
-use clast_stripes::write::{EncodedIndex, IndexBuilder, IndexTooLarge};
+use clast_stripes::write::{EncodedIndex, IndexBuilder, IndexError};
 
 use crate::attachment::{derive_rows, read_directory};
-use crate::ingest::{
-    assemble_index, convert_limit_error, encode_attachment, get_index_version, index_range,
-};
+use crate::index_budget::{BudgetedIndexer, INDEX_BUDGET};
+use crate::ingest::{assemble_index, encode_attachment, get_index_version, index_range};
 
 /// Indexes the miniSEED records of every object.
 pub struct WaveformIndexer {
@@ -25,6 +23,7 @@ impl Indexer for WaveformIndexer {
     fn create_builder(&self, profile: Profile, size: u64) -> Box<dyn IndexBuilder> {
         let indexer = clast_mseed::Indexer::new(get_index_version())
             .with_symbol_length(profile.symbol_length(size as usize));
+        let indexer = BudgetedIndexer::new(indexer, &INDEX_BUDGET);
         Box::new(UploadIndexer { indexer, size })
     }
 
@@ -35,15 +34,14 @@ impl Indexer for WaveformIndexer {
     ) -> Result<Option<EncodedIndex>, ObjectError> {
         let size = parts.iter().map(|part| part.size).sum();
         let index = assemble_index(&self.reader, parts, stripes, get_index_version()).await?;
-        Ok(run_job(move || encode_attachment(&index, size)).await)
+        Ok(run_job(move || encode_attachment(index, size)).await?)
     }
 
     async fn index_object(&self, manifest: &Manifest) -> Result<Option<EncodedIndex>, ObjectError> {
         let (stripes, size, version) =
             (manifest.stripes.clone(), manifest.size, get_index_version());
-        let index =
-            index_range(&self.reader, stripes, 0..size, version, INTERNAL_ACCESS_KEY).await?;
-        Ok(run_job(move || encode_attachment(&index, size)).await)
+        let index = index_range(&self.reader, stripes, 0..size, version).await?;
+        Ok(run_job(move || encode_attachment(index, size)).await?)
     }
 
     async fn read_directory(&self, manifest: &Manifest) -> Result<Option<Bytes>, ObjectError> {
@@ -59,17 +57,17 @@ impl Indexer for WaveformIndexer {
 }
 
 struct UploadIndexer {
-    indexer: clast_mseed::Indexer,
+    indexer: BudgetedIndexer,
     size: u64,
 }
 
 impl IndexBuilder for UploadIndexer {
     fn push_bytes(&mut self, bytes: &[u8]) {
-        self.indexer.push(bytes);
+        // `finish_index` returns the same error.
+        self.indexer.push_bytes(bytes).ok();
     }
 
-    fn finish_index(self: Box<Self>) -> Result<Option<EncodedIndex>, IndexTooLarge> {
-        let index = self.indexer.finish().map_err(convert_limit_error)?;
-        Ok(encode_attachment(&index, self.size))
+    fn finish_index(self: Box<Self>) -> Result<Option<EncodedIndex>, IndexError> {
+        encode_attachment(self.indexer.finish_index()?, self.size)
     }
 }

@@ -8,15 +8,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use clast_metadata::{Attachment, MAX_INLINE_LENGTH, Part, StripeList};
-use clast_mseed::{Assembler, BoundaryCheck, FileIndex, IndexLimitError, IndexVersion, Indexer};
+use clast_mseed::{Assembler, BoundaryCheck, Directory, FileIndex, IndexVersion, Indexer};
 use clast_objects::ObjectError;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::compute::run_job;
 use clast_stripes::read::Reader;
-use clast_stripes::write::{EncodedIndex, IndexTooLarge};
+use clast_stripes::write::{EncodedIndex, IndexError};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::attachment::{ATTACHMENT_NAME, convert_format_error, find_index, read_attachment};
+use crate::index_budget::{BudgetedIndexer, INDEX_BUDGET, IndexReservation, convert_limit_error};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// An index that is not inline is padded to at most this fraction of its content.
@@ -32,15 +33,19 @@ pub(crate) fn get_index_version() -> IndexVersion {
 }
 
 /// Returns `None` for content of `size` bytes without a trace of miniSEED, which needs no index.
-pub(crate) fn encode_attachment(index: &FileIndex, size: u64) -> Option<EncodedIndex> {
-    (index.summary != FileIndex::from_unrecognized(size).summary).then(|| EncodedIndex {
+pub(crate) fn encode_attachment(
+    (index, reservation): (FileIndex, IndexReservation),
+    size: u64,
+) -> Result<Option<EncodedIndex>, IndexError> {
+    if index.summary == FileIndex::from_unrecognized(size).summary {
+        return Ok(None);
+    }
+    let encoded = encode_index(&index, size);
+    drop(index);
+    Ok(Some(EncodedIndex {
         attachment_name: ATTACHMENT_NAME,
-        bytes: encode_index(index, size).into(),
-    })
-}
-
-pub(crate) fn convert_limit_error(error: IndexLimitError) -> IndexTooLarge {
-    IndexTooLarge(error.to_string())
+        bytes: reservation.attach_to(encoded)?,
+    }))
 }
 
 /// A chunk of any length is split into the same number of symbols, on as many disks. Padding makes
@@ -62,18 +67,26 @@ pub(crate) async fn assemble_index(
     parts: &[Part],
     stripes: &StripeList,
     version: IndexVersion,
-) -> Result<FileIndex, ObjectError> {
+) -> Result<(FileIndex, IndexReservation), ObjectError> {
     let loads = Vec::from_iter(
         parts
             .iter()
             .map(|part| load_part_index(reader, part, version)),
     );
     let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_READS);
-    let mut assembler = Assembler::new(version);
-    while let Some((size, index)) = loads.try_next().await? {
-        assembler = run_job(move || assembler.add_part(size, index).map(|()| assembler))
-            .await
-            .map_err(convert_limit_error)?;
+    let (mut assembler, mut reservation) =
+        (Assembler::new(version), INDEX_BUDGET.create_reservation());
+    // A decoded index is several times longer, so only one part has one at a time.
+    while let Some((size, encoded)) = loads.try_next().await? {
+        assembler = run_job(move || {
+            let index = decode_index(encoded, size)?;
+            assembler
+                .add_part(size, index)
+                .map_err(convert_limit_error)?;
+            Ok::<_, ObjectError>(assembler)
+        })
+        .await?;
+        reservation.resize(assembler.get_memory_size())?;
     }
     let is_exact = match assembler.list_checks() {
         Some(checks) => {
@@ -86,26 +99,20 @@ pub(crate) async fn assemble_index(
         None => false,
     };
     if !is_exact {
+        drop((assembler, reservation));
         let range = 0..parts.iter().map(|part| part.size).sum();
-        return index_range(reader, stripes.clone(), range, version, INTERNAL_ACCESS_KEY).await;
+        return index_range(reader, stripes.clone(), range, version).await;
     }
     let seams = stream::iter(assembler.find_seams())
         .map(|range| {
-            index_range(
-                reader,
-                stripes.clone(),
-                range.clone(),
-                version,
-                INTERNAL_ACCESS_KEY,
-            )
-            .map_ok(|index| (range, index))
+            index_range(reader, stripes.clone(), range.clone(), version)
+                .map_ok(|(index, _)| (range, index))
         })
         .buffered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
-    Ok(run_job(move || assembler.finish(seams))
-        .await
-        .map_err(convert_limit_error)?)
+    let index = run_job(move || assembler.finish(seams)).await;
+    Ok((index.map_err(convert_limit_error)?, reservation))
 }
 
 async fn check_boundary(
@@ -119,24 +126,21 @@ async fn check_boundary(
     Ok(run_job(move || check.is_assembly_exact(&bytes)).await)
 }
 
+/// Returns the size of `part`, and its encoded index of `version` if it has one.
 async fn load_part_index(
     reader: &Reader,
     part: &Part,
     version: IndexVersion,
-) -> Result<(u64, FileIndex), ObjectError> {
-    let mut index = load_index(reader, &part.attachments, part.size).await?;
-    if index.version != version && !part.attachments.is_empty() {
+) -> Result<(u64, Option<Bytes>), ObjectError> {
+    let Some(mut encoded) = read_index(reader, &part.attachments).await? else {
+        return Ok((part.size, None));
+    };
+    if Directory::decode_version(&encoded).map_err(convert_format_error)? != version {
         let stripes = part.stripes.clone();
-        index = index_range(
-            reader,
-            stripes,
-            part.get_range(),
-            version,
-            INTERNAL_ACCESS_KEY,
-        )
-        .await?;
+        let (index, reservation) = index_range(reader, stripes, part.get_range(), version).await?;
+        encoded = run_job(move || reservation.attach_to(index.encode())).await?;
     }
-    Ok((part.size, index))
+    Ok((part.size, Some(encoded)))
 }
 
 /// Returns the index among the `attachments` of `size` bytes of content.
@@ -145,14 +149,28 @@ pub async fn load_index(
     attachments: &[Attachment],
     size: u64,
 ) -> Result<FileIndex, ObjectError> {
+    let encoded = read_index(reader, attachments).await?;
+    run_job(move || decode_index(encoded, size)).await
+}
+
+async fn read_index(
+    reader: &Reader,
+    attachments: &[Attachment],
+) -> Result<Option<Bytes>, ObjectError> {
     let Some(attachment) = find_index(attachments) else {
-        return Ok(FileIndex::from_unrecognized(size));
+        return Ok(None);
     };
     let range = 0..attachment.get_size();
-    let bytes = read_attachment(reader, attachment, range, INTERNAL_ACCESS_KEY).await?;
-    run_job(move || FileIndex::decode(&bytes))
-        .await
-        .map_err(convert_format_error)
+    Ok(Some(
+        read_attachment(reader, attachment, range, INTERNAL_ACCESS_KEY).await?,
+    ))
+}
+
+fn decode_index(encoded: Option<Bytes>, size: u64) -> Result<FileIndex, ObjectError> {
+    match encoded {
+        Some(bytes) => FileIndex::decode(&bytes).map_err(convert_format_error),
+        None => Ok(FileIndex::from_unrecognized(size)),
+    }
 }
 
 /// Reads `range` of `stripes`, and indexes it as if it were a file.
@@ -161,17 +179,17 @@ pub(crate) async fn index_range(
     stripes: StripeList,
     range: Range<u64>,
     version: IndexVersion,
-    access_key: &str,
-) -> Result<FileIndex, ObjectError> {
-    let body = reader.read_range(stripes, range, access_key).await?;
-    let index_buffer = |mut indexer: Indexer, bytes: Bytes| {
+) -> Result<(FileIndex, IndexReservation), ObjectError> {
+    let body = reader
+        .read_range(stripes, range, INTERNAL_ACCESS_KEY)
+        .await?;
+    let index_buffer = |mut indexer: BudgetedIndexer, bytes: Bytes| {
         run_job(move || {
-            indexer.push(&bytes);
-            Ok(indexer)
+            indexer.push_bytes(&bytes)?;
+            Ok::<_, ObjectError>(indexer)
         })
     };
-    let indexer = body.try_fold(Indexer::new(version), index_buffer).await?;
-    Ok(run_job(|| indexer.finish())
-        .await
-        .map_err(convert_limit_error)?)
+    let indexer = BudgetedIndexer::new(Indexer::new(version), &INDEX_BUDGET);
+    let indexer = body.err_into().try_fold(indexer, index_buffer).await?;
+    Ok(run_job(|| indexer.finish_index()).await?)
 }

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `indexer`, `ingest` | Build the index of an upload |
+//! | `index_budget` | Limits the memory of the indices that are being built |
 //! | `reindex`, `index_check` | Replace an outdated index |
 //! | `attachment` | Reads a stored index, and derives its catalog rows |
 //! | `admission` | Limits the number and the memory of queries |
@@ -22,6 +23,7 @@ mod attachment;
 mod availability;
 mod batch;
 mod finality;
+mod index_budget;
 mod index_check;
 mod indexer;
 pub mod ingest;

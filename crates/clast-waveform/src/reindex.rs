@@ -10,8 +10,9 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::Waveforms;
+use crate::index_budget::{BudgetedIndexer, INDEX_BUDGET};
 use crate::index_check::IndexCheck;
-use crate::ingest::{convert_limit_error, encode_attachment, load_index};
+use crate::ingest::{encode_attachment, load_index};
 
 /// What [`Objects::rebuild_index`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,27 +49,29 @@ impl Waveforms {
         }
         let body = (self.reader).read_range(stripes.clone(), 0..size, access_key);
         let scanners = (
-            Indexer::new(IndexVersion::LATEST),
+            BudgetedIndexer::new(Indexer::new(IndexVersion::LATEST), &INDEX_BUDGET),
             IndexCheck::new(old_index),
         );
-        let scan_bytes = |(mut indexer, mut check): (Indexer, IndexCheck), bytes: Bytes| {
+        let scan_bytes = |(mut indexer, mut check): (BudgetedIndexer, IndexCheck), bytes: Bytes| {
             run_job(move || {
-                indexer.push(&bytes);
+                indexer.push_bytes(&bytes)?;
                 check.push_bytes(&bytes);
-                Ok((indexer, check))
+                Ok::<_, ObjectError>((indexer, check))
             })
         };
-        let (indexer, check) = body.await?.try_fold(scanners, scan_bytes).await?;
-        let index = run_job(|| indexer.finish())
-            .await
-            .map_err(convert_limit_error)?;
+        let (indexer, check) = body
+            .await?
+            .err_into()
+            .try_fold(scanners, scan_bytes)
+            .await?;
+        let (index, reservation) = run_job(|| indexer.finish_index()).await?;
         if check.has_same_answers(&index) {
             return Ok(match is_latest {
                 true => ReindexOutcome::Current,
                 false => ReindexOutcome::Unchanged,
             });
         }
-        let encoded = run_job(move || encode_attachment(&index, size)).await;
+        let encoded = run_job(move || encode_attachment((index, reservation), size)).await?;
         self.objects.replace_index(state, encoded).await?;
         Ok(ReindexOutcome::Corrected)
     }

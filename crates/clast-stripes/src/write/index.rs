@@ -6,7 +6,7 @@ use clast_protocol::IoClass;
 use clast_protocol::record::ChunkKind;
 
 use crate::pending::PendingChunk;
-use crate::write::{WriteError, Writer};
+use crate::write::{ReceiveError, WriteError, Writer};
 
 /// A committed index. It is empty for content that needs none.
 #[derive(Debug, Default)]
@@ -29,13 +29,31 @@ pub struct EncodedIndex {
 #[error("{0}")]
 pub struct IndexTooLarge(pub String);
 
+/// Why an upload has no index.
+#[derive(Debug)]
+pub enum IndexError {
+    /// No retry can succeed.
+    TooLarge(IndexTooLarge),
+    /// The indices of other requests hold the memory.
+    Overloaded,
+}
+
+impl<E> From<IndexError> for ReceiveError<E> {
+    fn from(error: IndexError) -> Self {
+        match error {
+            IndexError::TooLarge(error) => error.into(),
+            IndexError::Overloaded => WriteError::Overloaded.into(),
+        }
+    }
+}
+
 /// Builds the index of one upload. Both methods run on a blocking thread.
 pub trait IndexBuilder: Send {
     /// Takes the next bytes of the content.
     fn push_bytes(&mut self, bytes: &[u8]);
 
     /// Returns `None` if the content needs no index.
-    fn finish_index(self: Box<Self>) -> Result<Option<EncodedIndex>, IndexTooLarge>;
+    fn finish_index(self: Box<Self>) -> Result<Option<EncodedIndex>, IndexError>;
 }
 
 impl Writer {

@@ -46,7 +46,7 @@ use tokio::time::Instant;
 pub use self::body::{MAX_CONTENT_SIZE, ReceiveError};
 pub use self::content::ContentRequest;
 pub use self::content::{Content, ContentObserver, ContentTarget};
-pub use self::index::{EncodedIndex, IndexBuilder, IndexTooLarge, StoredIndex};
+pub use self::index::{EncodedIndex, IndexBuilder, IndexError, IndexTooLarge, StoredIndex};
 use self::md5::Md5Scheduler;
 use self::memory::MemoryBudget;
 pub use self::opener::{HolderCheck, Opener};
