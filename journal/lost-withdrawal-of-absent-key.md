@@ -1,9 +1,9 @@
-# A second recovery loses the withdrawal of an absent key
+# A second recovery lost the withdrawal of an absent key
 
 Found by an independent tester (a model). After a recovery with `--accept-data-loss`, an absent key was withdrawn, and got 403 when its holders returned. A
-later recovery of `cluster` alone reported no loss, and the key then served the withdrawn bytes. A withdrawal after the key's return survives.
+later recovery of `cluster` alone reported no loss, and the key then served the withdrawn bytes. Only `cluster` stored that withdrawal, because an absent key has no manifest copy.
 
-The cause, as read from the code: `record_withdrawal_of_absent_key` writes only to `cluster`, and `Rebuild::restore_manifest` adds the withdrawal to neither the
-shard nor a manifest copy when the key returns.
+Every withdrawal is now also a [restriction](recovery-forgets-removals.md) on the nodes, which works while too few of them are up for a write. That needs format 17. The key's history
+still lacks the reason and the author of such a withdrawal, which only the gateway's log has.
 
-The bug is open. `test_withdrawal_of_an_absent_key_survives_the_next_recovery` in `tests/test_known_issues_recovery.py` shows it, and is expected to fail.
+Test: `test_withdrawal_of_an_absent_key_survives_the_next_recovery`. It was an expected failure before the fix.

@@ -6,7 +6,8 @@ A shard now lists the keys that were restored without their rows, and refuses se
 and publishes a revision. Rows that are derived from the content during the recovery were rejected: they name ranges of the stored index, which depends on the part boundaries, and the
 closed cluster cannot store a new one.
 
-This needs format 16. All queries of such a bucket get a 503 until the index is stored, which needs enough nodes for a write. A file whose content is unreadable too is still omitted.
+This needs format 16. All queries of such a bucket get a 503 until the index is stored, which needs enough nodes for a write. A file whose content is unreadable too was still omitted at first. Nothing
+shows which queries it would match, so it now fails them too, until it is uploaded again or excluded, or its loss is acknowledged.
 
-Test: `queries_include_a_file_whose_index_was_lost_or_fail`.
-It fails with the unfixed program.
+Tests: `queries_include_a_file_whose_index_was_lost_or_fail` and `queries_fail_until_the_loss_of_a_file_without_an_index_is_acknowledged`.
+The first fails with the unfixed program.

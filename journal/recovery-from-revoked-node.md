@@ -4,8 +4,7 @@ An independent tester (a model) revoked a voter and destroyed the replicas of al
 nodes refused it. The command starts with a bundle, which has no revocations. The restored group also lacked the revocations of its lost history, so new processes never got them.
 
 The command now asks every node for its stored revocations, which the authority has signed, surveys again if there are any, and commits them once `cluster` is open. That costs one more
-survey. If it is killed between the opening and that commit, the revocations must be repeated. Nodes store no revocations of access keys, so a revoked key in `admin_key_file` still
-works again after a recovery that lost its revocation.
+survey. If it is killed between the opening and that commit, the revocations must be repeated. Revoked administrator keys are [restored from the nodes](recovery-forgets-removals.md) too.
 
 Test: `revoked_node_is_no_survivor_and_stays_revoked`.
 It fails with the unfixed program.

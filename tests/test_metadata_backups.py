@@ -114,3 +114,36 @@ def test_running_gateway_uses_no_restored_shard_before_comparing_it(start_small_
         wait_until(has_shard_leader, "the shard has a leader")
         with pytest.raises(ClientError, match="ServiceUnavailable"):
             client.list_objects_v2(Bucket="archive")
+
+
+def test_cluster_group_that_lacks_only_a_withdrawal_is_recovered(start_small_cluster, tmp_path):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        cluster.create_client().create_bucket(Bucket="archive")
+        cluster.create_client().put_object(Bucket="archive", Key="key", Body=b"data")
+        create_backup(cluster, tmp_path)
+        cluster.get_report("withdraw", "s3://archive/key", "--reason=test")
+        cluster.run_dev_command("kill", "--all")
+        for name in NODE_NAMES:
+            replicas = get_raft_directory(cluster, name) / "replicas"
+            for path in list(replicas.glob("cluster*")):
+                shutil.rmtree(path)
+            for path in (tmp_path / name / "replicas").glob("cluster*"):
+                shutil.move(path, replicas)
+        cluster.run_dev_command("start", *NODE_NAMES)
+        cluster.run_dev_command("start", "gateway-0")
+
+        def get_read_error() -> str:
+            with pytest.raises(ClientError) as raised:
+                read_object(cluster.create_client(config=SINGLE_ATTEMPT), "archive", "key")
+            return str(raised.value)
+
+        wait_until(lambda: "older than the slot files" in get_read_error(), "the proof is found")
+        cluster.run_dev_command("kill", "gateway-0")
+        result = cluster.run_command("cluster", "recover", "--apply")
+        assert result.returncode == 0, result.stderr
+        # The steps name the suspended access, because the report follows the opening of the groups.
+        assert cluster.description["access_key"] in result.stderr
+        cluster.run_dev_command("up")
+        assert "withdrawn" in get_read_error()

@@ -8,7 +8,7 @@ use clast_maintenance::integrity::IntegrityCommands;
 use clast_maintenance::membership::MembershipCommands;
 use clast_maintenance::release::RangeReleaser;
 use clast_objects::Objects;
-use clast_recovery::VolumeFinalizer;
+use clast_recovery::{RestrictionSender, VolumeFinalizer};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
@@ -48,6 +48,7 @@ pub struct Gateway {
     pub(crate) disks: DiskCommands,
     pub(crate) releaser: RangeReleaser,
     pub(crate) finalizer: VolumeFinalizer,
+    pub(crate) restrictions: RestrictionSender,
     pub(crate) status: Arc<StatusReporter>,
     pub(crate) _session_lock: Option<SessionLock>,
 }
@@ -149,6 +150,11 @@ impl Gateway {
     /// The finalization of unreconciled volumes.
     pub fn finalizer(&self) -> &VolumeFinalizer {
         &self.finalizer
+    }
+
+    /// The copies of removals, revocations and withdrawals on the nodes.
+    pub fn restrictions(&self) -> &RestrictionSender {
+        &self.restrictions
     }
 
     /// Status reports and metrics.

@@ -8,7 +8,9 @@ use clast_maintenance::release::RangeReleaser;
 use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
 use clast_objects::{HolderMonitor, Objects};
-use clast_recovery::{HistoryChecker, VolumeFinalizer, WaitReasons, create_reconciler};
+use clast_recovery::{
+    HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons, create_reconciler,
+};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
@@ -155,7 +157,9 @@ pub(crate) fn start_gateway(
         &tasks,
         &mut registry,
     ));
+    let restrictions = RestrictionSender::new(cluster.clone());
     workers.extend([
+        restrictions.create_worker(),
         Worker::new(lease_keeper.maintain_leases()),
         Worker::new(maintain_connections(cluster.clone())),
         Worker::new(activate_when_supported(cluster.clone())),
@@ -225,6 +229,7 @@ pub(crate) fn start_gateway(
             reader: reader.clone(),
             history,
         },
+        restrictions,
         status: Arc::new(status),
         abandoned_chunks: writer.abandoned_chunks.clone(),
         cluster,

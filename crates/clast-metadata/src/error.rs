@@ -82,7 +82,7 @@ pub enum Rejection {
         max_row_count: usize,
     },
     /// A search could omit this file. The client reports it as unavailable.
-    #[error("the time index of key {:?} of bucket {:?} was lost, and is not rebuilt yet", .0.key, .0.bucket)]
+    #[error("the time index of key {:?} of bucket {:?} was lost, and is not rebuilt yet; if the file is unreadable, upload it again, exclude it or acknowledge its loss", .0.key, .0.bucket)]
     UnindexedKey(FileName),
     /// The multipart upload is unknown or closed.
     #[error("the multipart upload does not exist or is closed")]

@@ -43,6 +43,7 @@ pub use cluster::access::{KeyUpdate, SuspendedAccess};
 pub use cluster::conflicts::KeyConflict;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
+pub use cluster::restrictions::{Restriction, RestrictionPage};
 pub use cluster::scrub::{PartialPass, ScrubProgress, ScrubRequest, ScrubScope};
 pub use cluster::security::{SecurityState, UpdateSecurity};
 pub use cluster::settings::ClusterSettings;

@@ -26,6 +26,7 @@ use crate::history::check_data_ownership;
 use crate::metadata::{LocationError, MetadataService};
 use crate::released::deallocate_periodically;
 use crate::shutdown::prepare_shutdown;
+use crate::store::restrictions::register_restriction_handlers;
 use crate::store::{Condition, Store};
 use crate::{DirectoryError, SlotRequirement, StorageNode};
 
@@ -233,6 +234,7 @@ fn start_server(
     AddRevocations::register_handler(&mut router, config.bundle.clone());
     ProbeFormats::register_handler(&mut router);
     ExchangeTraffic::register_handler(&mut router);
+    register_restriction_handlers(&mut router, node);
     crate::disks::register_replacement_handler(&mut router, node.clone(), service.host.clone());
     node.register_methods(&mut router);
     *node.raft.write() = Some(service.host.get_client());
@@ -252,6 +254,7 @@ pub async fn run_simulated_node(
     serve: impl FnOnce(Router),
 ) -> Result<(), MetadataError> {
     ProbeFormats::register_handler(&mut router);
+    register_restriction_handlers(&mut router, &node);
     node.register_methods(&mut router);
     *node.raft.write() = Some(raft.clone());
     serve(router);

@@ -13,6 +13,7 @@
 //! | `reindexing` | Rebuilds the time indices that were unreadable, in a serving gateway |
 //! | `objects` | Checks every manifest against the volume table |
 //! | `revocations` | Keeps revoked nodes out, and restores their revocations |
+//! | `restriction_delivery`, `restrictions` | Copy removals, key revocations and withdrawals to the nodes, and restore them |
 //! | `tag_secrets` | Stops a recovery whose bundle cannot verify the newest volumes |
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
@@ -34,6 +35,8 @@ mod reindexing;
 mod releases;
 mod replaced_copies;
 mod report;
+mod restriction_delivery;
+mod restrictions;
 mod revocations;
 mod rollback;
 mod runs;
@@ -51,7 +54,8 @@ use std::time::Duration;
 
 use clast_common::retry::retry_while;
 use clast_metadata::{
-    MetadataClient, MetadataError, OPEN_SHARD_EPOCH, UpdateSecurity, encode_recovery_start,
+    MetadataClient, MetadataError, OPEN_SHARD_EPOCH, SuspendedAccess, UpdateSecurity,
+    encode_recovery_start,
 };
 use clast_planner::Membership;
 use clast_planner::epochs::MAX_RECOVERY_EPOCH;
@@ -71,7 +75,10 @@ use tokio::time::{Instant, timeout};
 pub use self::conflicts::describe_key_conflicts;
 pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
 pub use self::reconciler::create_reconciler;
+use self::report::describe_suspended_access;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
+pub use self::restriction_delivery::RestrictionSender;
+use self::restrictions::Restrictions;
 pub use self::rollback::HistoryChecker;
 use self::rollback::{TailAction, examine_tails};
 use self::voters::{VoterProgress, wait_for_voters};
@@ -288,8 +295,11 @@ impl Recovery {
 
         let cluster_epoch = epochs.get(&GroupId::Cluster).copied();
         let certifier = Certifier::new(cluster.profile);
+        let mut restrictions = Restrictions::default();
         let mut holes = if let Some(epoch) = cluster_epoch {
             report_step("reconciling the volume table with the slot files");
+            restrictions = Restrictions::collect(&cluster, &list_peers(&self.survey)).await;
+            (restrictions.restore_removals_and_revocations(&cluster, epoch)).await?;
             retry_request(|| metadata.restore_nodes(epoch, self.survey.list_nodes())).await?;
             tag_secrets::check_unlisted_volumes(&cluster).await?;
             report.suspended = retry_request(|| metadata.suspend_access(epoch)).await?;
@@ -319,7 +329,8 @@ impl Recovery {
             return Ok(proof);
         }
         report_step("checking every object against the volume table");
-        objects::check_objects(&cluster, &mut holes, report).await?;
+        objects::check_objects(&cluster, &mut holes, &mut restrictions, report).await?;
+        restrictions.restore_withdrawals(&cluster).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {
@@ -340,6 +351,10 @@ impl Recovery {
         }
         for &group in epochs.keys() {
             wait_for_voters(group, || self.assess_voters(&cluster, group)).await?;
+        }
+        // No later run has a report, so a kill after the opening must not lose this part of it.
+        if report.suspended != SuspendedAccess::default() {
+            report_step(&describe_suspended_access(&report.suspended));
         }
         // `cluster` opens last, so that a run that continues this one reports the suspended access too.
         for (&group, &epoch) in epochs.iter().rev() {

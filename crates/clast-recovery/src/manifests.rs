@@ -19,7 +19,7 @@ use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
 use crate::catalog::{MAX_CONCURRENT_COPY_COUNT, Rebuild, ScanPurpose};
-use crate::objects::{are_decodable, is_readable};
+use crate::objects::{has_acknowledged_loss, is_readable};
 use crate::retry_request;
 use crate::rollback::compare_with_shard;
 use crate::runs::get_record_range;
@@ -249,9 +249,9 @@ impl Rebuild<'_> {
         let mut index = IndexState::Readable;
         if rows.is_err() {
             self.unindexed.lock().insert(manifest.mac, manifest.clone());
-            index = match are_decodable(self.cluster, manifest.stripes.iter_chunks()) {
-                true => IndexState::Rebuildable,
-                false => IndexState::Lost,
+            index = match has_acknowledged_loss(self.cluster, &manifest) {
+                true => IndexState::Lost,
+                false => IndexState::Rebuildable,
             };
         }
         let insert = ManifestInsert {

@@ -7,15 +7,17 @@ use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
 use clast_planner::{ChunkAddress, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 
+use crate::restrictions::Restrictions;
 use crate::runs::get_record_range;
 use crate::volumes::HoleTable;
 use crate::{RecoveryReport, retry_request};
 
 /// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
-/// and creates the buckets that are missing.
+/// creates the buckets that are missing, and drops the `restrictions` that apply to an earlier write of a key.
 pub(crate) async fn check_objects(
     cluster: &ClusterHandle,
     holes: &mut HoleTable,
+    restrictions: &mut Restrictions,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let metadata = &cluster.metadata;
@@ -26,6 +28,7 @@ pub(crate) async fn check_objects(
             if page.is_empty() {
                 break;
             }
+            (page.iter()).for_each(|manifest| restrictions.discard_earlier_withdrawal(manifest));
             check_page(cluster, &page, holes, report).await?;
         }
     }
@@ -74,6 +77,18 @@ async fn check_page(
 /// Returns whether the volume table shows every chunk of `manifest` as decodable.
 pub(crate) fn is_readable(cluster: &ClusterHandle, manifest: &Manifest) -> bool {
     are_decodable(cluster, manifest.iter_chunks())
+}
+
+/// Returns whether a chunk of the content of `manifest` is in a range whose loss an operator has acknowledged.
+pub(crate) fn has_acknowledged_loss(cluster: &ClusterHandle, manifest: &Manifest) -> bool {
+    let view = cluster.get_view();
+    manifest
+        .stripes
+        .iter_chunks()
+        .any(|ChunkRef { address, .. }| {
+            let range = get_record_range(cluster.profile, address);
+            (view.get_acknowledged_loss(address.volume).ranges).overlaps(&range)
+        })
 }
 
 /// Returns whether the volume table shows each of `chunks` as decodable.

@@ -142,3 +142,15 @@ pub struct VolumeRange {
     /// The offset after the last, or `u64::MAX` if no reachable file shows the length of the volume.
     pub end: u64,
 }
+
+/// Returns one line with all of `access`.
+pub(crate) fn describe_suspended_access(access: &SuspendedAccess) -> String {
+    let scheduled_buckets = Vec::from_iter(
+        (access.scheduled_buckets.iter())
+            .map(|(name, time)| format!("{name} from Unix time {}", time.0.div_ceil(1000))),
+    );
+    format!(
+        "suspended the access keys {:?}, the public buckets {:?} and the scheduled buckets {scheduled_buckets:?}",
+        access.access_keys, access.public_buckets
+    )
+}

@@ -77,6 +77,7 @@ pub(super) async fn rotate_key(request: &AdminRequest<'_>) -> S3Result<HttpRespo
 pub(super) async fn revoke_key(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let store = request.gateway.key_store();
     let result = store.revoke_key(request.parse_command()?).await;
+    request.gateway.restrictions().flush_restrictions().await;
     encode_report(&result.map_s3_error()?)
 }
 

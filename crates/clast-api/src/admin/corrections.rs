@@ -94,5 +94,6 @@ pub(super) async fn withdraw_object(request: &AdminRequest<'_>) -> S3Result<Http
         .objects()
         .withdraw_object(command, &caller.id)
         .await;
+    request.gateway.restrictions().flush_restrictions().await;
     encode_report(&convert_result(report)?)
 }

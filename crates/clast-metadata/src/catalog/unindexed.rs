@@ -1,7 +1,7 @@
 //! The keys that were restored without their secondary rows, because their time index was unreadable.
 //!
-//! Nothing shows which searches such a key would match. So while its content is readable, every search
-//! of its bucket fails, until a gateway has built another index.
+//! Nothing shows which searches such a key would match. So every search of its bucket fails, until a
+//! gateway has built another index, or an operator has hidden the file or acknowledged its loss.
 
 use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
@@ -20,9 +20,9 @@ use crate::{FileName, MAX_PAGE_LENGTH, Rejection};
 pub enum IndexState {
     /// Its rows are known.
     Readable,
-    /// The index is unreadable, but the content can be indexed again.
+    /// The index is unreadable, and the content is indexed again once it is readable.
     Rebuildable,
-    /// The content is unreadable too.
+    /// The content is unreadable too, and an operator has acknowledged that.
     Lost,
 }
 
@@ -57,7 +57,7 @@ pub(super) fn remove_unindexed_key(
     Ok(false)
 }
 
-/// Rejects a search of the patterns `buckets` at the time `as_of`, if it could omit a readable file.
+/// Rejects a search of the patterns `buckets` at the time `as_of`, if it could omit a file.
 pub(super) fn check_indexed(
     view: &ReadView,
     buckets: &[String],

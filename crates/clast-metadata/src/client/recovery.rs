@@ -19,11 +19,13 @@ use crate::cluster::access::{SuspendAccess, SuspendedAccess};
 use crate::cluster::conflicts::{KeyConflict, RecordKeyConflict};
 use crate::cluster::reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
+use crate::cluster::restrictions::{GetRestrictions, RestoreRestrictions, RestrictionPage};
 use crate::cluster::tails::KeepTail;
 use crate::cluster::volume_store::VolumeFence;
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 use crate::{
-    Exclusion, FileName, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId, UploadRef,
+    AccessKey, Exclusion, FileName, Manifest, ManifestInsert, RestoreOutcome, StoredCopy, UniqueId,
+    UploadRef,
 };
 
 /// Returns the command that closes a restored `group` to ordinary requests.
@@ -81,6 +83,30 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn suspend_access(&self, recovery_epoch: u32) -> Result<SuspendedAccess> {
         self.propose_to_cluster(SuspendAccess { recovery_epoch })
             .await
+    }
+
+    /// Lists the removals, the revocations, and the first withdrawals after `after_withdrawal_number`.
+    pub async fn list_restrictions(&self, after_withdrawal_number: u64) -> Result<RestrictionPage> {
+        self.require_format(FormatVersion::V17)?;
+        self.query_cluster(GetRestrictions {
+            after_withdrawal_number,
+        })
+        .await
+    }
+
+    /// Removes the nodes and revokes the keys, whether or not the restored group knows them.
+    pub async fn restore_restrictions(
+        &self,
+        recovery_epoch: u32,
+        removed_nodes: Vec<String>,
+        revoked_keys: Vec<AccessKey>,
+    ) -> Result<()> {
+        self.propose_to_cluster(RestoreRestrictions {
+            recovery_epoch,
+            removed_nodes,
+            revoked_keys,
+        })
+        .await
     }
 
     /// Marks exactly `nodes` as up, and registers those that the node table lacks.

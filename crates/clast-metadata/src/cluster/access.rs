@@ -62,7 +62,7 @@ fn load_access_key(view: &ReadView, id: &str) -> Outcome<AccessKey> {
         .ok_or(Rejection::NoSuchAccessKey)?)
 }
 
-fn store_access_key(transaction: &mut Transaction, key: &AccessKey) -> Outcome<()> {
+pub(super) fn store_access_key(transaction: &mut Transaction, key: &AccessKey) -> Outcome<()> {
     ACCESS_KEYS.put(transaction, &key.id, key)?;
     record_change(transaction, Entity::AccessKey(key.id.clone()))
 }

@@ -14,6 +14,7 @@ pub(crate) mod reconciliation;
 pub(crate) mod recovery;
 pub(crate) mod registration;
 pub(crate) mod repair;
+pub(crate) mod restrictions;
 pub(crate) mod retirement;
 mod schema;
 pub(crate) mod scrub;
@@ -51,6 +52,7 @@ use recovery::{
 };
 use registration::{DescribeCaller, HasRegistered};
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
+use restrictions::{GetRestrictions, RestoreRestrictions};
 use retirement::{NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
@@ -91,6 +93,7 @@ crate::request::define_machine! {
         BeginClusterRecovery,
         EndSessions,
         RestoreNodes,
+        RestoreRestrictions,
         RestoreVolume,
         MarkVolumeUnreconciled,
         ReconcileVolume,
@@ -145,6 +148,7 @@ crate::request::define_machine! {
         ListShardPositions,
         GetWithdrawal,
         GetWithdrawalAcknowledgements,
+        GetRestrictions,
         GetSettings,
         NeedsRegistration,
     },

@@ -262,7 +262,7 @@ pub(super) fn complete_slots(
     Ok(volume)
 }
 
-const PLACEHOLDER_PREFIX: &str = "(unknown holder ";
+pub(super) const PLACEHOLDER_PREFIX: &str = "(unknown holder ";
 
 pub(super) fn is_placeholder(view: &ReadView, id: NodeId) -> Outcome<bool> {
     Ok((NODES.get(view, id)?).is_some_and(|node| node.name.starts_with(PLACEHOLDER_PREFIX)))

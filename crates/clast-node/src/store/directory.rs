@@ -32,6 +32,8 @@ pub struct DataDirectory {
     identity: DiskIdentity,
     device: u64,
     is_refreshing: AtomicBool,
+    /// Serializes the updates of the file of restrictions.
+    pub(super) restriction_lock: parking_lot::Mutex<()>,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,
     metadata_reserve: AtomicU64,
@@ -64,6 +66,7 @@ impl DataDirectory {
                 id: stamp.disk_id,
                 mount_point,
             },
+            restriction_lock: Default::default(),
             is_refreshing: AtomicBool::new(false),
             stamp,
             queue,

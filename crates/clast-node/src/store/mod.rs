@@ -18,6 +18,7 @@ pub(crate) mod mount;
 mod probe;
 mod queue;
 mod read;
+pub(crate) mod restrictions;
 mod scanner;
 mod slot_file;
 mod slots;

@@ -119,9 +119,11 @@ async fn returning_keys_neither_displace_nor_close_later_files() {
     assert_contents().await;
 }
 
-#[tokio::test]
-async fn queries_include_a_file_whose_index_was_lost_or_fail() {
-    const ATTACHMENT_KIND: u8 = 3;
+const FILE_DATA_KIND: u8 = 1;
+const ATTACHMENT_KIND: u8 = 3;
+
+/// Recovers a waveform file whose last record of each of `kinds` is undecodable, and returns a query of it.
+async fn recover_damaged_waveform(kinds: &[u8]) -> (TestCluster, Request) {
     let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1", "--volume-size=64MiB"]).await;
     let (client, nodes) = (cluster.create_client(0), list_running_nodes(&cluster));
     // So many channels do not fit in an inline index.
@@ -131,10 +133,11 @@ async fn queries_include_a_file_whose_index_was_lost_or_fail() {
     let volume: VolumeReport = cluster.get_report("volumes/1", &[]).await;
     let paths = Vec::from_iter((0..6).map(|slot| get_slot_path(&cluster, &volume, slot)));
     lose_metadata(&cluster, &["identity.toml", "history"]);
-    for path in paths {
-        let bytes = fs::read(&path).unwrap();
+    for (path, &kind) in (paths.iter()).flat_map(|path| kinds.iter().map(move |kind| (path, kind)))
+    {
+        let bytes = fs::read(path).unwrap();
         let offset = (bytes.chunks(512))
-            .position(|block| block.starts_with(b"CLRC") && block[11] == ATTACHMENT_KIND)
+            .rposition(|block| block.starts_with(b"CLRC") && block[11] == kind)
             .unwrap()
             * 512
             + 260;
@@ -152,6 +155,29 @@ async fn queries_include_a_file_whose_index_was_lost_or_fail() {
     .with_query("channel", "007")
     .with_query("start", "2024-01-01")
     .with_query("end", "2024-01-02");
+    (cluster, query)
+}
+
+#[tokio::test]
+async fn queries_fail_until_the_loss_of_a_file_without_an_index_is_acknowledged() {
+    let (cluster, query) = recover_damaged_waveform(&[ATTACHMENT_KIND, FILE_DATA_KIND]).await;
+    let client = cluster.create_client(0);
+    wait_until("the query names the file", async || {
+        let error = client.send_request(&query).await.unwrap_err();
+        error.to_string().contains("acknowledge its loss")
+    })
+    .await;
+    wait_until("the loss is acknowledged", async || {
+        cluster.try_command(&["integrity", "acknowledge", "s3://archive/records"]);
+        client.send_request(&query).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn queries_include_a_file_whose_index_was_lost_or_fail() {
+    let (cluster, query) = recover_damaged_waveform(&[ATTACHMENT_KIND]).await;
+    let client = cluster.create_client(0);
     wait_until("the index is rebuilt", async || {
         match client.send_request(&query).await {
             Ok(response) => {

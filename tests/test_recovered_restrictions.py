@@ -1,17 +1,17 @@
-"""Open bugs of `clast cluster recover`. Each test states the correct behaviour."""
+"""Withdrawals, removals of nodes and revocations of administrator keys survive a recovery."""
 
 import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+from botocore.exceptions import ClientError
+
 from support.cluster import wait_until
-from support.known_issues import check_behavior, known_issue
 from support.processes import get_pid
 from support.raw_http import SignedRequest
-from support.records import recover_cluster
-
-pytestmark = known_issue
+from support.records import collect_new_records, corrupt_records, recover_cluster
 
 CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
 
@@ -69,12 +69,39 @@ def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_clus
         recover_cluster(cluster, nodes)
         cluster.run_dev_command("start", "gateway-0")
         response = send_request(cluster, "GET", "archive/withdrawn")
-        assert response.status in (200, 403)
-        check_behavior(response.status == 403, response.data)
+        assert response.status == 403
+
+
+def test_withdrawal_and_revocation_survive_without_any_other_record(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
+        client.create_bucket(Bucket="archive")
+        for key in ["withdrawn", "reinstated"]:
+            client.put_object(Bucket="archive", Key=key, Body=key.encode())
+        revoked_key = cluster.create_key("--admin")
+        with collect_new_records(cluster) as records:
+            for key in ["withdrawn", "reinstated"]:
+                cluster.get_report("withdraw", f"s3://archive/{key}", "--reason=test")
+            cluster.get_report("withdraw", "s3://archive/reinstated", "--undo")
+        cluster.get_report("key", "revoke", revoked_key["aws_access_key_id"])
+        delete_replicas(cluster, nodes, "*")
+        corrupt_records(cluster, records, range(9))
+        recover_cluster(cluster, nodes, "--accept-data-loss")
+
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "GET", "archive/reinstated").data == b"reinstated"
+        assert send_request(cluster, "GET", "archive/withdrawn").status == 403
+        # `admin_key_file` cannot install a key whose ID has this entry.
+        with pytest.raises(ClientError, match="revoked"):
+            cluster.create_client(**revoked_key).list_buckets()
+        result = cluster.run_command("key", "resume", revoked_key["aws_access_key_id"])
+        assert "revoked permanently" in result.stderr
 
 
 def test_removed_node_stays_removed_after_a_recovery(start_small_cluster):
     with start_small_cluster(*CLUSTER_OPTIONS, node_count=10) as cluster:
+        cluster.wait_for_latest_format()
         cluster.run_command("cluster", "remove", "node-0", "--wait").check_returncode()
         wait_until(lambda: has_exited(cluster, "node-0"), "the removed node exits")
         members = [f"node-{index}" for index in range(1, 10)]
@@ -83,6 +110,7 @@ def test_removed_node_stays_removed_after_a_recovery(start_small_cluster):
             return any(node["name"] == "node-0" for node in cluster.get_report("status")["nodes"])
 
         assert not is_member()
+        wait_until(lambda: any(cluster.directory.glob("data/*/restrictions")), "a node has a copy")
         delete_replicas(cluster, members, "*")
         recover_cluster(cluster, members)
         cluster.run_dev_command("start", "gateway-0")
@@ -90,4 +118,4 @@ def test_removed_node_stays_removed_after_a_recovery(start_small_cluster):
         with suppress(subprocess.CalledProcessError):
             cluster.run_dev_command("start", "node-0")
         wait_until(lambda: has_exited(cluster, "node-0") or is_member(), "node-0 exits or joins")
-        check_behavior(not is_member(), "node-0 is a member again")
+        assert not is_member()

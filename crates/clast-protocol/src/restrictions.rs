@@ -1,0 +1,30 @@
+//! Storage of the restrictions that a recovery must not lose. Gateways sign them, and nodes do not read them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::SlotError;
+
+/// An encoded [`clast_rpc::Ticket`].
+pub type RestrictionTicket = Bytes;
+
+/// The most tickets in one request or response.
+pub const MAX_RESTRICTION_COUNT: usize = 512;
+
+/// Makes a node store `tickets` durably.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddRestrictions {
+    pub tickets: Vec<RestrictionTicket>,
+}
+
+define_method!(AddRestrictions => Result<(), SlotError>,
+    id: 382, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// Returns the first stored tickets that follow `start_after` in byte order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRestrictions {
+    pub start_after: RestrictionTicket,
+}
+
+define_method!(ListRestrictions => Result<Vec<RestrictionTicket>, SlotError>,
+    id: 383, lane: Bulk, caller: Gateway, cancellable: true);
