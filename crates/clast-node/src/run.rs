@@ -366,6 +366,7 @@ async fn join_cluster(
     let is_intact = |id| node.store.find_slot(id, Condition::Intact).is_ok();
     // A restored table can name files that were deleted after a move in the lost history.
     let (deferred, requirements): (Vec<_>, _) = (assignment.slots.iter())
+        .filter(|slot| !is_ahead_of_table(node, slot))
         .filter_map(get_requirement)
         .partition(|required| !is_open && !is_intact(required.slot_file));
     node.check_slots(requirements).await;
@@ -386,6 +387,15 @@ async fn join_cluster(
         check_deferred_files(node, metadata, address, files.collect()).await?;
     }
     Ok(())
+}
+
+/// Whether the file of `slot` has a write epoch of a recovery that the volume table lacks. That table is from a backup or
+/// an old survivor, and a recovery since then may have shortened the volume, so its length does not apply.
+fn is_ahead_of_table(node: &StorageNode, slot: &ExpectedSlot) -> bool {
+    let file = node.store.find_slot(slot.file, Condition::Intact);
+    (file.ok().zip(slot.write_epochs.last())).is_some_and(|(file, (write_epoch, _))| {
+        file.get_write_epoch().get_recovery_epoch() > write_epoch.get_recovery_epoch()
+    })
 }
 
 /// Whether `cluster` answers a query that it refuses during a recovery.
