@@ -68,6 +68,10 @@ pub(crate) async fn restore_volumes(
                 record_outcome(report, file_count, &evidence, reconciled.as_ref());
             }
             let mut reconciled = reconciled?;
+            // An earlier recovery may have lost a rotation, and later volumes with the old key may be absent.
+            if evidence.id.get_recovery_epoch() + 1 < recovery_epoch {
+                max_key_id = max_key_id.min(view.security().get_tag_key_id(evidence.id));
+            }
             let tag_key_id = limit_tag_key(view, &evidence, &mut reconciled, &mut max_key_id);
             let (entry, mut volume) = (evidence.entry.as_deref(), reconciled.volume);
             renew_placeholder_generations(view.topology(), &mut volume);
