@@ -12,8 +12,11 @@ can use up the generations that were the only one.
 The cost: a gateway that starts while 38 nodes, or most holders of a volume, are absent frees no chunks until they return or are being removed. Nothing can tell
 destroyed nodes from absent ones, so `volume finalize` and `--ignore-absent-nodes` take the operator's word.
 
-Two cases remain. If all holders of the newer volumes joined after the backup, no reachable process has a trace of them. And a volume that is created while
-they are absent can take the ID and the generations of theirs, which erases the proof. Refusing new volumes then was rejected: without a sign of the
-restore, it would stop the writes of a large cluster whenever a gateway starts during the outage of a site.
+That left two cases. If all holders of the newer volumes joined after the backup, no known node had a trace of them. And a volume that was created while they were absent
+took the ID and the generations of theirs, which erased the proof and lost their keys. From format 17, gateways therefore store a signed mark of the newest volume in the data
+directories of the voters of `cluster`, a majority of which a restore needs. It costs one synced write per voter and volume. The mark follows the creation by up to a second. Making the
+first append wait for it was rejected, because a voter's hung data disk would then delay writes.
 
-Test: `test_nothing_is_freed_while_absent_nodes_may_have_newer_files`. It fails with the unfixed program.
+Keys in the tail of a known volume still get 404 while too few of its holders are up to decode it. Nothing is freed meanwhile.
+
+Tests: `test_nothing_is_freed_while_absent_nodes_may_have_newer_files` and `test_backup_is_detected_without_the_files_of_newer_volumes`. Both fail with the unfixed program.

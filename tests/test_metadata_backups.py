@@ -9,10 +9,11 @@ from contextlib import suppress
 
 import pytest
 from botocore.config import Config
-from botocore.exceptions import ClientError
+from botocore.exceptions import BotoCoreError, ClientError
 
 from support.cluster import wait_until
 from support.processes import get_pid
+from support.records import recover_cluster
 from support.s3 import Upload, generate_bytes, read_object
 
 NODE_NAMES = [f"node-{index}" for index in range(9)]
@@ -34,6 +35,45 @@ def create_backup(cluster, directory) -> None:
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def restore_backup(cluster, directory) -> None:
+    for name in NODE_NAMES:
+        shutil.rmtree(get_raft_directory(cluster, name))
+        shutil.move(directory / name, get_raft_directory(cluster, name))
+
+
+def lose_metadata(cluster) -> None:
+    cluster.run_dev_command("kill", "--all")
+    for path in cluster.directory.glob("data/*/raft/replicas/*"):
+        shutil.rmtree(path)
+
+
+def move_slot_files(source, target, skipped_volumes=()) -> None:
+    """Moving them out of the data directories stands for the absence of all their holders."""
+    for path in source.glob("*/volumes/*.slot"):
+        if int(path.name.split("-")[0]) not in skipped_volumes:
+            target_path = target / path.relative_to(source)
+            target_path.parent.mkdir(parents=True, exist_ok=True)
+            path.rename(target_path)
+
+
+def store_key(cluster, key: str) -> None:
+    client = cluster.create_client()
+    with suppress(client.exceptions.BucketAlreadyOwnedByYou):
+        client.create_bucket(Bucket="archive")
+    client.put_object(Bucket="archive", Key=key, Body=key.encode())
+
+
+def wait_for_keys(cluster, *keys: str) -> None:
+    client = cluster.create_client(config=SINGLE_ATTEMPT)
+
+    def are_readable() -> bool:
+        with suppress(BotoCoreError, ClientError):
+            return all(read_object(client, "archive", key) == key.encode() for key in keys)
+        return False
+
+    wait_until(are_readable, f"{keys} are readable")
 
 
 def test_nothing_is_freed_while_absent_nodes_may_have_newer_files(start_small_cluster, tmp_path):
@@ -61,9 +101,7 @@ def test_nothing_is_freed_while_absent_nodes_may_have_newer_files(start_small_cl
         create_backup(cluster, tmp_path)
         upload.complete(parts)
         cluster.run_dev_command("kill", "--all")
-        for name in NODE_NAMES:
-            shutil.rmtree(get_raft_directory(cluster, name))
-            shutil.move(tmp_path / name, get_raft_directory(cluster, name))
+        restore_backup(cluster, tmp_path)
         cluster.run_dev_command("start", *(set(NODE_NAMES) - absent_nodes))
         cluster.run_dev_command("start", "gateway-0")
 
@@ -147,3 +185,82 @@ def test_cluster_group_that_lacks_only_a_withdrawal_is_recovered(start_small_clu
         assert cluster.description["access_key"] in result.stderr
         cluster.run_dev_command("up")
         assert "withdrawn" in get_read_error()
+
+
+def test_backup_is_detected_without_the_files_of_newer_volumes(start_small_cluster, tmp_path):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        data_directory = cluster.directory / "data"
+        create_backup(cluster, tmp_path)
+        old_volumes = {volume["id"] for volume in cluster.get_report("volume", "list")}
+        # The key then needs a new volume.
+        cluster.get_report("cluster", "rotate-tag-key")
+        store_key(cluster, "first")
+        newest_id = max(volume["id"] for volume in cluster.get_report("volume", "list"))
+
+        def are_marks_stored() -> bool:
+            marks = [path.read_bytes() for path in data_directory.glob("*/volume-mark")]
+            return sum(newest_id.to_bytes(8, "big") in mark for mark in marks) >= 5
+
+        wait_until(are_marks_stored, "a majority of the voters has the mark")
+        cluster.run_dev_command("kill", "--all")
+        restore_backup(cluster, tmp_path)
+        move_slot_files(data_directory, tmp_path / "absent", old_volumes)
+        cluster.run_dev_command("start", *NODE_NAMES)
+        cluster.run_dev_command("start", "gateway-0")
+        wait_until(lambda: "lost_history" in str(cluster.get_report("status")["notices"]), "proof")
+
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.get_report("cluster", "recover", "--apply")
+        cluster.run_dev_command("up")
+        store_key(cluster, "second")
+        cluster.run_dev_command("kill", "--all")
+        move_slot_files(tmp_path / "absent", data_directory)
+        cluster.run_dev_command("up")
+        wait_for_keys(cluster, "first", "second")
+
+
+def test_backup_that_precedes_a_recovery_loses_no_key(start_small_cluster, tmp_path):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        store_key(cluster, "first")
+        client = cluster.create_client()
+        upload = Upload(client, "archive", "aborted")
+        upload.upload_parts([generate_bytes(2 << 20)])
+        create_backup(cluster, tmp_path)
+        client.abort_multipart_upload(**upload.identity)
+        paths = list(cluster.directory.glob("data/*/volumes/1-*.slot"))
+        wait_until(
+            lambda: all(len(path.read_bytes().rstrip(b"\0")) < 100_000 for path in paths),
+            "the part is deallocated",
+        )
+        lose_metadata(cluster)
+        recover_cluster(cluster, NODE_NAMES)
+        cluster.run_dev_command("up")
+        store_key(cluster, "second")
+        assert all(path.stat().st_size < 100_000 for path in paths)
+
+        cluster.run_dev_command("kill", "--all")
+        restore_backup(cluster, tmp_path)
+        recover_cluster(cluster, NODE_NAMES)
+        cluster.run_dev_command("up")
+        wait_for_keys(cluster, "first", "second")
+
+
+def test_volume_between_two_recoveries_keeps_its_tag_key(start_small_cluster, tmp_path):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        data_directory = cluster.directory / "data"
+        cluster.get_report("cluster", "rotate-tag-key")
+        for key in ["first", "second"]:
+            store_key(cluster, key)
+            lose_metadata(cluster)
+            move_slot_files(data_directory, tmp_path / key)
+            if key == "second":
+                move_slot_files(tmp_path / "first", data_directory)
+            recover_cluster(cluster, NODE_NAMES)
+            cluster.run_dev_command("up")
+        cluster.run_dev_command("kill", "--all")
+        move_slot_files(tmp_path / "second", data_directory)
+        cluster.run_dev_command("up")
+        wait_for_keys(cluster, "first", "second")

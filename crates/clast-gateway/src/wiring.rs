@@ -9,7 +9,8 @@ use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
 use clast_objects::{HolderMonitor, Objects};
 use clast_recovery::{
-    HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons, create_reconciler,
+    HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons, check_volume_marks,
+    create_mark_sender, create_reconciler,
 };
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
@@ -102,7 +103,11 @@ pub(crate) fn start_gateway(
     let finding_counters = FindingCounters::register_in(&mut registry);
     let (repair_config, wait_reasons) = (config.get_repair_config(), WaitReasons::default());
     let mut workers = vec![
-        Worker::new(history_checker.monitor_history()),
+        Worker::new(async move {
+            check_volume_marks(&history_checker.cluster, &history_checker.history).await;
+            history_checker.monitor_history().await;
+        }),
+        create_mark_sender(cluster.clone()),
         membership::create_retirement_worker(cluster.clone(), &mut registry),
         repair::create_range_examiner(&cluster, repair_config.delays, objects.clone()),
         create_reconciler(

@@ -1,4 +1,4 @@
-//! Storage of the restrictions that a recovery must not lose. Gateways sign them, and nodes do not read them.
+//! Storage of the facts that must outlast the metadata. Gateways sign them, and nodes do not read them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,3 +28,12 @@ pub struct ListRestrictions {
 
 define_method!(ListRestrictions => Result<Vec<RestrictionTicket>, SlotError>,
     id: 383, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// Returns the greatest volume mark in byte order, after storing `mark` durably if that is greater.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExchangeVolumeMark {
+    pub mark: Option<RestrictionTicket>,
+}
+
+define_method!(ExchangeVolumeMark => Result<Option<RestrictionTicket>, SlotError>,
+    id: 384, lane: Control, caller: Gateway, cancellable: true);

@@ -18,6 +18,7 @@
 //! | `voters` | Waits for the new voters of a restored group |
 //! | `reconciler`, `adoption` | Repeat these steps in a serving gateway, for slot files that return later |
 //! | `rollback` | Detects groups that have a quorum, but are older than the slot files |
+//! | `volume_marks` | Detects an old `cluster` group while the holders of the newer volumes are absent |
 //! | `finalization` | Ends the wait for those files at the operator's request |
 
 mod adoption;
@@ -42,6 +43,7 @@ mod rollback;
 mod runs;
 mod slot_files;
 mod tag_secrets;
+mod volume_marks;
 mod volumes;
 mod voters;
 mod wait_reasons;
@@ -81,6 +83,7 @@ pub use self::restriction_delivery::RestrictionSender;
 use self::restrictions::Restrictions;
 pub use self::rollback::HistoryChecker;
 use self::rollback::{TailAction, examine_tails};
+pub use self::volume_marks::{check_volume_marks, create_mark_sender};
 use self::voters::{VoterProgress, wait_for_voters};
 pub use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
 
@@ -417,6 +420,9 @@ impl Recovery {
             retry_request(|| cluster.metadata.find_outdated_shard(open_shards.clone())).await?;
         if proof.is_some() || closed_groups.contains(&GroupId::Cluster) {
             return Ok(proof);
+        }
+        if let Some(proof) = volume_marks::compare_volume_marks(cluster).await? {
+            return Ok(Some(proof));
         }
         retry_request(|| examine_tails(cluster, &closed_shards, tail_action)).await
     }

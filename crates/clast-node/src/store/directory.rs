@@ -32,7 +32,7 @@ pub struct DataDirectory {
     identity: DiskIdentity,
     device: u64,
     is_refreshing: AtomicBool,
-    /// Serializes the updates of the file of restrictions.
+    /// Serializes the updates of the ticket files.
     pub(super) restriction_lock: parking_lot::Mutex<()>,
     capacity_bytes: AtomicU64,
     free_bytes: AtomicU64,

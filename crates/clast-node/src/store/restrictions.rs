@@ -1,4 +1,4 @@
-//! Keeps the tickets of [`AddRestrictions`] in every data directory.
+//! Keeps the tickets of [`AddRestrictions`] and [`ExchangeVolumeMark`] in every data directory.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_common::file::write_atomically;
-use clast_protocol::{AddRestrictions, ListRestrictions, MAX_RESTRICTION_COUNT, SlotError};
+use clast_protocol::{
+    AddRestrictions, ExchangeVolumeMark, ListRestrictions, MAX_RESTRICTION_COUNT, SlotError,
+};
 use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{Payload, Router};
 use futures::future::join_all;
@@ -17,7 +19,21 @@ use super::Store;
 use super::directory::DataDirectory;
 use crate::StorageNode;
 
-const FILE_NAME: &str = "restrictions";
+/// A file of a data directory that holds the greatest tickets.
+#[derive(Clone, Copy)]
+struct TicketFile {
+    name: &'static str,
+    max_count: usize,
+}
+
+const RESTRICTIONS: TicketFile = TicketFile {
+    name: "restrictions",
+    max_count: usize::MAX,
+};
+const VOLUME_MARK: TicketFile = TicketFile {
+    name: "volume-mark",
+    max_count: 1,
+};
 const FILE_HEADER: &[u8] = b"clast-restrictions/1\n";
 
 type Tickets = BTreeSet<Bytes>;
@@ -27,7 +43,9 @@ pub(crate) fn register_restriction_handlers(router: &mut Router, node: &Arc<Stor
     router.register(move |_, request: AddRestrictions, _| {
         let node = shared_node.clone();
         async move {
-            node.store.merge_restrictions(request.tickets).await?;
+            node.store
+                .merge_tickets(RESTRICTIONS, request.tickets)
+                .await?;
             Ok(((), Payload::empty()))
         }
     });
@@ -35,24 +53,39 @@ pub(crate) fn register_restriction_handlers(router: &mut Router, node: &Arc<Stor
     router.register(move |_, request: ListRestrictions, _| {
         let node = shared_node.clone();
         async move {
-            let tickets = node.store.merge_restrictions(Vec::new()).await?;
+            let tickets = node.store.merge_tickets(RESTRICTIONS, Vec::new()).await?;
             let later = tickets.range((Bound::Excluded(request.start_after), Bound::Unbounded));
             let page = later.take(MAX_RESTRICTION_COUNT).cloned().collect();
             Ok((page, Payload::empty()))
         }
     });
+    let shared_node = node.clone();
+    router.register(move |_, request: ExchangeVolumeMark, _| {
+        let node = shared_node.clone();
+        async move {
+            let marks = (node.store).merge_tickets(VOLUME_MARK, Vec::from_iter(request.mark));
+            Ok((marks.await?.pop_last(), Payload::empty()))
+        }
+    });
 }
 
 impl Store {
-    /// Adds `tickets` to each directory, and returns all that are stored. Fails if every directory does.
-    async fn merge_restrictions(&self, tickets: Vec<Bytes>) -> Result<Tickets, SlotError> {
+    /// Adds `tickets` to `file` in each directory, and returns all that are stored. Fails if every directory does.
+    async fn merge_tickets(
+        &self,
+        file: TicketFile,
+        tickets: Vec<Bytes>,
+    ) -> Result<Tickets, SlotError> {
         let mut updates = Vec::new();
         for directory in self.iter_usable_directories() {
             let (queue, tickets) = (directory.queue().clone(), tickets.clone());
             let update = move || {
-                merge_tickets(&directory, tickets).inspect_err(|error| {
-                tracing::debug!(path = %directory.path().display(), %error, "cannot use the restrictions");
-            })
+                let result = update_file(&directory, file, tickets);
+                if let Err(error) = &result {
+                    let path = directory.path().join(file.name);
+                    tracing::debug!(path = %path.display(), %error, "cannot use a ticket file");
+                }
+                result
             };
             updates.push(async move { queue.run_control(update).await.ok()?.ok() });
         }
@@ -63,24 +96,31 @@ impl Store {
 }
 
 /// Blocks.
-fn merge_tickets(directory: &DataDirectory, tickets: Vec<Bytes>) -> io::Result<Tickets> {
+fn update_file(
+    directory: &DataDirectory,
+    file: TicketFile,
+    tickets: Vec<Bytes>,
+) -> io::Result<Tickets> {
     let _guard = directory.restriction_lock.lock();
     if directory.detect_unmount() {
         return Err(io::ErrorKind::NotFound.into());
     }
     // A file in an emptied directory would keep it from being used as a new disk.
     std::fs::metadata(directory.path().join(super::stamp::FILE_NAME))?;
-    let path = directory.path().join(FILE_NAME);
+    let path = directory.path().join(file.name);
     let mut stored = load_tickets(&path)?;
-    let stored_count = stored.len();
+    let previous = stored.clone();
     stored.extend(tickets);
-    if stored.len() > stored_count {
+    while stored.len() > file.max_count {
+        stored.pop_first();
+    }
+    if stored != previous {
         write_atomically(&path, &[FILE_HEADER, &encode(&stored)].concat(), true)?;
     }
     Ok(stored)
 }
 
-/// A damaged file counts as empty, because every node has the same tickets.
+/// A damaged file counts as empty, because other nodes have the same tickets.
 fn load_tickets(path: &Path) -> io::Result<Tickets> {
     match std::fs::read(path) {
         Ok(bytes) => Ok((bytes.strip_prefix(FILE_HEADER))

@@ -88,6 +88,14 @@ impl VoterSurvey {
 }
 
 impl RaftClient {
+    /// Lists the voters that a leader of `group` last reported. Makes no call.
+    pub fn list_known_voters(&self, group: GroupId) -> Vec<Peer> {
+        let voters = self.discovery.list_voters(group).into_iter();
+        voters
+            .map(|voter| Peer::new(voter.name.as_str(), voter.address))
+            .collect()
+    }
+
     /// Surveys the members of `group`. A node that `is_down` does not count, and is asked only if the
     /// group has no leader, because `is_down` may then be out of date.
     pub async fn survey_voters(
